@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import accumulate
 from typing import Any
 from urllib.parse import unquote
 
@@ -11,16 +12,8 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from mayfly._command import MayflyError
+from mayfly._types import arrow_type
 
-_TYPES = {
-    "BOOLEAN": pa.bool_(),
-    "INTEGER": pa.int32(),
-    "BIGINT": pa.int64(),
-    "DOUBLE": pa.float64(),
-    "VARCHAR": pa.string(),
-    "DATE": pa.date32(),
-    "TIMESTAMP": pa.timestamp("us"),
-}
 _NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__"
 
 _CSV_BLOCK_BYTES = 32 << 20
@@ -55,7 +48,7 @@ def _read(output: Mapping[str, Any]) -> pa.Table:
     read_file = _READERS.get(output["format"])
     if read_file is None or not output["columns"]:
         raise MayflyError(f"'{output['path']}' is not a table; download it with 'mayfly get'")
-    schema = pa.schema([(each["name"], _type(each["type"])) for each in output["columns"]])
+    schema = pa.schema([(each["name"], arrow_type(each["type"])) for each in output["columns"]])
     tables = [schema.empty_table()]
     for part in output["files"]:
         table = read_file(part["file"], schema.names, part["rows"])
@@ -70,6 +63,9 @@ def _read(output: Mapping[str, Any]) -> pa.Table:
 
 def _cast(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
     """Arrow parses only years of four digits, so each date is read in a cycle that has those."""
+    if column.type in (pa.string(), pa.null()) and pa.types.is_nested(kind):
+        values = [text and _parse_json(text) for text in column.to_pylist()]
+        return pa.chunked_array([_from_json(values, kind)])
     if column.type != pa.string() or not pa.types.is_temporal(kind):
         return column.cast(kind)
     year = pc.replace_substring_regex(column, r"^\+?(-?\d+)-.*", r"\1").cast(pa.int64())
@@ -83,10 +79,32 @@ def _cast(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
     return pc.add(near.cast(ticks), pc.multiply(cycles, _CYCLE_DAYS * day)).cast(ticks).cast(kind)
 
 
-def _type(name: str) -> pa.DataType:
-    if name.startswith("DECIMAL"):
-        return pa.decimal128(*map(int, name.removeprefix("DECIMAL").strip("()").split(",")))
-    return _TYPES[name]
+def _from_json(values: list[Any], kind: pa.DataType) -> pa.Array:
+    """Builds nested values one level at a time, so that each leaf is cast as a column is."""
+    if not pa.types.is_nested(kind):
+        return _cast(pa.chunked_array([pa.array(values)]), kind).combine_chunks()
+    nulls = pa.array([value is None for value in values], pa.bool_())
+    if pa.types.is_struct(kind):
+        fields = [
+            _from_json([value and value[field.name] for value in values], field.type)
+            for field in kind
+        ]
+        return pa.StructArray.from_arrays(fields, fields=list(kind), mask=nulls)
+    ends = pa.array(accumulate((len(value or ()) for value in values), initial=0), pa.int32())
+    members = [member for value in values for member in value or ()]
+    if pa.types.is_map(kind):
+        items = [item for value in values if value for item in value.values()]
+        return pa.MapArray.from_arrays(
+            pc.if_else(pa.concat_arrays([nulls, pa.array([False])]), None, ends),
+            _from_json(members, kind.key_type),
+            _from_json(items, kind.item_type),
+        )
+    return pa.ListArray.from_arrays(ends, _from_json(members, kind.value_type), mask=nulls)
+
+
+def _parse_json(text: str | bytes) -> Any:
+    """Keeps numbers as text, since Arrow's reader takes no NaN or infinity in a string."""
+    return json.loads(text, parse_int=str, parse_float=str)
 
 
 def _with_folders(table: pa.Table, folders: Sequence[str]) -> pa.Table:
@@ -149,10 +167,14 @@ def _parse_csv(records: bytes, names: list[str]) -> pa.Table:
 
 
 def _read_json_lines(file: str, names: list[str], rows: int) -> pa.Table:
-    """Keeps numbers as text, since Arrow's reader takes no NaN or infinity in a string."""
+    """Gives nested values as JSON text, as a CSV file has them."""
     with open(file, "rb") as lines:
-        records = [json.loads(line, parse_int=str, parse_float=str) for line in lines]
-    return pa.table({name: [record[name] for record in records] for name in names})
+        records = [_parse_json(line) for line in lines]
+    return pa.table({name: [_flat(record[name]) for record in records] for name in names})
+
+
+def _flat(value: object) -> object:
+    return json.dumps(value) if isinstance(value, (list, dict)) else value
 
 
 _READERS = {"parquet": _read_parquet, "csv": _read_csv, "jsonl": _read_json_lines}

@@ -26,6 +26,11 @@ public final class NestedBuilder {
     out.appendUtf8(bytes, 0, size);
   }
 
+  /** Turns a reader to the value, until that changes. */
+  public void showTo(Members reader) {
+    reader.open(bytes, 0, size, Integer.MAX_VALUE);
+  }
+
   public void addNull() {
     put(NestedEncoding.NULL);
   }

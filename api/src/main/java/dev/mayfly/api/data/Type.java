@@ -125,7 +125,8 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
     }
   }
 
-  static void checkDepth(int depth) {
+  /** Throws {@link IllegalArgumentException} for a depth beyond {@link #MAX_DEPTH}. */
+  public static void checkDepth(int depth) {
     if (depth > MAX_DEPTH) {
       throw new IllegalArgumentException("A type is nested over " + MAX_DEPTH + " levels deep");
     }

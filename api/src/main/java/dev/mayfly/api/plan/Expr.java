@@ -73,7 +73,9 @@ public sealed interface Expr extends Serializable {
 
   /**
    * Compares values of one type, or exact numbers of any types. Strings compare by code point. The
-   * two zeros of DOUBLE are equal, and NaN equals itself and exceeds all else.
+   * two zeros of DOUBLE are equal, and NaN equals itself and exceeds all else. Nested values
+   * compare member by member. A null one can make an equality null, and fails the job if an order
+   * depends on it.
    */
   record Compare(Comparison comparison, Expr left, Expr right) implements Expr {
     public Compare {
@@ -151,6 +153,21 @@ public sealed interface Expr extends Serializable {
    * tie. One that does not fit fails the job.
    */
   record Cast(Expr operand, Type type) implements Expr {}
+
+  /**
+   * An operand of a function such as {@code transform}. It reads nothing of the input: its body's
+   * columns are its parameters, and then the operands that follow it in the call.
+   */
+  record Lambda(List<Type> parameters, Expr body) implements Expr {
+    public Lambda {
+      parameters = List.copyOf(parameters);
+    }
+
+    @Override
+    public Type type() {
+      return body.type();
+    }
+  }
 
   /** A call of one of the engine's scalar functions, by its lower-case name. */
   record Call(String name, List<Expr> arguments, Type type) implements Expr {

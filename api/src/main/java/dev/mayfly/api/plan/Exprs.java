@@ -155,7 +155,7 @@ public final class Exprs {
   /** The direct operands. */
   public static List<Expr> children(Expr expr) {
     return switch (expr) {
-      case Expr.Column _, Expr.Literal _ -> List.of();
+      case Expr.Column _, Expr.Literal _, Expr.Lambda _ -> List.of();
       case Expr.Arithmetic e -> List.of(e.left(), e.right());
       case Expr.Compare e -> List.of(e.left(), e.right());
       case Expr.Logic e -> e.operands();
@@ -171,7 +171,7 @@ public final class Exprs {
   public static Expr mapChildren(Expr expr, UnaryOperator<Expr> change) {
     List<Expr> to = children(expr).stream().map(change).toList();
     return switch (expr) {
-      case Expr.Column _, Expr.Literal _ -> expr;
+      case Expr.Column _, Expr.Literal _, Expr.Lambda _ -> expr;
       case Expr.Arithmetic e -> new Expr.Arithmetic(e.operator(), to.get(0), to.get(1), e.type());
       case Expr.Compare e -> new Expr.Compare(e.comparison(), to.get(0), to.get(1));
       case Expr.Logic e -> new Expr.Logic(e.connective(), to);

@@ -54,7 +54,7 @@ public record Ordered(Plan rows, List<SortKey> keys, List<Expr> outputs) {
     List<Expr> exprs = new ArrayList<>(outputs);
     List<SortKey> moved = new ArrayList<>();
     for (SortKey key : keys) {
-      moved.add(new SortKey(exprs.size(), key.descending(), key.nullsFirst()));
+      moved.add(key.of(exprs.size()));
       exprs.add(Exprs.column(rows.schema(), key.column()));
     }
     Plan wide = new Plan.Project(rows, exprs, Collections.nCopies(exprs.size(), "carried"));
@@ -71,7 +71,7 @@ public record Ordered(Plan rows, List<SortKey> keys, List<Expr> outputs) {
     keys.forEach(key -> total.putIfAbsent(key.column(), key));
     if (!keys.isEmpty() || (rows.streamedScan().isEmpty() && !rows.isOrdered())) {
       Exprs.columns(outputs).stream()
-          .forEach(column -> total.putIfAbsent(column, new SortKey(column, false, false)));
+          .forEach(column -> total.putIfAbsent(column, new SortKey(column, false, false, true)));
     }
     List<SortKey> all = List.copyOf(total.values());
     return new Ordered(new Plan.Sort(rows, all, offset, limit), all, outputs);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A relational plan. The planner turns it into stages, on the client and then on workers. */
@@ -357,20 +358,37 @@ public sealed interface Plan extends Serializable {
   }
 
   /**
-   * Yields a row for each member of the JSON array or object in the first column. The member takes
-   * that column's place, and its index or key is added as text.
+   * Yields a row for each member of the ARRAY, or of the JSON array or object, in the first column.
+   * The member takes that column's place. A last column has its number from 1, or for JSON its
+   * index or key as text.
    *
    * @param keepsEmpty whether a row with no members is kept, with nulls in those two columns
    */
   record Unnest(Plan input, boolean keepsEmpty) implements Plan {
     public Unnest {
-      Type json = input.schema().type(0);
-      Checks.require(json.equals(Type.VARCHAR), "Expected JSON text but got %s", json);
+      Type first = input.schema().type(0);
+      Checks.require(
+          first.equals(Type.VARCHAR) || first.kind() == Type.Kind.ARRAY,
+          "Expected JSON text or an ARRAY but got %s",
+          first);
+    }
+
+    /** The types that it yields, given those of its input. */
+    public static List<Type> typesAfter(List<Type> input) {
+      Type first = input.getFirst();
+      List<Type> types = new ArrayList<>(input);
+      types.set(0, first.isNested() ? first.field(0) : first);
+      types.add(first.isNested() ? Type.BIGINT : Type.VARCHAR);
+      return types;
     }
 
     @Override
     public Schema schema() {
-      return input.schema().concat(Schema.parse("key VARCHAR"));
+      Schema given = input.schema();
+      return named(
+          Stream.concat(given.columns().stream().map(Schema.Column::name), Stream.of("key"))
+              .toList(),
+          typesAfter(given.types()));
     }
   }
 

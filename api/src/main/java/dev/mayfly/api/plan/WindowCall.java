@@ -84,15 +84,11 @@ public sealed interface WindowCall extends Serializable {
   }
 
   /**
-   * The frame's texts that are not null, with a separator between them.
+   * The frame's texts that are not null, with a separator between them, or all the elements of its
+   * arrays.
    *
    * @param once whether only the partition's last row gets it, and the others get null
    */
-  record Concatenation(Frame frame, int column, String separator, boolean once)
-      implements WindowCall {
-    @Override
-    public Type type() {
-      return Type.VARCHAR;
-    }
-  }
+  record Concatenation(Frame frame, int column, Type type, String separator, boolean once)
+      implements WindowCall {}
 }

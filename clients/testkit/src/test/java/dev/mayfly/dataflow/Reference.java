@@ -218,7 +218,7 @@ final class Reference {
           compare(test.comparison(), evaluate(test.left(), row), evaluate(test.right(), row));
       case Expr.Arithmetic math ->
           calculate(math, evaluate(math.left(), row), evaluate(math.right(), row));
-      case Expr.Call call -> throw new AssertionError(call);
+      case Expr.Call _, Expr.Lambda _ -> throw new AssertionError(expr);
     };
   }
 

@@ -15,6 +15,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,7 +73,8 @@ final class OptionParser {
             choice("repeated_headers", Treatment.values()).orElse(Treatment.AUTO),
             number("max_quoted_size", 1 << 20, TableOptions.MAX_RECORD_SIZE),
             allowance("max_bad_records"),
-            unread.remove(TableOptions.INFERRED) != null);
+            unread.remove(TableOptions.INFERRED) != null,
+            textUses());
     if (!unread.isEmpty()) {
       throw new BadInputException(
           "Unknown table option %s. The options are %s."
@@ -227,5 +229,12 @@ final class OptionParser {
   private static BadInputException refusal(String name, @Nullable String value, String expected) {
     return new BadInputException(
         "The table option %s is '%s', but must be %s.".formatted(name, value, expected));
+  }
+
+  private Map<String, String> textUses() {
+    Map<String, String> uses = new HashMap<>(unread);
+    uses.keySet().removeIf(name -> !name.startsWith(TextUse.PREFIX));
+    unread.keySet().removeAll(uses.keySet());
+    return Map.copyOf(uses);
   }
 }

@@ -1,7 +1,11 @@
 package dev.mayfly.formats;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.csv.CsvReader;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Syntax;
@@ -55,6 +59,7 @@ final class Readers {
     Syntax syntax = syntax(range, format);
     FolderColumns folders = FolderColumns.of(range.file(), format);
     for (int column : format.needed()) {
+      refuseNestedAsText(range.file(), format.declared().columns().get(column), format.options());
       // The other formats refuse a file that lacks a column.
       if (syntax != Syntax.JSONL || folders.has(column)) {
         findings.found(format.declared().name(column));
@@ -62,6 +67,21 @@ final class Readers {
     }
     RowReader reader = folders.addTo(stored.apply(folders.rest()));
     return format.options().maxBadRecords().isShare() ? counting(reader, range, findings) : reader;
+  }
+
+  /** A manifest tells what the text of a published column stands for. */
+  private static void refuseNestedAsText(
+      InputFile file, Schema.Column column, TableOptions options) {
+    InputFile.Contents written = file.written();
+    Schema published = written == null ? Schema.of() : written.columns();
+    int found = published.find(column.name());
+    if (found >= 0 && published.type(found).isNested()) {
+      String problem =
+          TextUse.problem(column, published.type(found).kind() == Type.Kind.ARRAY, options);
+      if (problem != null) {
+        throw new BadInputException(file.name() + ": " + problem);
+      }
+    }
   }
 
   private static RowReader counting(RowReader reader, FileRange range, Findings findings) {

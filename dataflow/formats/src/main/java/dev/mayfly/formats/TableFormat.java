@@ -3,6 +3,7 @@ package dev.mayfly.formats;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.formats.json.JsonPath;
@@ -37,7 +38,7 @@ public record TableFormat(
     Map<String, NestedShape> shapes,
     RowFilter filter,
     OtherScans others,
-    int @Nullable [] fieldIds)
+    @Nullable List<StoredField> fieldIds)
     implements Serializable {
   /** Finds columns by their names. */
   public TableFormat(

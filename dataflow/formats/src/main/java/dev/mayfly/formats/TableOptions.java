@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     a split must look to learn whether it starts inside one.
  * @param inferred whether some of the files gave the table its columns, so that nobody has asked
  *     for another file's text to be parsed
+ * @param textUses the options by which the planner tells of each {@link TextUse}
  */
 public record TableOptions(
     @Nullable Syntax format,
@@ -51,7 +52,8 @@ public record TableOptions(
     Treatment repeatedHeaders,
     int maxQuotedSize,
     Allowance maxBadRecords,
-    boolean inferred)
+    boolean inferred,
+    Map<String, String> textUses)
     implements Serializable {
   /** What to do with a line that may or may not be a row. */
   public enum Treatment {

@@ -68,7 +68,7 @@ final class NestedTypesTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"CSV", "JSONL"})
+  @EnumSource
   void whatIsWrittenReadsBackThroughCutsAndResumes(OutputFormat format) throws IOException {
     for (int seed = 0; seed < 60; seed++) {
       RandomValues random = new RandomValues(seed);

@@ -387,7 +387,7 @@ final class DriftingFilesTest {
       strings = {
         "SELECT e.value->>'userId' FROM t, json_each(c, '$.l') AS e",
         "SELECT coalesce(c, '{}')->>'$.l[0].userId' FROM t",
-        "SELECT c->>'$.l[0].userId' FROM (SELECT c FROM t ORDER BY c LIMIT 5)"
+        "SELECT c->>'$.l[0].userId' FROM (SELECT c FROM t ORDER BY c::VARCHAR LIMIT 5)"
       })
   void aFieldThatALaterStepMayReachMustHaveOneLetterCase(String query) throws Exception {
     put(2, "{'l': [{'userId': 1}]}", "{'l': [{'userid': 1}]}");

@@ -75,7 +75,7 @@ final class RefusalTest {
     WITH RECURSIVE ^r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE
     ^SELECT k FROM t EXCEPT ALL SELECT k FROM u => EXCEPT ALL
     SELECT 1 FROM t, LATERAL (^SELECT t.k) x => LATERAL
-    SELECT 1 FROM ^UNNEST(x) => UNNEST is not supported
+    SELECT 1 FROM ^UNNEST(x) => Name the columns of UNNEST
     SELECT s^[1] FROM t => Arrays
     SELECT k::BIGINT, date_diff('day', day, day), ^nope FROM t => 'nope'
     SELECT 1 FROM ^t TABLESAMPLE SYSTEM (10) => TABLESAMPLE

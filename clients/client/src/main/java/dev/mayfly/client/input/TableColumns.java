@@ -15,6 +15,7 @@ import dev.mayfly.formats.FolderColumns;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
+import dev.mayfly.formats.parquet.NestedTypes;
 import dev.mayfly.formats.parquet.StoredColumns;
 import dev.mayfly.formats.parquet.StoredColumns.Column;
 import dev.mayfly.manifest.Manifest;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Finds the columns of a table that lists none: those of its outputs' manifests and of its Parquet
@@ -185,13 +187,19 @@ public final class TableColumns {
     }
     try {
       return new Known(
-          new Column(one.name(), Exprs.commonType(one.type(), other.type()), true), first.source());
+          new Column(one.name(), commonType(one.type(), other.type()), true), first.source());
     } catch (IllegalArgumentException e) {
       throw new BadInputException(
           "the column %s is %s in %s, but %s in %s; list the table's columns, or leave one out with a glob in the location"
               .formatted(one.name(), one.type(), first.source(), other.type(), second.source()),
           e);
     }
+  }
+
+  private static Type commonType(Type one, Type other) {
+    return Stream.of(one, other).allMatch(type -> type.isNested() || type.equals(Type.VARCHAR))
+        ? NestedTypes.common(one, other)
+        : Exprs.commonType(one, other);
   }
 
   /**

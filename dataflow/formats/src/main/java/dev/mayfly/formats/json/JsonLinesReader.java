@@ -6,8 +6,10 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.TextUse;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
@@ -46,6 +48,9 @@ public final class JsonLinesReader extends TextReader {
   /** JSON fixes how a number is spelled, whatever the table's options say. */
   private final ValueParser[] numberParsers;
 
+  /** Why each needed column cannot take an array, if it cannot. */
+  private final @Nullable String[] problemsOfLists;
+
   private final ObjectScanner scanner;
   private final Escapes escapes = new Escapes();
   private final String key;
@@ -68,6 +73,11 @@ public final class JsonLinesReader extends TextReader {
     this.stringParsers = ValueParser.forNeeded(format, false, published);
     this.numberParsers = ValueParser.forNeeded(format, true, published);
     this.scanner = new ObjectScanner(declared);
+    this.problemsOfLists = new String[needed.length];
+    for (int index = 0; index < needed.length; index++) {
+      problemsOfLists[index] =
+          TextUse.problem(declared.columns().get(needed[index]), true, format.options());
+    }
   }
 
   public static RowReader open(FileRange range, TableFormat format, Findings findings) {
@@ -277,6 +287,8 @@ public final class JsonLinesReader extends TextReader {
     byte first = bytes[from];
     if (first == 'n') {
       vector.appendNull();
+    } else if (first == '[' && problemsOfLists[index] != null) {
+      throw new BadInputException(key + ": " + problemsOfLists[index]);
     } else if (first != '"') {
       append((first < '[' ? numberParsers : stringParsers)[index], bytes, from, to, vector);
     } else if (JsonValues.plainEnd(bytes, from + 1, to) == to - 1) {

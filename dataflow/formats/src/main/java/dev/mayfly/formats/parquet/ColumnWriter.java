@@ -1,79 +1,55 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.api.data.Decimals;
-import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Vector;
-import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import io.airlift.compress.snappy.SnappyCompressor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.DateType;
-import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.LogicalType;
-import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.StringType;
-import org.apache.parquet.format.TimeUnit;
-import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
-import org.jspecify.annotations.Nullable;
 
 /** Collects one column of a row group as snappy-compressed pages with checksums and statistics. */
 final class ColumnWriter {
   private static final int PAGE_BYTES = 256 << 10;
-  private static final int PAGE_ROWS = 32_768;
-  private static final int WIDE_DECIMAL_BYTES = 16;
-  private static final int LEVELS_OVERHEAD = 8;
+  private static final int PAGE_ENTRIES = 32_768;
+  static final int WIDE_DECIMAL_BYTES = 16;
 
   private final SchemaElement element;
   private final SnappyCompressor snappy;
-  private final BitSet nulls = new BitSet();
+  private final FieldWriter.Place place;
+  private final Levels definitions;
+  private final Levels repetitions;
   private ByteArrayOutputStream pages = new ByteArrayOutputStream();
   private ByteBuffer values = littleEndian(64);
   private DictionaryEncoder dictionary;
   private final Extremes ofFile;
   private Extremes extremes;
   private long storedBytes;
-  private int pageRows;
+  private long chunkEntries;
+  private int pageEntries;
+  private int pageValues;
   private int flagsInLastByte;
   private long uncompressedSize;
 
-  /** A table's column has a field. */
-  ColumnWriter(Column column, @Nullable StoredField field, SnappyCompressor snappy) {
-    this.element =
-        describe(column)
-            .setRepetition_type(
-                field != null && field.required()
-                    ? FieldRepetitionType.REQUIRED
-                    : FieldRepetitionType.OPTIONAL);
-    if (field != null) {
-      element.setField_id(field.id());
-      if (element.isSetType_length()) {
-        // Iceberg wants the fewest bytes that hold the precision and a sign.
-        element.setType_length(
-            BigInteger.TEN.pow(element.getPrecision()).bitLength() / Byte.SIZE + 1);
-      }
-    }
+  ColumnWriter(SchemaElement element, FieldWriter.Place place, SnappyCompressor snappy) {
+    this.element = element;
+    this.place = place;
+    this.definitions = new Levels(place.definition());
+    this.repetitions = new Levels(place.repetition());
     this.snappy = snappy;
     this.dictionary = newDictionary(element);
     this.extremes = new Extremes(element);
@@ -90,46 +66,8 @@ final class ColumnWriter {
         });
   }
 
-  private static SchemaElement describe(Column column) {
-    SchemaElement element = new SchemaElement(column.name());
-    int precision = column.type().precision();
-    int scale = column.type().scale();
-    return switch (column.type().kind()) {
-      case ARRAY, MAP, ROW ->
-          throw new BadInputException("Parquet output of " + column.type() + " is not supported");
-      case BOOLEAN -> element.setType(Type.BOOLEAN);
-      case INTEGER -> element.setType(Type.INT32);
-      case BIGINT -> element.setType(Type.INT64);
-      case DOUBLE -> element.setType(Type.DOUBLE);
-      case DECIMAL ->
-          (precision <= Decimals.LONG_DIGITS
-                  ? element.setType(precision <= 9 ? Type.INT32 : Type.INT64)
-                  : element.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(WIDE_DECIMAL_BYTES))
-              .setConverted_type(ConvertedType.DECIMAL)
-              .setPrecision(precision)
-              .setScale(scale)
-              .setLogicalType(LogicalType.DECIMAL(new DecimalType(scale, precision)));
-      case VARCHAR ->
-          element
-              .setType(Type.BYTE_ARRAY)
-              .setConverted_type(ConvertedType.UTF8)
-              .setLogicalType(LogicalType.STRING(new StringType()));
-      case DATE ->
-          element
-              .setType(Type.INT32)
-              .setConverted_type(ConvertedType.DATE)
-              .setLogicalType(LogicalType.DATE(new DateType()));
-      case TIMESTAMP ->
-          element
-              .setType(Type.INT64)
-              .setLogicalType(
-                  LogicalType.TIMESTAMP(
-                      new TimestampType(false, TimeUnit.MICROS(new MicroSeconds()))));
-    };
-  }
-
-  SchemaElement element() {
-    return element;
+  boolean isInNestedColumn() {
+    return place.path().size() > 1;
   }
 
   long bufferedBytes() {
@@ -143,15 +81,39 @@ final class ColumnWriter {
 
   void write(Vector vector, int rows) throws IOException {
     for (int row = 0; row < rows; row++) {
-      extremes.add(vector, row);
       if (vector.isNull(row)) {
-        nulls.set(pageRows);
+        addGap(0, 0);
       } else {
-        put(vector, row);
+        addValue(vector, row, 0);
       }
-      if (++pageRows == PAGE_ROWS || values.position() >= PAGE_BYTES) {
-        endPage();
-      }
+      endRow();
+    }
+  }
+
+  /** Adds a value that is not null. */
+  void addValue(Vector vector, int row, int repetition) {
+    extremes.add(vector, row);
+    put(vector, row);
+    pageValues++;
+    addLevels(place.definition(), repetition);
+  }
+
+  /** Adds the entry of a null or of an empty list, at or above the leaf. */
+  void addGap(int definition, int repetition) {
+    extremes.addNull();
+    addLevels(definition, repetition);
+  }
+
+  private void addLevels(int definition, int repetition) {
+    definitions.add(definition);
+    repetitions.add(repetition);
+    pageEntries++;
+  }
+
+  /** A page may end only here. */
+  void endRow() throws IOException {
+    if (pageEntries >= PAGE_ENTRIES || values.position() >= PAGE_BYTES) {
+      endPage();
     }
   }
 
@@ -178,29 +140,29 @@ final class ColumnWriter {
   }
 
   void endPage() throws IOException {
-    if (pageRows == 0) {
+    if (pageEntries == 0) {
       return;
     }
     ByteBuffer indexes =
         element.getType() == Type.BOOLEAN
             ? null
-            : dictionary.encode(
-                Bits.array(values), values.position(), pageRows - nulls.cardinality());
+            : dictionary.encode(Bits.array(values), values.position(), pageValues);
     ByteBuffer body = indexes == null ? values.flip() : indexes;
     Encoding encoding = indexes == null ? Encoding.PLAIN : Encoding.RLE_DICTIONARY;
-    ByteBuffer page = littleEndian(LEVELS_OVERHEAD + pageRows / 8 + 1 + body.remaining());
-    if (element.getRepetition_type() != FieldRepetitionType.REQUIRED) {
-      putDefinitionLevels(page);
-    }
+    ByteBuffer page =
+        littleEndian(repetitions.mostBytes() + definitions.mostBytes() + body.remaining());
+    repetitions.moveTo(page);
+    definitions.moveTo(page);
     writePage(
         new PageHeader(PageType.DATA_PAGE, 0, 0)
             .setData_page_header(
-                new DataPageHeader(pageRows, encoding, Encoding.RLE, Encoding.RLE)),
+                new DataPageHeader(pageEntries, encoding, Encoding.RLE, Encoding.RLE)),
         page.put(body).flip(),
         pages);
     values = values.capacity() > 4 * PAGE_BYTES ? littleEndian(PAGE_BYTES) : values.clear();
-    nulls.clear();
-    pageRows = 0;
+    chunkEntries += pageEntries;
+    pageEntries = 0;
+    pageValues = 0;
     flagsInLastByte = 0;
   }
 
@@ -223,19 +185,8 @@ final class ColumnWriter {
     out.write(compressed, 0, length);
   }
 
-  /** Writes their length and one run: of ones if nothing is null, and otherwise a bit a row. */
-  private void putDefinitionLevels(ByteBuffer page) {
-    int groups = Math.ceilDiv(pageRows, 8);
-    boolean anyNull = !nulls.isEmpty();
-    page.putInt(0);
-    Bits.putVarint(page, anyNull ? groups << 1 | 1 : pageRows << 1);
-    nulls.flip(0, pageRows);
-    page.put(anyNull ? Arrays.copyOf(nulls.toByteArray(), groups) : new byte[] {1});
-    page.putInt(0, page.position() - Integer.BYTES);
-  }
-
   /** Writes the collected rows as a column chunk that starts at an offset of the file. */
-  ColumnChunk endChunk(OutputStream out, long offset, long rows) throws IOException {
+  ColumnChunk endChunk(OutputStream out, long offset) throws IOException {
     endPage();
     boolean indexed = dictionary.size() > 0;
     ByteArrayOutputStream first = new ByteArrayOutputStream();
@@ -255,9 +206,9 @@ final class ColumnWriter {
                 indexed
                     ? List.of(Encoding.PLAIN, Encoding.RLE, Encoding.RLE_DICTIONARY)
                     : List.of(Encoding.PLAIN, Encoding.RLE),
-                List.of(element.getName()),
+                place.path(),
                 CompressionCodec.SNAPPY,
-                rows,
+                chunkEntries,
                 uncompressedSize,
                 (long) first.size() + pages.size(),
                 offset + first.size())
@@ -271,6 +222,7 @@ final class ColumnWriter {
     ofFile.add(extremes);
     extremes = new Extremes(element);
     uncompressedSize = 0;
+    chunkEntries = 0;
     return new ColumnChunk(0).setMeta_data(metadata);
   }
 

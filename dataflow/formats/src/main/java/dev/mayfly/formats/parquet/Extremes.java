@@ -31,11 +31,12 @@ final class Extremes {
     this.fixedLength = element.getType_length();
   }
 
+  void addNull() {
+    nulls++;
+  }
+
+  /** Takes a value that is not null. */
   void add(Vector vector, int row) {
-    if (vector.isNull(row)) {
-      nulls++;
-      return;
-    }
     if (physical == Type.BYTE_ARRAY) {
       int from = vector.offsets()[row];
       addText(vector.bytes(), from, Math.min(vector.offsets()[row + 1], from + LONGEST_TEXT + 1));

@@ -2,6 +2,7 @@ package dev.mayfly.formats.parquet;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.file.ColumnNames;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -58,7 +58,7 @@ record Footer(
       return element.getName();
     }
 
-    /** Whether it is read as JSON text. */
+    /** Whether it is a struct, a list, a map or a variant. */
     boolean isNested() {
       return !children.isEmpty() || isRepeated();
     }
@@ -168,8 +168,8 @@ record Footer(
         length + TRAILER);
   }
 
-  /** The place among its fields of each of these ids, or {@link ColumnNames#MISSING}. */
-  int[] withIds(int[] ids) {
+  /** The place among some fields of each of these ids, or {@link ColumnNames#MISSING}. */
+  static int[] withIds(List<Field> fields, List<StoredField> ids) {
     Map<Integer, Integer> places = new HashMap<>();
     for (int place = 0; place < fields.size(); place++) {
       SchemaElement element = fields.get(place).element();
@@ -178,7 +178,9 @@ record Footer(
       }
       places.put(element.getField_id(), place);
     }
-    return Arrays.stream(ids).map(id -> places.getOrDefault(id, ColumnNames.MISSING)).toArray();
+    return ids.stream()
+        .mapToInt(wanted -> places.getOrDefault(wanted.id(), ColumnNames.MISSING))
+        .toArray();
   }
 
   boolean hasRows() {

@@ -58,6 +58,12 @@ final class LeafCursor {
     rowsBegun += repetitions[next++] == 0 ? 1 : 0;
   }
 
+  /** Passes the next entry, and returns its place among the {@link #values}. */
+  int take() throws IOException {
+    pass();
+    return next - 1;
+  }
+
   void write(TextBuffer text, boolean asKey) throws IOException {
     require();
     if (asKey && !values.isNull(next)) {

@@ -1,12 +1,10 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.json.JsonValues;
 import dev.mayfly.formats.parquet.Footer.Field;
-import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.LastValue;
 import dev.mayfly.formats.value.TextBuffer;
 import java.io.IOException;
@@ -16,28 +14,19 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a struct, a list, a map or a variant as JSON text. Parquet stores each leaf of such a field
- * as a column of its own, with two levels for each value: how much of its path is defined, and at
- * which list it starts a new element. Only the leaves that the job's JSON paths can reach are read.
+ * Reads a struct, a list, a map or a variant as JSON text. Only the leaves that the job's JSON
+ * paths can reach are read.
  */
-final class NestedReader implements FieldReader {
+final class NestedReader extends AssemblingReader {
   static final List<JsonPath> EVERYTHING = List.of(new JsonPath(List.of()));
-
-  /** How many rows a batch may take without knowing anything of their size. */
-  private static final int UNSEEN_ROWS = 16;
 
   /** Writes the next value of part of the field, and moves its leaves past that. */
   interface Part {
     void write() throws IOException;
   }
 
-  /** Opens a leaf's column, to be read as a type. */
-  interface Leaves {
-    ColumnReader open(Field leaf, StoredType stored, Type type);
-  }
-
   private final Leaves readers;
-  private final List<LeafCursor> leaves = new ArrayList<>();
+
   private final LastValue target = new LastValue();
   private final TextBuffer text = new TextBuffer(target);
 
@@ -50,7 +39,6 @@ final class NestedReader implements FieldReader {
   private NestedShape shape;
 
   private boolean hasDocuments;
-  private int rowsAtOnce = UNSEEN_ROWS;
 
   /** With no paths, it reads the whole field. */
   NestedReader(Field field, List<JsonPath> paths, NestedShape shape, Leaves readers) {
@@ -199,69 +187,12 @@ final class NestedReader implements FieldReader {
     return leaves.getLast();
   }
 
-  LeafCursor[] leavesFrom(int from) {
-    return leaves.subList(from, leaves.size()).toArray(LeafCursor[]::new);
-  }
-
-  static void pass(LeafCursor[] own) throws IOException {
-    for (LeafCursor leaf : own) {
-      leaf.pass();
-    }
-  }
-
-  @Override
-  public List<ColumnReader> leaves() {
-    return leaves.stream().map(LeafCursor::column).toList();
-  }
-
-  @Override
-  public void startGroup() {
-    leaves.forEach(LeafCursor::startGroup);
-  }
-
-  @Override
-  public boolean skipTo(long row) throws IOException {
-    boolean there = true;
-    for (LeafCursor leaf : leaves) {
-      there = there && leaf.skipTo(row);
-    }
-    return there;
-  }
-
-  @Override
-  public int available() throws IOException {
-    // The last batch says little of this one, but a leaf's block bounds the rows that lie in it.
-    int rows = rowsAtOnce;
-    for (LeafCursor leaf : leaves) {
-      rows = Math.min(rows, leaf.rowsInBlock(rows) + UNSEEN_ROWS);
-    }
-    return rows;
-  }
-
-  @Override
-  public void read(int count, Vector out) throws IOException {
-    for (int row = 0; row < count; row++) {
-      try {
-        appendNext(out);
-      } catch (BadValueException e) {
-        // A leaf decodes a block ahead, so this is only the earliest row that can be at fault.
-        out.resize(row);
-        throw e;
-      }
-    }
-    rowsAtOnce = Batch.rowsThatFit(out.usedBytes(), count);
-  }
-
   /** Whether some leaf holds JSON or part of a variant, and not a value. */
   boolean hasDocuments() {
     return hasDocuments;
   }
 
-  List<LeafCursor> cursors() {
-    return leaves;
-  }
-
-  /** Appends the value at which the cursors stand. */
+  @Override
   void appendNext(Vector out) throws IOException {
     target.start(out);
     root.write();

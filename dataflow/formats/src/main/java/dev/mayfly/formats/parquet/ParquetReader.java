@@ -4,9 +4,11 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.RowFilter.Bounds;
 import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.TextUse;
 import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.Bookmark;
@@ -177,20 +179,23 @@ public final class ParquetReader implements RowReader {
   private void plan() throws IOException {
     Footer footer = chunks.footer();
     List<String> names = footer.fields().stream().map(field -> field.element().getName()).toList();
-    int[] ids = format.fieldIds();
+    List<StoredField> ids = format.fieldIds();
     int[] fields =
-        ids == null ? ColumnNames.match(names, format, "", this::error) : footer.withIds(ids);
+        ids == null
+            ? ColumnNames.match(names, format, "", this::error)
+            : Footer.withIds(footer.fields(), ids);
     int[] found = Arrays.stream(format.needed()).map(column -> fields[column]).toArray();
     for (int index = 0; index < found.length; index++) {
       Column column = format.declared().columns().get(format.needed()[index]);
-      if (ids != null && RowIdReader.reads(ids[format.needed()[index]])) {
-        columns.add(new RowIdReader(ids[format.needed()[index]], range.file().key(), this::cursor));
+      StoredField known = ids == null ? null : ids.get(format.needed()[index]);
+      if (known != null && RowIdReader.reads(known.id())) {
+        columns.add(new RowIdReader(known.id(), range.file().key(), this::cursor));
         continue;
       }
       // A file with no rows has whatever types its writer fell back on.
       boolean missing = found[index] == ColumnNames.MISSING || !footer.hasRows();
       FieldReader reader =
-          missing ? null : reader(footer.fields().get(found[index]), column, footer);
+          missing ? null : reader(footer.fields().get(found[index]), column, known, footer);
       columns.add(reader);
       leaves.addAll(reader == null ? List.of() : reader.leaves());
     }
@@ -246,30 +251,39 @@ public final class ParquetReader implements RowReader {
     return Bounds.UNKNOWN;
   }
 
-  private FieldReader reader(Field field, Column column, Footer footer) {
+  private FieldReader reader(Field field, Column column, @Nullable StoredField ids, Footer footer) {
     if (!field.isNested()) {
       return leafReader(field, StoredType.of(field.element()), column, footer);
     }
-    if (!column.type().equals(Type.VARCHAR)) {
-      throw error(
-          "column %s is nested. Declare it VARCHAR, to read it as JSON.".formatted(column.name()));
-    }
     List<JsonPath> paths = format.jsonPaths().getOrDefault(column.name(), List.of());
+    AssemblingReader.Leaves leafReaders =
+        (leaf, stored, type) ->
+            leafReader(leaf, stored, new Column(column.name() + "." + leaf.name(), type), footer);
+    if (column.type().isNested()) {
+      return TypedReader.open(
+          field,
+          new TypedReader.Wanted(column, paths.isEmpty() ? NestedReader.EVERYTHING : paths, ids),
+          format.options(),
+          leafReaders,
+          this::error);
+    } else if (!column.type().equals(Type.VARCHAR)) {
+      throw error(
+          "column %s is nested. Declare it VARCHAR, to read it as JSON, or as an ARRAY, a MAP or a ROW."
+              .formatted(column.name()));
+    }
     List<JsonPath> parts = paths.stream().filter(path -> !path.steps().isEmpty()).toList();
     NestedShape shape = format.shapes().getOrDefault(column.name(), new NestedShape());
     Optional<String> missed = shape.missedBy(NestedShape.lookedAt(paths), field);
     if (missed.isPresent()) {
       throw error("column " + column.name() + " " + missed.get());
     }
+    String problem =
+        TextUse.problem(column, field.isList() || field.isRepeated(), format.options());
+    if (problem != null) {
+      throw error(problem);
+    }
     boolean whole = paths.isEmpty() || parts.size() < paths.size();
-    NestedReader reader =
-        new NestedReader(
-            field,
-            whole ? List.of() : parts,
-            shape,
-            (leaf, stored, type) ->
-                leafReader(
-                    leaf, stored, new Column(column.name() + "." + leaf.name(), type), footer));
+    NestedReader reader = new NestedReader(field, whole ? List.of() : parts, shape, leafReaders);
     return whole ? reader : StructReader.replacing(reader, field);
   }
 

@@ -32,6 +32,8 @@ public final class ParquetWriter implements BatchWriter {
 
   private final OutputStream out;
   private final long groupBytes;
+  private final List<FieldWriter> writers = new ArrayList<>();
+  private final List<SchemaElement> elements = new ArrayList<>();
   private final List<ColumnWriter> columns = new ArrayList<>();
   private final List<RowGroup> groups = new ArrayList<>();
   private long offset = Footer.MAGIC.length();
@@ -44,10 +46,11 @@ public final class ParquetWriter implements BatchWriter {
     out.write(Footer.MAGIC.getBytes(US_ASCII));
     this.out = out;
     this.groupBytes = groupBytes;
-    SnappyCompressor snappy = new SnappyCompressor();
+    elements.add(new SchemaElement("schema").setNum_children(schema.size()));
+    FieldWriter.Layout layout = new FieldWriter.Layout(elements, columns, new SnappyCompressor());
     for (Schema.Column column : schema.columns()) {
-      columns.add(
-          new ColumnWriter(column, fields == null ? null : fields.get(columns.size()), snappy));
+      StoredField ids = fields == null ? null : fields.get(writers.size());
+      writers.add(new FieldWriter(column, ids, false, FieldWriter.Place.ROOT, layout));
     }
   }
 
@@ -68,9 +71,12 @@ public final class ParquetWriter implements BatchWriter {
     return new ParquetWriter(schema, fields, out, groupBytes);
   }
 
-  /** Once it is finished, what its columns hold. */
+  /** Once it is finished, what its columns that are not nested hold. */
   public List<ColumnMetrics> metrics() {
-    return columns.stream().map(ColumnWriter::metrics).toList();
+    return columns.stream()
+        .filter(column -> !column.isInNestedColumn())
+        .map(ColumnWriter::metrics)
+        .toList();
   }
 
   /** Where each row group starts. */
@@ -82,10 +88,12 @@ public final class ParquetWriter implements BatchWriter {
   public void write(Batch batch) throws IOException {
     long buffered = 0;
     long raw = 0;
-    for (int index = 0; index < columns.size(); index++) {
-      columns.get(index).write(batch.column(index), batch.size());
-      buffered += columns.get(index).bufferedBytes();
-      raw += columns.get(index).rawBytes();
+    for (int index = 0; index < writers.size(); index++) {
+      writers.get(index).write(batch.column(index), batch.size());
+    }
+    for (ColumnWriter column : columns) {
+      buffered += column.bufferedBytes();
+      raw += column.rawBytes();
     }
     rows += batch.size();
     groupRows += batch.size();
@@ -105,7 +113,7 @@ public final class ParquetWriter implements BatchWriter {
     long uncompressed = 0;
     List<ColumnChunk> chunks = new ArrayList<>();
     for (ColumnWriter column : columns) {
-      ColumnChunk chunk = column.endChunk(out, offset, groupRows);
+      ColumnChunk chunk = column.endChunk(out, offset);
       chunks.add(chunk);
       offset += chunk.getMeta_data().getTotal_compressed_size();
       uncompressed += chunk.getMeta_data().getTotal_uncompressed_size();
@@ -127,14 +135,10 @@ public final class ParquetWriter implements BatchWriter {
     if (groupRows > 0) {
       endGroup();
     }
-    List<SchemaElement> schema = new ArrayList<>();
-    schema.add(new SchemaElement("schema").setNum_children(columns.size()));
-    for (ColumnWriter column : columns) {
-      schema.add(column.element());
-    }
+
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     Util.writeFileMetaData(
-        new FileMetaData(1, schema, rows, groups)
+        new FileMetaData(1, elements, rows, groups)
             .setColumn_orders(
                 Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
             .setCreated_by("mayfly version 0.5.0 (build 0)"),

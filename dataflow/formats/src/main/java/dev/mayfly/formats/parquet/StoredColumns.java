@@ -86,12 +86,12 @@ public final class StoredColumns {
   private static Column column(Field field, Footer footer, Predicate<Field> hasValues) {
     SchemaElement element = field.element();
     if (field.isNested() || !element.isSetType()) {
-      return new Column(element.getName(), Type.VARCHAR, footer.hasRows());
+      return new Column(element.getName(), NestedTypes.of(field), footer.hasRows());
     }
     return new Column(element.getName(), type(element), hasValues.test(field));
   }
 
-  private static Type type(SchemaElement element) {
+  static Type type(SchemaElement element) {
     StoredType stored = StoredType.of(element);
     boolean narrow = element.getType() == org.apache.parquet.format.Type.INT32;
     int precision =

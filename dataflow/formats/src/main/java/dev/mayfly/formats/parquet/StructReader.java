@@ -1,6 +1,5 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.json.JsonPath;
@@ -9,23 +8,19 @@ import dev.mayfly.formats.json.StoredFields;
 import dev.mayfly.formats.parquet.Footer.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads some fields of a struct, none of them inside a list or a map. Each then has one entry for
- * each row, as a flat column does, so JSON text is written only if something asks for it.
- */
-final class StructReader implements FieldReader, StoredFields {
-  private static final int[] EVERY_ROW = IntStream.range(0, Batch.ROWS).toArray();
+/** Reads some fields of a struct for JSON text, which is written only if something asks for it. */
+final class StructReader implements StoredFields {
 
   private final Field struct;
   private final NestedReader writer;
+  private final TypedPart whole;
   private final List<LeafCursor> cursors;
 
   private StructReader(Field struct, NestedReader writer) {
+    this.whole = new TypedPart.Json(writer);
     this.struct = struct;
     this.writer = writer;
     this.cursors = writer.cursors();
@@ -35,53 +30,14 @@ final class StructReader implements FieldReader, StoredFields {
    * Takes the place of a reader of some paths, unless one of its leaves repeats or holds documents.
    */
   static FieldReader replacing(NestedReader reader, Field field) {
-    boolean flat = reader.leaves().stream().allMatch(leaf -> leaf.field().repetition() == 0);
-    return flat && !reader.hasDocuments() ? new StructReader(field, reader) : reader;
-  }
-
-  @Override
-  public List<ColumnReader> leaves() {
-    return writer.leaves();
-  }
-
-  @Override
-  public boolean skipTo(long row) throws IOException {
-    boolean there = true;
-    for (LeafCursor cursor : cursors) {
-      there = there && cursor.column().skipTo(row);
-    }
-    return there;
-  }
-
-  @Override
-  public int available() throws IOException {
-    int rows = Batch.ROWS;
-    for (LeafCursor cursor : cursors) {
-      rows = Math.min(rows, cursor.column().available());
-    }
-    return rows;
-  }
-
-  @Override
-  public void read(int count, Vector out) {
-    for (LeafCursor cursor : cursors) {
-      cursor.load(count);
-    }
-    out.pick(this, EVERY_ROW, count);
+    return reader.isFlat() && !reader.hasDocuments()
+        ? new FlatLeavesReader(reader.cursors(), new StructReader(field, reader))
+        : reader;
   }
 
   @Override
   public void appendTo(Vector out, int[] rows, int count) {
-    try {
-      for (int index = 0; index < count; index++) {
-        for (LeafCursor cursor : cursors) {
-          cursor.moveTo(rows[index]);
-        }
-        writer.appendNext(out);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    whole.appendTo(out, rows, count);
   }
 
   @Override
@@ -91,13 +47,8 @@ final class StructReader implements FieldReader, StoredFields {
       return false;
     }
     Vector values = leaf.values();
-    if (values.isText()
-        && values.source() == null
-        && Arrays.equals(rows, 0, count, EVERY_ROW, 0, values.size())) {
-      out.appendRange(values, 0, count);
-      return true;
-    } else if (values.isText()) {
-      out.pickRows(values, rows, count);
+    if (values.isText()) {
+      FlatLeavesReader.fill(out, values, rows, count);
       return true;
     }
     boolean fractions = values.type().equals(Type.DOUBLE) || values.type().scale() > 0;

@@ -6,6 +6,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.ValueParser;
+import dev.mayfly.operators.nested.NestedCasts;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
@@ -38,6 +39,8 @@ public final class Casts {
   public static ScalarFunction.OfRow ofRow(Type from, Type to) {
     if (from.equals(to)) {
       return (in, row, out) -> out.appendFrom(in[0], row);
+    } else if (from.isNested() || to.isNested()) {
+      return NestedCasts.ofRow(from, to);
     } else if (to.equals(Type.VARCHAR)) {
       return (in, row, out) -> out.appendString(format(in[0], row));
     } else if (from.equals(Type.VARCHAR)) {

@@ -20,6 +20,11 @@ public final class Comparing implements ScalarFunction {
     answers = answers(comparison);
   }
 
+  /** Whether a comparison tells less from greater. */
+  public static boolean orders(Expr.Comparison comparison) {
+    return holds(comparison, -1) != holds(comparison, 1);
+  }
+
   private static int answers(Expr.Comparison comparison) {
     return switch (comparison) {
       case EQUAL, NOT_DISTINCT -> 0b010;
@@ -34,7 +39,9 @@ public final class Comparing implements ScalarFunction {
   /** Whether a condition only compares columns and constants, which is cheap and can't fail. */
   public static boolean isPlain(Expr expr) {
     if (expr instanceof Expr.Compare compare) {
-      return isPlain(compare.left()) && isPlain(compare.right());
+      return !compare.left().type().isNested()
+          && isPlain(compare.left())
+          && isPlain(compare.right());
     }
     return expr instanceof Expr.Column
         || expr instanceof Expr.Literal

@@ -5,6 +5,8 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.operators.function.GenericFunctions;
+import dev.mayfly.operators.nested.LambdaCall;
+import dev.mayfly.operators.nested.NestedComparison;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -57,7 +59,10 @@ public interface Evaluator {
     } else if (expr instanceof Expr.Arithmetic e) {
       return Application.of(new Arithmetic(e), List.of(e.left(), e.right()), e.type());
     } else if (expr instanceof Expr.Compare e) {
-      return Application.of(new Comparing(e.comparison()), List.of(e.left(), e.right()), e.type());
+      return Application.of(
+          NestedComparison.isNeededBy(e) ? NestedComparison.bind(e) : new Comparing(e.comparison()),
+          List.of(e.left(), e.right()),
+          e.type());
     } else if (expr instanceof Expr.Logic logic) {
       Evaluator membership = Membership.of(logic);
       return membership == null ? new Logic(logic) : membership;
@@ -75,6 +80,12 @@ public interface Evaluator {
     if (call.name().equals(GenericFunctions.COALESCE)
         || call.name().equals(GenericFunctions.NULL_IF)) {
       return new Conditionals.OnValue(call);
+    }
+    if (call.name().startsWith(LambdaCall.PREFIX)) {
+      return new LambdaCall(call);
+    }
+    if (AnyValue.isMark(call)) {
+      return of(call.arguments().getFirst());
     }
     if (Attempts.catches(call)) {
       return Attempts.catching(call);

@@ -50,6 +50,7 @@ final class Membership implements ScalarFunction {
     Type type = constants.type();
     if (literal.value() == null
         || type.equals(Type.DOUBLE)
+        || type.isNested()
         || literal.type().scale() != type.scale()) {
       return false;
     }

@@ -3,12 +3,14 @@ package dev.mayfly.operators.function;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.expression.Assignments;
 import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Casts;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Numbers;
 import dev.mayfly.operators.expression.ScalarFunction;
+import dev.mayfly.operators.nested.NestedFunction;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Set;
@@ -49,12 +51,18 @@ public final class GenericFunctions {
       case "unpack pair" -> ScalarFunction.strict(Pairs::unpack);
       case "try_cast" -> tryCast(Casts.ofRow(call.arguments().getFirst().type(), call.type()));
       case TRY_QUOTIENT -> ScalarFunction.strict(GenericFunctions::tryQuotient);
-      default -> null;
+      default ->
+          call.name().startsWith(NestedFunction.PREFIX)
+              ? NestedFunction.named(call.name()).bind(call)
+              : null;
     };
   }
 
   /** Whether one of these succeeds on any arguments. */
   public static boolean cannotFail(String name) {
+    if (name.startsWith(NestedFunction.PREFIX)) {
+      return !NestedFunction.named(name).mayFail();
+    }
     return Set.of(
             "greatest",
             "least",
@@ -62,6 +70,8 @@ public final class GenericFunctions {
             "try_cast",
             "pack pair",
             "high bits",
+            AnyValue.CANDIDATE,
+            AnyValue.CHOSEN,
             COALESCE,
             NULL_IF)
         .contains(name);

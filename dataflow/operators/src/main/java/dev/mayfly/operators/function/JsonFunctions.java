@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.json.JsonChecker;
 import dev.mayfly.formats.json.JsonExtractor;
 import dev.mayfly.formats.json.JsonPath;
@@ -32,6 +33,9 @@ public final class JsonFunctions {
   /** The same for a cast to BOOLEAN, which reads any number but zero as true. */
   public static final String AS_FLAG = "json as flag";
 
+  /** Its text, which must be JSON from start to end. */
+  public static final String CHECKED = "checked json";
+
   private final boolean plain;
   private byte[] path = {};
   private @Nullable JsonExtractor extractor;
@@ -53,6 +57,7 @@ public final class JsonFunctions {
           Definition.of(Type.BIGINT, List.of(VARCHAR, VARCHAR), new JsonFunctions(false)::count)
               .failing();
       case "json_valid" -> validity(new JsonChecker());
+      case CHECKED -> checked(new JsonChecker());
       case CONTENT -> content(_ -> null);
       case AS_NUMBER -> content(JsonFunctions::asNumber);
       case AS_FLAG -> content(JsonFunctions::asFlag);
@@ -65,6 +70,20 @@ public final class JsonFunctions {
         Type.BOOLEAN,
         List.of(VARCHAR),
         (in, row, out) -> out.appendLong(checker.isValid(in[0], row) ? 1 : 0));
+  }
+
+  private static Definition checked(JsonChecker checker) {
+    return Definition.of(
+            VARCHAR,
+            List.of(VARCHAR),
+            (in, row, out) -> {
+              if (!checker.isValid(in[0], row)) {
+                throw new ArithmeticException(
+                    ColumnNames.quote(in[0].getString(row)) + " is not valid JSON");
+              }
+              out.appendFrom(in[0], row);
+            })
+        .failing();
   }
 
   /** The conversion respells some JSON values for a cast, and gives null for the others. */

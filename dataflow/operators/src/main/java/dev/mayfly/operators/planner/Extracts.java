@@ -6,13 +6,22 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.nested.NestedFunction;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** Knows the expressions that take a small value out of one column of text. */
+/** Knows the expressions that take a small value out of one column of text or of nested values. */
 final class Extracts {
   private static final Pattern TAKES_A_PART =
       Pattern.compile("json_.*|url_extract_.*|regexp_extract|split_part");
+
+  private static final List<NestedFunction> MEMBERS =
+      List.of(
+          NestedFunction.FIELD,
+          NestedFunction.SUBSCRIPT,
+          NestedFunction.ELEMENT_AT,
+          NestedFunction.CARDINALITY,
+          NestedFunction.CONTAINS);
 
   private Extracts() {}
 
@@ -30,19 +39,24 @@ final class Extracts {
 
   private static boolean readsOnlyText(Expr expr) {
     return expr instanceof Expr.Column
-        ? expr.type().equals(Type.VARCHAR)
+        ? mayBeLarge(expr)
         : Exprs.children(expr).stream().allMatch(Extracts::readsOnlyText);
   }
 
+  private static boolean mayBeLarge(Expr expr) {
+    return expr.type().equals(Type.VARCHAR) || expr.type().isNested();
+  }
+
   private static boolean isSmall(Expr expr) {
-    return !expr.type().equals(Type.VARCHAR)
+    return !mayBeLarge(expr)
         || isPart(expr)
         || (!(expr instanceof Expr.Column)
             && Exprs.children(expr).stream().allMatch(Extracts::isSmall));
   }
 
   private static boolean isPart(Expr expr) {
-    return expr instanceof Expr.Call call && TAKES_A_PART.matcher(call.name()).matches();
+    return (expr instanceof Expr.Call call && TAKES_A_PART.matcher(call.name()).matches())
+        || MEMBERS.stream().anyMatch(function -> function.isCalledBy(expr));
   }
 
   private static boolean takesAPart(Expr expr) {

@@ -66,8 +66,10 @@ final class Joins {
   }
 
   Flow compile(Plan.Join join, Consumer consumer, BiFunction<Plan, Consumer, Flow> inputs) {
-    List<Expr> leftExprs = join.keys().stream().map(key -> Plans.asKey(key.left())).toList();
-    List<Expr> rightExprs = join.keys().stream().map(key -> Plans.asKey(key.right())).toList();
+    List<Expr> leftExprs =
+        join.keys().stream().map(key -> Plans.asKey(key.left(), key.nullSafe())).toList();
+    List<Expr> rightExprs =
+        join.keys().stream().map(key -> Plans.asKey(key.right(), key.nullSafe())).toList();
     // The right goes first, so that the right sides of a chain of joins are measured together.
     Flow right = inputs.apply(join.right(), Consumer.SENDS);
     List<Integer> rightKeys = right.addColumns(rightExprs);

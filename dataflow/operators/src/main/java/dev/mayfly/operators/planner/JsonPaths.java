@@ -1,22 +1,25 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.function.JsonFunctions;
+import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Finds the columns that a job reads only through JSON paths, and tells their scans. Parquet can
- * then leave the rest of a nested value unread. A scan is given the path {@code $} if the whole
- * value is needed too, and no paths at all if some step may look at any part of it.
+ * Finds the columns that a job reads only through fields and JSON paths, and tells their scans.
+ * Parquet can then leave the rest of a nested value unread. A scan is given the path {@code $} if
+ * the whole value is needed too, and no paths at all if some step may look at any part of it.
  */
 final class JsonPaths {
   private static final String WHOLE = "$";
@@ -24,19 +27,48 @@ final class JsonPaths {
   /** The use of a value that is needed whole, but that no JSON function can look into. */
   private static final String UNOPENED = "$ unopened";
 
+  /** A reader takes any index for all elements of a list, or all values of a map. */
+  private static final String ANY_ELEMENT = "[0]";
+
   /** The paths that are read, for each column of a plan. */
   private final List<Set<String>> uses = new ArrayList<>();
 
-  private JsonPaths(Plan plan) {
+  /** What all readers of each shared step use of it. */
+  private final Map<Plan, JsonPaths> shared;
+
+  private JsonPaths(Plan plan, Map<Plan, JsonPaths> shared) {
+    this.shared = shared;
     plan.schema().columns().forEach(_ -> uses.add(new TreeSet<>()));
   }
 
   static Plan apply(Plan plan) {
-    return apply(plan, UNOPENED);
+    JsonPaths root = new JsonPaths(plan, new HashMap<>());
+    Plan top = root.apply(plan, UNOPENED);
+    // Each comes after those that it reads.
+    List<Plan> steps =
+        Plans.steps(plan).stream().filter(Plan.Shared.class::isInstance).distinct().toList();
+    Map<Plan, Plan> pieces = new HashMap<>();
+    for (Plan step : steps.reversed()) {
+      pieces.put(step, root.ofShared(step).applyTo(((Plan.Shared) step).input()));
+    }
+    for (Plan step : steps) {
+      pieces.put(step, new Plan.Shared(relink(Objects.requireNonNull(pieces.get(step)), pieces)));
+    }
+    return relink(top, pieces);
   }
 
-  private static Plan apply(Plan plan, String use) {
-    JsonPaths all = new JsonPaths(plan);
+  private static Plan relink(Plan plan, Map<Plan, Plan> steps) {
+    return plan instanceof Plan.Shared
+        ? Objects.requireNonNull(steps.get(plan))
+        : Plans.mapInputs(plan, input -> relink(input, steps));
+  }
+
+  private JsonPaths ofShared(Plan step) {
+    return shared.computeIfAbsent(step, _ -> new JsonPaths(step, shared));
+  }
+
+  private Plan apply(Plan plan, String use) {
+    JsonPaths all = new JsonPaths(plan, shared);
     all.uses.forEach(paths -> paths.add(use));
     return all.applyTo(plan);
   }
@@ -61,18 +93,20 @@ final class JsonPaths {
       }
       case Plan.UnionAll union -> Plans.mapInputs(union, input -> part(input, 0).applyTo(input));
       case Plan.Project project -> {
-        JsonPaths below = new JsonPaths(project.input());
+        JsonPaths below = new JsonPaths(project.input(), shared);
         for (int index = 0; index < uses.size(); index++) {
-          if (project.exprs().get(index) instanceof Expr.Column column) {
-            below.uses.get(column.index()).addAll(uses.get(index));
+          Expr expr = project.exprs().get(index);
+          if (expr instanceof Expr.Column
+              || (expr.type().isNested() && !uses.get(index).isEmpty())) {
+            uses.get(index).forEach(use -> below.note(expr, use));
           } else {
-            below.note(project.exprs().get(index));
+            below.note(expr);
           }
         }
         yield Plans.mapInputs(project, below::applyTo);
       }
       case Plan.Aggregate aggregate -> {
-        JsonPaths below = new JsonPaths(aggregate.input());
+        JsonPaths below = new JsonPaths(aggregate.input(), shared);
         aggregate.keys().forEach(below::note);
         for (Aggregation each : aggregate.aggregations()) {
           below.note(each.argument(), each.function().counts() ? UNOPENED : WHOLE);
@@ -81,10 +115,22 @@ final class JsonPaths {
       }
       case Plan.Unnest unnest -> {
         JsonPaths below = part(unnest.input(), 0);
-        below.uses.getFirst().add(WHOLE);
+        Set<String> ofMembers = Set.copyOf(below.uses.getFirst());
+        below.uses.getFirst().clear();
+        if (unnest.input().schema().type(0).isNested() && !ofMembers.isEmpty()) {
+          ofMembers.forEach(use -> below.uses.getFirst().add(through(ANY_ELEMENT, use)));
+        } else {
+          below.uses.getFirst().add(WHOLE);
+        }
         yield Plans.mapInputs(unnest, below::applyTo);
       }
       case Plan.Join join -> join(join);
+      case Plan.Shared step -> {
+        for (int column = 0; column < uses.size(); column++) {
+          ofShared(step).uses.get(column).addAll(uses.get(column));
+        }
+        yield step;
+      }
       case Plan.Sort sort -> {
         uses.forEach(paths -> paths.add(UNOPENED));
         yield Plans.mapInputs(sort, this::applyTo);
@@ -116,11 +162,16 @@ final class JsonPaths {
 
   /** A copy of the uses of an input whose columns start at an index. */
   private JsonPaths part(Plan input, int from) {
-    JsonPaths part = new JsonPaths(input);
+    JsonPaths part = new JsonPaths(input, shared);
     for (int column = 0; column < part.uses.size(); column++) {
       part.uses.get(column).addAll(uses.get(from + column));
     }
     return part;
+  }
+
+  /** The use of a value, given that of one of its members and the step to it. */
+  private static String through(String step, String use) {
+    return WHOLE + step + (use.startsWith(WHOLE) && !use.equals(UNOPENED) ? use.substring(1) : "");
   }
 
   private void note(Expr expr) {
@@ -131,13 +182,27 @@ final class JsonPaths {
     if (expr instanceof Expr.Column column) {
       uses.get(column.index()).add(useOfAColumn);
     } else if (expr instanceof Expr.IsNull test) {
-      note(test.operand(), UNOPENED);
+      // An index leads to no field of a row, so this reads only enough to tell where it is null.
+      note(
+          test.operand(),
+          test.operand().type().kind() == Type.Kind.ROW ? WHOLE + ANY_ELEMENT : UNOPENED);
+    } else if (NestedFunction.FIELD.isCalledBy(expr)
+        && Exprs.children(expr).getLast() instanceof Expr.Literal(Integer index, Type _)) {
+      Expr row = Exprs.children(expr).getFirst();
+      String name = row.type().storedName(index);
+      note(row, name.contains("\"") ? WHOLE : through(".\"" + name + '"', useOfAColumn));
+    } else if (NestedFunction.SUBSCRIPT.isCalledBy(expr)
+        || NestedFunction.ELEMENT_AT.isCalledBy(expr)) {
+      note(Exprs.children(expr).getFirst(), through(ANY_ELEMENT, useOfAColumn));
+      note(Exprs.children(expr).getLast());
+    } else if (NestedFunction.JSON_TEXT.isCalledBy(expr)
+        && Exprs.children(expr).getFirst().type().isNested()) {
+      note(Exprs.children(expr).getFirst(), useOfAColumn);
     } else if (expr instanceof Expr.Call call
         && JsonFunctions.takesAPath(call)
-        && call.arguments().getFirst() instanceof Expr.Column column
         && call.arguments().getLast() instanceof Expr.Literal literal
         && literal.value() instanceof String path) {
-      uses.get(column.index()).add(path);
+      note(call.arguments().getFirst(), path);
     } else {
       Exprs.children(expr).forEach(this::note);
     }

@@ -9,9 +9,12 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.WindowCall;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.function.GenericFunctions;
 import dev.mayfly.operators.function.JsonFunctions;
+import dev.mayfly.operators.nested.LambdaCall;
+import dev.mayfly.operators.nested.NestedFunction;
 import dev.mayfly.operators.scalar.Scalars;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +47,8 @@ public final class JsonTyping {
 
   private static final Set<Expr.Comparison> EQUALITIES =
       Set.of(Expr.Comparison.EQUAL, Expr.Comparison.NOT_EQUAL, Expr.Comparison.NOT_DISTINCT);
+
+  private static final Set<String> CHOICES = Set.of("greatest", "least", GenericFunctions.COALESCE);
 
   private final IdentityHashMap<Plan, List<Json>> known = new IdentityHashMap<>();
 
@@ -81,8 +86,75 @@ public final class JsonTyping {
                   .toList(),
               rewrite(p.condition(), concat(columns(p.left()), columns(p.right()))),
               p.strategy());
+      case Plan.UnionAll p -> alike(p);
       default -> plan;
     };
+  }
+
+  /** Text that is united with JSON must be JSON, or one value would have two spellings. */
+  private Plan alike(Plan.UnionAll union) {
+    List<Json> all = columns(union);
+    return !all.contains(Json.SOME)
+        ? union
+        : Plans.mapInputs(
+            union,
+            input ->
+                new Plan.Project(
+                    input,
+                    IntStream.range(0, all.size())
+                        .mapToObj(
+                            at ->
+                                beside(
+                                    all.get(at),
+                                    Exprs.column(input.schema(), at),
+                                    columns(input).get(at)))
+                        .toList(),
+                    Plans.names(input.schema())));
+  }
+
+  /** Likewise among the values that an expression chooses from. */
+  private static Expr alike(Expr expr, List<Json> columns) {
+    List<Expr> choices =
+        switch (expr) {
+          case Expr.Case choice -> List.of(choice.then(), choice.otherwise());
+          case Expr.Call call when CHOICES.contains(call.name()) -> call.arguments();
+          default -> List.of();
+        };
+    if (choices.stream().noneMatch(each -> of(each, columns).any())) {
+      return expr;
+    }
+    return Exprs.mapChildren(
+        expr, each -> choices.contains(each) ? beside(Json.ALL, each, of(each, columns)) : each);
+  }
+
+  /**
+   * Follows JSON into a lambda. It can't be followed into a nested value, and so may not go there.
+   */
+  private static Expr intoNested(Expr.Call call, List<Json> columns) {
+    List<Expr> operands = new ArrayList<>(call.arguments());
+    for (int at = 0; at < operands.size(); at++) {
+      Json member =
+          NestedFunction.MAKE.isCalledBy(call)
+                  || (at > 0 && call.name().startsWith(NestedFunction.PREFIX))
+              ? of(operands.get(at), columns)
+              : Json.NONE;
+      if (operands.get(at) instanceof Expr.Lambda(List<Type> parameters, Expr body)) {
+        List<Json> inside =
+            concat(
+                Collections.nCopies(parameters.size(), Json.NONE),
+                operands.stream().skip(at + 1L).map(each -> of(each, columns)).toList());
+        operands.set(at, new Expr.Lambda(parameters, rewrite(body, inside)));
+        member = of(body, inside);
+      }
+      if (member.any()) {
+        throw new BadInputException(
+            "json_extract and -> give JSON, which an array, a map or a row cannot hold. Use ->>, or"
+                + " cast it");
+      }
+    }
+    boolean isJsonAlready =
+        NestedFunction.JSON_TEXT.isCalledBy(call) && of(operands.getFirst(), columns).any();
+    return isJsonAlready ? operands.getFirst() : new Expr.Call(call.name(), operands, call.type());
   }
 
   private static Plan.JoinKey rewrite(Plan.JoinKey key, List<Json> left, List<Json> right) {
@@ -99,7 +171,12 @@ public final class JsonTyping {
   }
 
   private static Expr rewrite(Expr given, List<Json> columns) {
-    Expr expr = Exprs.mapChildren(given, child -> rewrite(child, columns));
+    Expr expr = alike(Exprs.mapChildren(given, child -> rewrite(child, columns)), columns);
+    if (expr instanceof Expr.Call call
+        && (call.name().startsWith(NestedFunction.PREFIX)
+            || call.name().startsWith(LambdaCall.PREFIX))) {
+      return intoNested(call, columns);
+    }
     if (expr instanceof Expr.Compare(var comparison, Expr left, Expr right)) {
       Json first = of(left, columns);
       Json second = of(right, columns);
@@ -173,7 +250,7 @@ public final class JsonTyping {
     if (text instanceof Expr.Literal literal
         && !Scalars.apply("json_valid", literal).equals(Exprs.TRUE)) {
       throw new BadInputException(
-          "json_extract and -> give JSON, which '%s' is not. To compare with plain text, use json_extract_string or ->>"
+          "json_extract and -> give JSON, which '%s' is not. To compare or mix it with plain text, use json_extract_string or ->>"
               .formatted(literal.value()));
     }
     return json;
@@ -192,6 +269,8 @@ public final class JsonTyping {
             case JsonFunctions.EXTRACT -> Json.ALL;
             case "only value",
                 "unpack pair",
+                AnyValue.CANDIDATE,
+                AnyValue.CHOSEN,
                 GenericFunctions.NULL_IF,
                 Attempts.OR_NULL,
                 Attempts.RESULT ->

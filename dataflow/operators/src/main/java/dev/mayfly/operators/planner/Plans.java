@@ -8,6 +8,8 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Functions;
+import dev.mayfly.operators.nested.NestedComparison;
+import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -142,10 +144,7 @@ public final class Plans {
   }
 
   static List<SortKey> renumber(List<SortKey> keys, IntUnaryOperator change) {
-    return keys.stream()
-        .map(
-            key -> new SortKey(change.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
-        .toList();
+    return keys.stream().map(key -> key.of(change.applyAsInt(key.column()))).toList();
   }
 
   /** Whether an expression reads only columns in {@code [from, to)}. */
@@ -165,6 +164,13 @@ public final class Plans {
     return key.type().equals(Type.DOUBLE)
         ? Exprs.arithmetic(Expr.Operator.ADD, key, Exprs.literal(0.0))
         : key;
+  }
+
+  /** The same for one side of a join's key. A nested value with a null in it equals nothing. */
+  static Expr asKey(Expr side, boolean nullSafe) {
+    return side.type().isNested() && !nullSafe
+        ? NestedFunction.UNLESS_IT_HAS_NULL.call(side.type(), side)
+        : asKey(side);
   }
 
   /** The columns that the expressions are, or none unless all are plain columns. */
@@ -202,6 +208,7 @@ public final class Plans {
         switch (expr) {
           case Expr.Arithmetic arithmetic -> arithmeticCannotFail(arithmetic);
           case Expr.Cast cast -> widens(cast.operand().type(), cast.type());
+          case Expr.Compare compare -> !NestedComparison.mayFail(compare);
           case Expr.Call call -> Functions.cannotFail(call);
           default -> true;
         };

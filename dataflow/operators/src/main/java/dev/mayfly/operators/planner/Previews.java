@@ -64,7 +64,9 @@ final class Previews {
                   join.keys().stream().flatMap(key -> Stream.of(key.left(), key.right())));
           default -> Stream.empty();
         };
-    looksIntoJson |= step instanceof Plan.Unnest || exprs.anyMatch(Previews::takesAPath);
+    looksIntoJson |=
+        (step instanceof Plan.Unnest unnest && !unnest.input().schema().type(0).isNested())
+            || exprs.anyMatch(Previews::takesAPath);
   }
 
   private static boolean takesAPath(Expr expr) {

@@ -19,7 +19,8 @@ final class Rewrites {
   }
 
   Plan apply(Plan written) {
-    Plan typed = JsonTyping.apply(Plans.byPieces(Repeats.apply(written), listings::start));
+    Plan typed =
+        JsonTyping.apply(TextUses.apply(Plans.byPieces(Repeats.apply(written), listings::start)));
     return finish(new Sharing(this::cost).apply(Plans.byPieces(typed, KnownCounts::apply)));
   }
 
@@ -31,8 +32,7 @@ final class Rewrites {
     Plan plan = withFiltersOnScans(given);
     plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinOrder(sizes)::apply));
     plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinRewrites(sizes)::apply));
-    return Plans.byPieces(
-        ColumnPruning.apply(EarlyExtraction.apply(plan, sizes)), JsonPaths::apply);
+    return JsonPaths.apply(ColumnPruning.apply(EarlyExtraction.apply(plan, sizes)));
   }
 
   /** The first plan that it is asked about is the one as written, and no other may read more. */

@@ -253,9 +253,9 @@ final class Scans implements Serializable {
     };
   }
 
-  private static int @Nullable [] fieldIds(Plan.Scan scan) {
+  private static @Nullable List<StoredField> fieldIds(Plan.Scan scan) {
     FileIndex index = scan.index();
-    return index == null ? null : index.fields().stream().mapToInt(StoredField::id).toArray();
+    return index == null ? null : List.copyOf(index.fields());
   }
 
   private static Map<String, List<JsonPath>> jsonPaths(Plan.Scan scan) {

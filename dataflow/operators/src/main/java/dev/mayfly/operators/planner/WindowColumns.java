@@ -59,7 +59,7 @@ final class WindowColumns {
               change.applyAsInt(c.next()));
       case WindowCall.Concatenation c ->
           new WindowCall.Concatenation(
-              move(c.frame()), change.applyAsInt(c.column()), c.separator(), c.once());
+              move(c.frame()), change.applyAsInt(c.column()), c.type(), c.separator(), c.once());
     };
   }
 

@@ -1,9 +1,11 @@
 package dev.mayfly.operators.row;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Members;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.json.JsonExtractor;
 import dev.mayfly.formats.json.JsonPath;
@@ -13,12 +15,11 @@ import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Yields a row for each member of the JSON in its input's first column, as {@link Plan.Unnest}
- * says.
+ * Yields a row for each member of the array or the JSON in its input's first column, as {@link
+ * Plan.Unnest} says.
  */
 public final class Unnest implements Operator {
   /** What the planner ships. The types are the input's. */
@@ -32,7 +33,11 @@ public final class Unnest implements Operator {
   private final Operator input;
   private final boolean keepsEmpty;
   private final JsonExtractor json = new JsonExtractor(new JsonPath(List.of()));
+  private final Members elements = new Members();
   private final Batch output;
+
+  /** Whether {@link #elements} has turned to the current row. */
+  private boolean opened;
 
   /** The input's row for each row of the output. */
   private final Selection causes = new Selection();
@@ -52,7 +57,7 @@ public final class Unnest implements Operator {
   private Unnest(Spec spec, Operator input, Setup setup) throws IOException {
     this.input = input;
     this.keepsEmpty = spec.keepsEmpty();
-    this.output = new Batch(Stream.concat(spec.types().stream(), Stream.of(Type.VARCHAR)).toList());
+    this.output = new Batch(Plan.Unnest.typesAfter(spec.types()));
     this.pending = setup.rows(spec.types());
     if (setup.saved() != null) {
       members = setup.saved().readInt();
@@ -91,14 +96,10 @@ public final class Unnest implements Operator {
   }
 
   private void step() {
-    Vector texts = pending.column(0);
+
     Vector values = output.column(0);
     Vector keys = output.column(pending.width());
-    offset =
-        texts.isNull(row)
-            ? JsonExtractor.ABSENT
-            : json.nextMember(texts, row, offset, members, keys, values);
-    if (offset != JsonExtractor.ABSENT) {
+    if (!pending.column(0).isNull(row) && appendMember(pending.column(0), keys, values)) {
       members++;
       finishRow();
       return;
@@ -110,6 +111,24 @@ public final class Unnest implements Operator {
     }
     row++;
     members = 0;
+    opened = false;
+  }
+
+  /** Returns false if the current row has no more. */
+  private boolean appendMember(Vector given, Vector keys, Vector values) {
+    if (!given.type().isNested()) {
+      offset = json.nextMember(given, row, offset, members, keys, values);
+      return offset != JsonExtractor.ABSENT;
+    }
+    if (!opened) {
+      elements.open(given, row);
+      opened = true;
+    }
+    if (members < elements.size()) {
+      elements.appendTo(members, values);
+      keys.appendLong(members + 1L);
+    }
+    return members < elements.size();
   }
 
   private void finishRow() {

@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.function.JsonFunctions;
+import dev.mayfly.operators.nested.NestedComparison;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -90,6 +91,9 @@ public final class Coercion {
 
   /** Lets the untyped constants among the expressions take the type of the others. */
   static List<Expr> meet(List<Expr> exprs) {
+    if (exprs.stream().anyMatch(each -> each.type().isNested())) {
+      return NestedCoercion.unify(exprs);
+    }
     Type type =
         exprs.stream()
             .filter(each -> !isUntyped(each))
@@ -110,6 +114,10 @@ public final class Coercion {
     List<Expr> sides = meet(List.of(left, right));
     Expr first = sides.getFirst();
     Expr second = sides.getLast();
+    if (NestedCoercion.hasMap(first.type())
+        && NestedComparison.mayFail(new Expr.Compare(comparison, first, second))) {
+      throw new IllegalArgumentException("Maps can be equal, but have no order");
+    }
     return Exprs.mapChildren(
         Exprs.compare(comparison, alike(first, second), alike(second, first)), Coercion::fold);
   }

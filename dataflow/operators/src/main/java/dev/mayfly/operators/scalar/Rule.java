@@ -41,6 +41,9 @@ record Rule(int fewest, int most, Function<List<Expr>, Expr> build) {
 
   /** Calls such a function, with its arguments converted. */
   static Expr call(String name, List<Expr> arguments) {
+    if (name.startsWith("json_") && arguments.getFirst().type().isNested()) {
+      return JsonRules.onNested(name, arguments);
+    }
     Definition definition = Objects.requireNonNull(Functions.find(name));
     List<Expr> converted = new ArrayList<>();
     for (Expr argument : arguments) {

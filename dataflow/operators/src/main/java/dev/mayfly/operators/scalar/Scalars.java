@@ -21,7 +21,8 @@ public final class Scalars {
    * @throws IllegalArgumentException if the operands do not suit it
    */
   public static Expr apply(String name, List<Expr> operands) {
-    Rule rule = Objects.requireNonNull(find(name), name);
+    Rule overload = NestedRules.overload(name, operands);
+    Rule rule = Objects.requireNonNull(overload != null ? overload : find(name), name);
     if (operands.size() < rule.fewest() || operands.size() > rule.most()) {
       throw new IllegalArgumentException("It cannot take " + operands.size() + " arguments");
     }
@@ -39,6 +40,8 @@ public final class Scalars {
     rule = rule != null ? rule : NumberRules.find(name);
     rule = rule != null ? rule : TextRules.find(name);
     rule = rule != null ? rule : TimeRules.find(name);
+    rule = rule != null ? rule : NestedRules.find(name);
+    rule = rule != null ? rule : JsonRules.find(name);
     return rule != null ? rule : Rule.ofEngine(name);
   }
 }

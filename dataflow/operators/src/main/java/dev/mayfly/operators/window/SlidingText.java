@@ -9,12 +9,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Joins a frame's texts. It holds each one with the separator before it. */
+/** Joins a frame's texts or arrays. It holds each one with the separator before it. */
 final class SlidingText extends Sliding {
   private static final int MAX_BYTES = 16 << 20;
 
   private final byte[] separator;
   private final boolean once;
+  private final String made;
   private byte[] bytes = {};
   private int from;
   private int to;
@@ -25,6 +26,10 @@ final class SlidingText extends Sliding {
     super(frame, call.column(), partition, setup);
     this.separator = call.separator().getBytes(StandardCharsets.UTF_8);
     this.once = call.once();
+    this.made =
+        call.type().isNested()
+            ? "An ARRAY_AGG or a MAP_AGG makes a value"
+            : "A STRING_AGG makes a text";
     if (setup.saved() != null) {
       count = setup.saved().readLong();
       bytes = setup.saved().readArray();
@@ -48,7 +53,7 @@ final class SlidingText extends Sliding {
     int size = size(values, row);
     int needed = to - from + size;
     if (needed - separator.length > MAX_BYTES) {
-      throw new BadInputException("A STRING_AGG makes a text of more than 16 MiB");
+      throw new BadInputException(made + " of more than 16 MiB");
     } else if (to + size > bytes.length) {
       bytes = Arrays.copyOfRange(bytes, from, from + 2 * needed);
       to -= from;

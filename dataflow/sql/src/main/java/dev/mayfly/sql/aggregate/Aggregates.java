@@ -13,6 +13,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.operators.scalar.Scalars;
 import java.math.BigDecimal;
@@ -74,7 +75,12 @@ public final class Aggregates {
           plain(APPROX_COUNT_DISTINCT, value -> value);
       case "sum" -> plain(SUM, Coercion::numeric);
       case "avg" -> plain(AVG, Coercion::numeric);
-      case "min", "any_value" -> plain(MIN, value -> value);
+      case "any_value" ->
+          new Rule(
+              1,
+              1,
+              (in, _) -> new Call(of(MIN, AnyValue.candidate(in.getFirst())), AnyValue::chosen));
+      case "min" -> plain(MIN, value -> value);
       case "max" -> plain(MAX, value -> value);
       case "bool_and" -> plain(MIN, Coercion::condition);
       case "bool_or" -> plain(MAX, Coercion::condition);
@@ -90,6 +96,8 @@ public final class Aggregates {
               2,
               2,
               (in, order) -> percentile(in.getFirst(), in.getLast(), order, name.endsWith("cont")));
+      case "array_agg" -> collection(result -> result);
+      case "map_agg" -> collection(entries -> Scalars.apply("map of first entries", entries));
       case "string_agg" -> new Rule(1, 2, Aggregates::concatenation);
       default -> null;
     };
@@ -141,12 +149,26 @@ public final class Aggregates {
         result -> result);
   }
 
+  /**
+   * Its argument is already an array of one element or entry, so that a null one is not skipped.
+   */
+  private static Rule collection(UnaryOperator<Expr> finish) {
+    return new Rule(
+        1,
+        1,
+        (in, order) ->
+            new Call(
+                new SqlAggregate.Concatenation(in.getFirst(), in.getFirst().type(), "", order),
+                finish));
+  }
+
   private static Call concatenation(List<Expr> in, List<Ordering> order) {
     Expr given = in.size() == 2 ? in.getLast() : Exprs.literal(",");
     if (!(given instanceof Expr.Literal literal && literal.value() instanceof String separator)) {
       throw new IllegalArgumentException("The separator must be a constant text");
     }
     return new Call(
-        new SqlAggregate.Concatenation(in.getFirst(), separator, order), result -> result);
+        new SqlAggregate.Concatenation(in.getFirst(), Type.VARCHAR, separator, order),
+        result -> result);
   }
 }

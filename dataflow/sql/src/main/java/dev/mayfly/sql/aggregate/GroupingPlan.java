@@ -30,7 +30,7 @@ public final class GroupingPlan {
     if (measures.stream().anyMatch(GroupingPlan::isByValue)) {
       return byValue(input, keys, measures);
     }
-    Pass pass = new Pass(input, keys);
+    Pass pass = new Pass(input, keys, measures);
     return pass.yielding(measures.stream().map(pass::add).toList());
   }
 
@@ -76,7 +76,7 @@ public final class GroupingPlan {
                         ? highBits(inOwnCopy.apply(value))
                         : inOwnCopy.apply(value))
             .toList();
-    Pass first = new Pass(copies.plan(), Relations.concat(keys, furtherKeys));
+    Pass first = new Pass(copies.plan(), Relations.concat(keys, furtherKeys), measures);
     List<Expr> partials = new ArrayList<>();
     for (SqlAggregate measure : measures) {
       Expr value = copies.onlyIn(copy -> copy == copies.count() - 1, measure.value());
@@ -95,7 +95,7 @@ public final class GroupingPlan {
     }
     Plan grouped = first.yielding(partials);
     List<Expr> columns = Relations.columns(grouped);
-    Pass second = new Pass(grouped, columns.subList(0, keys.size()));
+    Pass second = new Pass(grouped, columns.subList(0, keys.size()), List.of());
     List<Expr> results = new ArrayList<>();
     for (SqlAggregate measure : measures) {
       Expr partial = columns.get(keys.size() + values.size() + results.size());

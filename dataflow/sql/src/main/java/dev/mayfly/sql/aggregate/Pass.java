@@ -34,7 +34,17 @@ final class Pass {
   private final Windows windows = new Windows();
   private final List<Aggregation> aggregations = new ArrayList<>();
 
-  Pass(Plan input, List<Expr> keys) {
+  /** Breaks the ties of all arrays alike, so that their elements pair up by row. */
+  private final List<Ordering> collected;
+
+  /** The measures are those whose arrays must pair up, among any others. */
+  Pass(Plan input, List<Expr> keys, List<SqlAggregate> measures) {
+    this.collected =
+        measures.stream()
+            .filter(each -> each instanceof SqlAggregate.Concatenation && each.type().isNested())
+            .map(each -> new Ordering(each.value(), Direction.ASCENDING))
+            .distinct()
+            .toList();
     this.input = input;
     this.keys = keys;
   }
@@ -50,18 +60,30 @@ final class Pass {
   /** Adds a plain measure or a concatenation. */
   Expr add(SqlAggregate measure) {
     if (measure
-        instanceof SqlAggregate.Concatenation(Expr value, String separator, List<Ordering> order)) {
+        instanceof
+        SqlAggregate.Concatenation(Expr value, Type type, String separator, List<Ordering> order)) {
       Windows.Layout layout =
-          windows.layout(keys, order, List.of(new Ordering(value, Direction.ASCENDING)));
-      int column = windows.column(Exprs.cast(value, Type.VARCHAR)).index();
+          type.isNested()
+              ? windows.layout(
+                  keys, order.stream().map(each -> byElement(each, value)).toList(), collected)
+              : windows.layout(keys, order, List.of(new Ordering(value, Direction.ASCENDING)));
+      int column = windows.column(Exprs.cast(value, type)).index();
       return add(
           Aggregation.of(
               MAX,
               windows.add(
                   layout,
-                  new WindowCall.Concatenation(WindowCall.Frame.WHOLE, column, separator, true))));
+                  new WindowCall.Concatenation(
+                      WindowCall.Frame.WHOLE, column, type, separator, true))));
     }
     return add(((SqlAggregate.Plain) measure).aggregation());
+  }
+
+  /** With DISTINCT, the key is the array of one element, which would hide a null. */
+  private static Ordering byElement(Ordering order, Expr array) {
+    return order.key().equals(array)
+        ? new Ordering(Scalars.apply("element_at", array, Exprs.literal(1)), order.direction())
+        : order;
   }
 
   /** Adds a percentile of values that each stand for a number of rows. */

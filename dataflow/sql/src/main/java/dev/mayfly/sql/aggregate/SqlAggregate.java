@@ -32,17 +32,15 @@ public sealed interface SqlAggregate {
     }
   }
 
-  /** Texts in an order, and in their own where that ties. */
-  record Concatenation(Expr value, String separator, List<Ordering> order) implements SqlAggregate {
-    @Override
-    public Type type() {
-      return Type.VARCHAR;
-    }
+  /** Texts or arrays in an order, and in their own where that ties. */
+  record Concatenation(Expr value, Type type, String separator, List<Ordering> order)
+      implements SqlAggregate {
 
     @Override
     public SqlAggregate of(Expr other) {
       return new Concatenation(
           other,
+          type,
           separator,
           order.stream()
               .map(each -> each.key().equals(value) ? new Ordering(other, each.direction()) : each)

@@ -142,14 +142,11 @@ public final class WindowFunctions {
     return switch (measure) {
       case SqlAggregate.Plain(Aggregation aggregation) ->
           windows.aggregate(layout, frame, aggregation);
-      case SqlAggregate.Concatenation(Expr value, String separator, var _) ->
+      case SqlAggregate.Concatenation(Expr value, Type type, String separator, var _) ->
           windows.add(
               layout,
               new WindowCall.Concatenation(
-                  frame,
-                  windows.column(Exprs.cast(value, Type.VARCHAR)).index(),
-                  separator,
-                  false));
+                  frame, windows.column(Exprs.cast(value, type)).index(), type, separator, false));
       case SqlAggregate.Distinct(SqlAggregate ofAll) -> distinct(ofAll);
       case SqlAggregate.Percentile _ ->
           throw new IllegalArgumentException(

@@ -142,9 +142,17 @@ final class AggregateMask {
             "Write " + parts.shown() + "(fraction) WITHIN GROUP (ORDER BY value)");
       }
       arguments.addAll(0, keys(parts.order()));
+    } else if (parts.name().equals("map_agg")) {
+      refuseIf(arguments.size() != 2, call, "MAP_AGG of " + arguments.size() + " arguments");
+      arguments = new ArrayList<>(List.of(entry(arguments, call)));
     }
     int count = arguments.size();
     arguments.addAll(keys(parts.order()));
+    if (parts.name().equals("array_agg")) {
+      arguments
+          .subList(0, isDistinct(call) ? arguments.size() : count)
+          .replaceAll(element -> ExpressionMask.apply("array of", call, List.of(element)));
+    }
     SqlNode filter = parts.filter();
     if (filter != null) {
       SqlNode condition = expressions.mask(filter);
@@ -161,6 +169,22 @@ final class AggregateMask {
       }
     }
     return arguments;
+  }
+
+  /** An array of one entry, or null if its key is. */
+  private SqlNode entry(List<SqlNode> pair, SqlCall at) {
+    return ExpressionMask.apply(
+        "case",
+        at,
+        List.of(
+            ExpressionMask.apply("is not null", at, pair.subList(0, 1)),
+            ExpressionMask.apply("array of", at, List.of(ExpressionMask.apply("row", at, pair))),
+            expressions.constant(Coercion.NULL, at)));
+  }
+
+  private static boolean isDistinct(SqlCall call) {
+    SqlLiteral quantifier = call.getFunctionQuantifier();
+    return quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
   }
 
   private List<SqlNode> keys(List<SqlNode> order) {
@@ -201,8 +225,7 @@ final class AggregateMask {
         !aggregates && !WindowFunctions.exists(parts.name()),
         call,
         "The window function " + parts.shown());
-    SqlLiteral quantifier = call.getFunctionQuantifier();
-    boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
+    boolean distinct = isDistinct(call);
     refuseIf(distinct && !aggregates, call, "DISTINCT with " + parts.shown());
     refuseIf(!parts.order().isEmpty(), call, "An ordered aggregate with OVER");
     refuseIf(!aggregates && parts.filter() != null, call, "FILTER with " + parts.shown());

@@ -5,6 +5,7 @@ import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.aggregate.WindowFunctions;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class ExpressionMask {
   private final UnaryOperator<SqlNode> queries;
   private final TableNames tables = new TableNames();
   private final AggregateMask aggregates = new AggregateMask(this);
+  private final NestedMask nested = new NestedMask(this);
 
   /** Calcite compares names in any letter case, so a constant is named by a number. */
   private final Map<Expr, Integer> constants = new HashMap<>();
@@ -63,7 +65,7 @@ final class ExpressionMask {
         "",
         () ->
             switch (node) {
-              case SqlIdentifier name -> tables.column(name);
+              case SqlIdentifier name -> nested.name(name);
               case SqlLiteral literal -> constant(Literals.value(literal), node);
               case SqlDataTypeSpec type ->
                   constant(new Expr.Literal(null, Literals.type(type)), node);
@@ -131,7 +133,10 @@ final class ExpressionMask {
     List<SqlNode> operands = call.getOperandList();
     return switch (call.getKind()) {
       case OVER -> aggregates.window(call);
-      case ROW -> throw unsupported(call, "A row value in this place");
+      case ROW -> apply("row", call, mask(operands));
+      case ARRAY_VALUE_CONSTRUCTOR -> apply("array of", call, mask(operands));
+      case DOT -> nested.dot(call);
+      case CAST -> isCastAsJson(call) ? castAsJson(call) : function(call);
       case INTERVAL ->
           throw unsupported(
               call, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
@@ -220,12 +225,26 @@ final class ExpressionMask {
       return atTimeZone(call);
     }
     SqlCall inside = call.operand(1);
+    if (isCastAsJson(inside)) {
+      return castAsJson(call);
+    }
     return inside.getKind() == SqlKind.CAST
         ? apply("cast", call, mask(call.getOperandList()))
         : apply(
             inside.getOperator().getName(),
             call,
             mask(List.of(call.operand(0), inside.operand(0))));
+  }
+
+  /** JSON is no type of its own. */
+  private static boolean isCastAsJson(SqlCall call) {
+    return call.getKind() == SqlKind.CAST
+        && call.operand(1) instanceof SqlDataTypeSpec type
+        && type.getTypeName().toString().equalsIgnoreCase("json");
+  }
+
+  private SqlNode castAsJson(SqlCall call) {
+    return apply("cast as json", call, mask(call.getOperandList().subList(0, 1)));
   }
 
   private static boolean isDifference(SqlNode node) {
@@ -258,6 +277,8 @@ final class ExpressionMask {
     String name = lower(call.getOperator().getName());
     if (AggregateMask.isAggregate(name) || WindowFunctions.exists(name)) {
       return aggregates.aggregate(call);
+    } else if (name.equals(Lambdas.AS_CALL) && call.operandCount() > 1) {
+      return nested.lambda(call);
     } else if (!zoneAndTime(call).isEmpty()) {
       return atTimeZone(call);
     } else if (name.equals("date_add") && call.operandCount() == 2 && isInterval(call.operand(1))) {
@@ -271,7 +292,7 @@ final class ExpressionMask {
     boolean named = call.getOperator() instanceof SqlFunction;
     // Some internal names have spaces, and a quoted name could spell one.
     refuseIf(
-        (named && !name.matches("\\w+")) || !Scalars.exists(name),
+        (named && !name.matches("\\w+")) || !(Scalars.exists(name) || Lambdas.areTakenBy(name)),
         call,
         (named ? "The function " : "") + name.toUpperCase(Locale.ROOT));
     if (call.isA(SqlKind.BINARY_ARITHMETIC)

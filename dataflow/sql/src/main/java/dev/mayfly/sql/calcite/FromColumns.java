@@ -80,7 +80,7 @@ final class FromColumns {
     Prefix left = clause.prefixes.get(join.leftJoins());
     visible = byName(Stream.concat(left.columns().stream(), columns.stream()).toList());
     for (String table : left.tables()) {
-      if (!JsonEach.isNoTable(table) && tables.containsKey(table)) {
+      if (!UnnestMask.isNoTable(table) && tables.containsKey(table)) {
         throw Refusals.at(
             Objects.requireNonNull(join.getFrom()).getParserPosition(),
             "Duplicate relation name '" + table + "' in FROM clause");
@@ -214,14 +214,14 @@ final class FromColumns {
                   name -> new Column(name, place -> new SqlIdentifier(List.of(table, name), place)))
               .toList();
       tables.put(table, own);
-      return List.of(JsonEach.isNoTable(table) ? List.of() : own);
+      return List.of(UnnestMask.isNoTable(table) ? List.of() : own);
     }
     List<List<Column>> parts = new ArrayList<>(of(join.getLeft(), leftmost));
     List<Column> right = of(join.getRight(), false).stream().flatMap(List::stream).toList();
     if (join.getConditionType() == JoinConditionType.ON) {
       List<Column> left = parts.stream().flatMap(List::stream).toList();
       SqlNode on =
-          JsonEach.withJson(
+          UnnestMask.withJson(
               Objects.requireNonNull(join.getCondition()), json -> resolve(json, byName(left)));
       Map<String, List<Column>> both =
           byName(Stream.concat(left.stream(), right.stream()).toList());

@@ -73,8 +73,8 @@ final class FromMask {
    * can replace it with nulls.
    */
   private SqlNode from(SqlNode node, boolean preserved, TableNames.Scope tables) {
-    if (JsonEach.callIn(node) != null) {
-      return join(JsonEach.afterOneRow(node), preserved, tables);
+    if (UnnestMask.callIn(node) != null) {
+      return join(UnnestMask.afterOneRow(node), preserved, tables);
     }
     return node instanceof SqlJoin join
         ? join(join, preserved, tables)
@@ -117,10 +117,10 @@ final class FromMask {
     TableNames.Scope sides = new TableNames.Scope();
     join.setLeft(from(join.getLeft(), preserved && !keepsRight, sides));
     tables.addAll(sides);
-    if (JsonEach.callIn(join.getRight()) != null) {
-      join.setRight(expressions.tables().declare(JsonEach.named(join.getRight()), sides));
+    if (UnnestMask.callIn(join.getRight()) != null) {
+      join.setRight(expressions.tables().declare(UnnestMask.named(join.getRight()), sides));
       tables.addAll(sides);
-      return expressions.tables().within(sides, () -> JsonEach.mask(join, expressions));
+      return expressions.tables().within(sides, () -> UnnestMask.mask(join, expressions));
     }
     join.setRight(from(join.getRight(), false, sides));
     if (hasOn) {

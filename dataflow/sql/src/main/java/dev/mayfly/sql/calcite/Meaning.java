@@ -20,10 +20,22 @@ public sealed interface Meaning {
   record Condition() implements Meaning {}
 
   /**
-   * The condition of a join with {@code json_each}, whose table only names the columns. Its
-   * operands are the JSON and the join's own condition.
+   * The condition of a join with {@code json_each} or UNNEST, whose table only names the columns.
+   * Its operands are the JSON or a row of the arrays and maps, and the join's own condition.
+   *
+   * @param numbered whether it has WITH ORDINALITY
    */
-  record Members() implements Meaning {}
+  record Members(boolean ofJson, boolean numbered) implements Meaning {
+    public String function() {
+      return ofJson ? "JSON_EACH" : "UNNEST";
+    }
+  }
+
+  /** A lambda, whose operand is its body. */
+  record Lambda(int parameters) implements Meaning {}
+
+  /** A parameter of a lambda, by its place among those of all lambdas around it. */
+  record Variable(int index) implements Meaning {}
 
   /** A value of the query around this one: the subquery's argument of that index. */
   record Parameter(int index) implements Meaning {}

@@ -182,7 +182,7 @@ final class QueryMask {
                 withKeys.apply(
                     item.getKind() == SqlKind.AS
                         ? inside(item, expressions::maskWhole)
-                        : expressions.maskWhole(item))));
+                        : NestedMask.namedAfterField(item, expressions.maskWhole(item)))));
     if (select.getHaving() != null) {
       select.setHaving(
           ExpressionMask.asCondition(withKeys.apply(expressions.mask(select.getHaving()))));

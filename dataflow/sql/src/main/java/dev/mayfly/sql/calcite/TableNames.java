@@ -62,6 +62,11 @@ final class TableNames {
     return hidden == 0 ? item : SqlValidatorUtil.addAlias(item, marked);
   }
 
+  /** Whether a table of this name is in reach. */
+  boolean has(String table) {
+    return scopes.stream().anyMatch(scope -> scope.tables.containsKey(table));
+  }
+
   /** Gives the table of a column or a star its marked name. */
   SqlIdentifier column(SqlIdentifier name) {
     String table = name.names.getFirst();

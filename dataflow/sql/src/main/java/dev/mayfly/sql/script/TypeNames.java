@@ -29,7 +29,7 @@ public final class TypeNames {
           case "REAL", "FLOAT", "FLOAT4", "FLOAT8" -> Type.DOUBLE;
           case "TEXT", "STRING" -> Type.VARCHAR;
           case "DATETIME" -> Type.TIMESTAMP;
-          default -> Type.parse(word);
+          default -> Type.parse(name);
         };
     if (!sizes.isEmpty() && !(type.equals(Type.TIMESTAMP) && sizes.equals(List.of(6)))) {
       throw new IllegalArgumentException(word + " with a size is not supported; write " + type);

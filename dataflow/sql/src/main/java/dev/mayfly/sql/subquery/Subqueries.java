@@ -6,6 +6,7 @@ import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.operators.scalar.Scalars;
 import java.util.BitSet;
@@ -103,7 +104,13 @@ public final class Subqueries {
     if (hasOneRow(subquery)) {
       return attach(subquery).getFirst();
     }
-    List<Expr> found = aggregates(subquery, List.of(of(Aggregation.Function.MIN, subquery), ROWS));
+    List<Expr> found =
+        aggregates(
+            subquery,
+            List.of(
+                Aggregation.of(
+                    Aggregation.Function.MIN, AnyValue.candidate(columns(subquery).getFirst())),
+                ROWS));
     return new Expr.Call("only value", found, found.getFirst().type());
   }
 
@@ -116,6 +123,10 @@ public final class Subqueries {
 
   /** The three-valued ANY of an inequality, which only the extremes decide. */
   public Expr any(Expr.Comparison comparison, Expr operand, Plan subquery) {
+    if (subquery.schema().type(0).isNested()) {
+      throw new IllegalArgumentException(
+          "ANY or ALL of arrays, maps or rows is not supported, except for = ANY");
+    }
     List<Expr> found =
         aggregates(
             subquery,
@@ -144,6 +155,8 @@ public final class Subqueries {
           .map(this::exists)
           .reduce((first, second) -> Scalars.apply("or", first, second))
           .orElseThrow();
+    } else if (operands.size() == 1 && operands.getFirst().type().isNested()) {
+      return nestedIsInDoubt(operands.getFirst(), subquery);
     } else if (operands.size() > 1) {
       return exists(new Plan.Filter(subquery, new Expr.IsNull(equal(operands, subquery))));
     }
@@ -152,9 +165,36 @@ public final class Subqueries {
     return meetsNull(outer.bind(operands.getFirst(), index -> index), counts.get(0), counts.get(1));
   }
 
+  /**
+   * Only pairs with a null somewhere need to be compared. Either side's rows that have one find
+   * their partners by a key, so those that have none cost no comparisons.
+   */
+  private Expr nestedIsInDoubt(Expr operand, Plan subquery) {
+    Plan values = Relations.distinct(subquery);
+    Expr value = columns(values).getFirst();
+    Expr unknown = new Expr.IsNull(Scalars.apply("=", operand, value));
+    Plan marked =
+        Relations.aggregate(
+            values, List.of(value), List.of(Aggregation.of(Aggregation.Function.MAX, Exprs.TRUE)));
+    return Scalars.apply(
+        "or",
+        exists(Relations.filter(values, List.of(hasNull(value), unknown))),
+        exists(
+            Relations.filter(
+                marked,
+                List.of(
+                    Scalars.apply("=", hasNull(operand), columns(marked).getLast()), unknown))));
+  }
+
+  private static Expr hasNull(Expr nested) {
+    return new Expr.IsNull(Scalars.apply("=", nested, nested));
+  }
+
   /** Comparing every pair of rows is slower, but takes fewer stages. */
   private boolean dividesDoubts(List<Expr> operands) {
-    return operands.size() > 1 && allowance.takeRewrite();
+    return operands.size() > 1
+        && operands.stream().noneMatch(each -> each.type().isNested())
+        && allowance.takeRewrite();
   }
 
   private static Expr meetsNull(Expr operand, Expr rows, Expr values) {

@@ -4,6 +4,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.scalar.Coercion;
+import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.aggregate.Bound;
 import dev.mayfly.sql.aggregate.Ordering;
@@ -44,6 +45,9 @@ final class Expressions {
   private final IdentityHashMap<RexNode, Expr> computed = new IdentityHashMap<>();
 
   private List<Ordering> inputOrder = List.of();
+
+  /** The values of the parameters of the lambdas around what is being translated. */
+  private final List<Expr> variables = new ArrayList<>();
 
   /**
    * Starts on an input.
@@ -230,6 +234,9 @@ final class Expressions {
 
   private Expr apply(String name, RexCall call) {
     List<RexNode> nodes = call.getOperands();
+    if (Lambdas.areTakenBy(name)) {
+      return withLambdas(name, nodes);
+    }
     return Scalars.apply(
         name,
         switch (name) {
@@ -237,6 +244,28 @@ final class Expressions {
           case "coalesce", "ifnull", "nvl" -> defaults(nodes);
           default -> nodes.stream().map(this::translate).toList();
         });
+  }
+
+  private Expr withLambdas(String name, List<RexNode> nodes) {
+    List<Expr> values = new ArrayList<>();
+    List<Lambdas.Written> lambdas = new ArrayList<>();
+    for (RexNode node : nodes) {
+      if (meaning(node) instanceof Meaning.Lambda(int parameters)) {
+        lambdas.add(new Lambdas.Written(parameters, given -> body((RexCall) node, given)));
+      } else if (lambdas.isEmpty()) {
+        values.add(translate(node));
+      } else {
+        throw new IllegalArgumentException("Its lambdas come after its values");
+      }
+    }
+    return new Lambdas(variables.size()).apply(name, values, lambdas);
+  }
+
+  private Expr body(RexCall lambda, List<Expr> parameters) {
+    variables.addAll(parameters);
+    Expr body = translate(lambda.getOperands().getFirst());
+    variables.subList(variables.size() - parameters.size(), variables.size()).clear();
+    return body;
   }
 
   /** Translates values of which each is needed only where all before it are null. */
@@ -306,7 +335,10 @@ final class Expressions {
       case Meaning.Constant(Expr value) -> value;
       case Meaning.Parameter(int index) -> arguments.get(index);
       case Meaning.Condition() -> condition(call.getOperands().getFirst(), call);
-      case Meaning.Members() -> throw new IllegalStateException("Only a join has members");
+      case Meaning.Variable(int index) -> variables.get(index);
+      case Meaning.Lambda _ ->
+          throw Refusals.at(operator.place(), "A lambda in this place is not supported");
+      case Meaning.Members _ -> throw new IllegalStateException("Only a join has members");
       case Meaning.Merged() -> located("coalesce", call);
       case Meaning.Call(String name) -> located(name, call);
       case Meaning.Window window ->

@@ -62,7 +62,7 @@ final class Orderings {
     int width = result.schema().size() - keys.size();
     List<SortKey> moved = new ArrayList<>();
     for (SortKey key : keys) {
-      moved.add(new SortKey(width + moved.size(), key.descending(), key.nullsFirst()));
+      moved.add(key.of(width + moved.size()));
     }
     return Relations.project(
         new Plan.Sort(result, moved, 0, Plan.Sort.NO_LIMIT),

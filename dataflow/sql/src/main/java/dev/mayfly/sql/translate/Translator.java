@@ -106,11 +106,12 @@ public final class Translator {
               inputs.getFirst(),
               project.getProjects(),
               (input, order) -> over(input).project(project.getProjects(), order));
-      case Join join when Expressions.meaning(join.getCondition()) instanceof Meaning.Members ->
+      case Join join
+          when Expressions.meaning(join.getCondition()) instanceof Meaning.Members members ->
           Refusals.locating(
               Expressions.place(join.getCondition()),
-              "In JSON_EACH: ",
-              () -> members(join, inputs.getFirst()));
+              "In " + members.function() + ": ",
+              () -> members(join, members, inputs.getFirst()));
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst());
       case SetOp set -> SetOperations.translate(set, inputs);
@@ -131,17 +132,28 @@ public final class Translator {
         new Subqueries(input, new OuterColumns(depth), allowance), arguments, this::inside);
   }
 
-  /** Yields the left columns, and then each member's key and value. */
-  private Plan members(Join join, Plan left) {
+  /** Yields the left columns, and then those of each member. */
+  private Plan members(Join join, Meaning.Members members, Plan left) {
     List<RexNode> operands = ((RexCall) join.getCondition()).getOperands();
     int width = left.schema().size();
     if (RelOptUtil.InputFinder.bits(operands.getFirst()).length() > width) {
       throw new IllegalArgumentException("It can read only the tables before it");
     }
-    List<RexNode> row = new ArrayList<>(operands.subList(0, 1));
+    List<RexNode> row =
+        new ArrayList<>(
+            members.ofJson()
+                ? operands.subList(0, 1)
+                : ((RexCall) operands.getFirst()).getOperands());
     row.addAll(join.getCluster().getRexBuilder().identityProjects(join.getLeft().getRowType()));
-    Plan unnested =
-        new Plan.Unnest(over(left).project(row, List.of()), join.getJoinType() == JoinRelType.LEFT);
+    Plan input = over(left).project(row, List.of());
+    boolean keepsEmpty = join.getJoinType() == JoinRelType.LEFT;
+    if (!members.ofJson()) {
+      int named = join.getRight().getRowType().getFieldCount();
+      return over(new Unnesting(row.size() - width, members.numbered(), named, keepsEmpty)
+              .of(input))
+          .filter(operands.getLast());
+    }
+    Plan unnested = new Plan.Unnest(input, keepsEmpty);
     List<Expr> columns = Relations.columns(unnested);
     return over(Relations.project(
             unnested, Relations.concat(columns.subList(1, width + 2), columns.subList(0, 1))))

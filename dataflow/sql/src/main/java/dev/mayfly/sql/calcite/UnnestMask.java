@@ -16,21 +16,22 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUnnestOperator;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Masks {@code json_each} in a FROM clause. Calcite is shown an ordinary join with a table of the
- * right columns, so nothing depends on its correlation variables.
+ * Masks {@code json_each} and UNNEST in a FROM clause. Calcite is shown an ordinary join with a
+ * table of the right columns, so nothing depends on its correlation variables.
  */
-final class JsonEach {
+final class UnnestMask {
   /** The alias of the one row that a FROM clause joins with if it starts with this function. */
   private static final String NO_TABLE = "no table";
 
   private static final String NAME = "json_each";
 
-  private JsonEach() {}
+  private UnnestMask() {}
 
   static boolean isNoTable(String alias) {
     return TableNames.withoutMarks(alias).equals(NO_TABLE);
@@ -41,7 +42,9 @@ final class JsonEach {
     if (item.isA(Set.of(SqlKind.AS, SqlKind.LATERAL, SqlKind.COLLECTION_TABLE))) {
       return callIn(((SqlCall) item).operand(0));
     }
-    return item instanceof SqlCall call && call.getOperator().getName().equalsIgnoreCase(NAME)
+    return item instanceof SqlCall call
+            && (call.getKind() == SqlKind.UNNEST
+                || call.getOperator().getName().equalsIgnoreCase(NAME))
         ? call
         : null;
   }
@@ -70,6 +73,10 @@ final class JsonEach {
   static SqlJoin mask(SqlJoin join, ExpressionMask expressions) {
     SqlNode item = join.getRight();
     SqlCall call = Objects.requireNonNull(callIn(item));
+    Meaning.Members meaning =
+        call.getOperator() instanceof SqlUnnestOperator unnest
+            ? new Meaning.Members(false, unnest.withOrdinality)
+            : new Meaning.Members(true, false);
     SqlNode on = join.getCondition();
     boolean left = join.getJoinType() == JoinType.LEFT;
     boolean isTrue = on instanceof SqlLiteral flag && Objects.equals(flag.getValue(), true);
@@ -81,28 +88,43 @@ final class JsonEach {
                 : !Set.of(JoinType.COMMA, JoinType.CROSS, JoinType.INNER)
                     .contains(join.getJoinType())),
         join,
-        "JSON_EACH other than after a comma, CROSS JOIN, JOIN ... ON or LEFT JOIN ... ON TRUE");
+        meaning.function()
+            + " other than after a comma, CROSS JOIN, JOIN ... ON or LEFT JOIN ... ON TRUE");
     refuseIf(
-        call.operandCount() < 1 || call.operandCount() > 2,
+        call.operandCount() < 1 || (meaning.ofJson() && call.operandCount() > 2),
         call,
-        "JSON_EACH of " + call.operandCount() + " arguments");
+        meaning.function() + " of " + call.operandCount() + " arguments");
     List<SqlNode> arguments = expressions.mask(call.getOperandList());
     SqlNode json =
-        arguments.size() == 1
-            ? arguments.getFirst()
-            : ExpressionMask.apply("json_extract", call, arguments);
+        ExpressionMask.apply(
+            !meaning.ofJson() ? "row" : arguments.size() == 1 ? "as json text" : "json_extract",
+            call,
+            arguments);
     AggregateMask.refuseWindowIn(json, "FROM");
     SqlNode condition =
         ExpressionMask.asCondition(
             on == null ? expressions.constant(Exprs.TRUE, call) : expressions.mask(on));
-    SqlNode table = row(List.of("key", "value"), call, expressions);
+    SqlNode table =
+        row(
+            meaning.ofJson() ? List.of("key", "value") : listedColumns((SqlCall) item),
+            call,
+            expressions);
     join.setRight(QueryMask.inside(item, _ -> table));
     FromMask.setOn(
         join,
         left ? JoinType.LEFT : JoinType.INNER,
-        new Opaque(NAME, new Meaning.Members(), call.getParserPosition())
+        new Opaque(meaning.toString(), meaning, call.getParserPosition())
             .of(List.of(json, condition)));
     return join;
+  }
+
+  /** The columns depend on types, which are not known yet. */
+  private static List<String> listedColumns(SqlCall as) {
+    if (as.operandCount() == 2) {
+      throw Refusals.at(
+          as.getParserPosition(), "Name the columns of UNNEST, as in UNNEST(tags) AS t (tag)");
+    }
+    return as.getOperandList().stream().skip(2).map(SqlNode::toString).toList();
   }
 
   private static SqlNode row(List<String> names, SqlNode at, ExpressionMask expressions) {
@@ -113,7 +135,10 @@ final class JsonEach {
     return QueryMask.select(new SqlNodeList(items, at.getParserPosition()), null, null);
   }
 
-  /** Changes the JSON in a condition that {@link #mask} made, and leaves any other as it is. */
+  /**
+   * Changes the function's argument in a condition that {@link #mask} made, and leaves any other as
+   * it is.
+   */
   static SqlNode withJson(SqlNode condition, UnaryOperator<SqlNode> change) {
     return condition instanceof SqlCall call
             && call.getOperator() instanceof Opaque opaque

@@ -1,0 +1,122 @@
+package dev.mayfly.operators.nested;
+
+import static dev.mayfly.operators.expression.ScalarFunction.strict;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.expression.ScalarFunction;
+import java.util.List;
+
+/**
+ * The engine's functions of nested values. A call's builder has checked and converted its operands.
+ */
+public enum NestedFunction {
+  /** The array or the row of its operands. */
+  MAKE(true),
+  /** Takes a row, and a constant place in it from 0. */
+  FIELD(false),
+  /** The JSON text of any value. */
+  JSON_TEXT(false),
+  /** The value, or null if it has a null anywhere, and so equals nothing. */
+  UNLESS_IT_HAS_NULL(false),
+  SUBSCRIPT(true),
+  ELEMENT_AT(true),
+  CARDINALITY(false),
+  CONTAINS(false),
+  POSITION(false),
+  OVERLAP(false),
+  MIN(false),
+  MAX(false),
+  DISTINCT(false),
+  INTERSECT(false),
+  EXCEPT(false),
+  REMOVE(false),
+  SORT(false),
+  REVERSE(false),
+  SLICE(true),
+  CONCAT(true),
+  FLATTEN(false),
+  ZIP(true),
+  SEQUENCE(true),
+  SPLIT(true),
+  JOIN(true),
+  MAP(true),
+  MAP_OF_ENTRIES(true),
+  /** The same, but it skips null keys, and of equal keys it keeps the first. */
+  MAP_OF_FIRST_ENTRIES(false),
+  SPLIT_TO_MAP(true),
+  KEYS(false),
+  VALUES(false),
+  ENTRIES(true);
+
+  /** Starts the name in each call. No query can spell it. */
+  public static final String PREFIX = "nested ";
+
+  private final boolean mayFail;
+
+  NestedFunction(boolean mayFail) {
+    this.mayFail = mayFail;
+  }
+
+  /** The function of a call whose name has the {@link #PREFIX}. */
+  public static NestedFunction named(String name) {
+    return valueOf(name.substring(PREFIX.length()));
+  }
+
+  public boolean mayFail() {
+    return mayFail;
+  }
+
+  public Expr call(Type result, List<Expr> operands) {
+    return new Expr.Call(PREFIX + name(), operands, result);
+  }
+
+  public Expr call(Type result, Expr... operands) {
+    return call(result, List.of(operands));
+  }
+
+  public boolean isCalledBy(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(PREFIX + name());
+  }
+
+  /** The code for a call. */
+  public ScalarFunction bind(Expr.Call call) {
+    Type first = call.arguments().getFirst().type();
+    Lookups lookups = new Lookups(first);
+    ArrayFunctions arrays = new ArrayFunctions();
+    MapFunctions maps = new MapFunctions();
+    TextArrays texts = new TextArrays();
+    return switch (this) {
+      case MAKE -> arrays::make;
+      case FIELD -> lookups::field;
+      case JSON_TEXT -> strict(NestedCasts.toJson(first));
+      case UNLESS_IT_HAS_NULL -> strict(new NestedComparison(first)::unlessItHasNull);
+      case SUBSCRIPT, ELEMENT_AT ->
+          strict((in, row, out) -> lookups.element(in, row, out, this == SUBSCRIPT));
+      case CARDINALITY -> strict(lookups::cardinality);
+      case CONTAINS -> strict(lookups::contains);
+      case POSITION -> strict(lookups::position);
+      case OVERLAP -> strict(arrays::overlap);
+      case MIN, MAX ->
+          strict((in, row, out) -> lookups.extreme(in, row, out, this == MAX ? 1 : -1));
+      case DISTINCT, EXCEPT, INTERSECT ->
+          strict((in, row, out) -> arrays.distinct(in, row, out, this == INTERSECT));
+      case REMOVE -> strict(lookups::remove);
+      case SORT -> strict(arrays::sort);
+      case REVERSE -> strict(arrays::reverse);
+      case SLICE -> strict(arrays::slice);
+      case CONCAT -> strict(arrays::concat);
+      case FLATTEN -> strict(arrays::flatten);
+      case ZIP -> strict(arrays::zip);
+      case SEQUENCE -> strict(arrays::sequence);
+      case SPLIT -> strict(texts::split);
+      case JOIN -> strict(texts::join);
+      case SPLIT_TO_MAP -> strict(texts::splitToMap);
+      case MAP -> strict(maps::ofArrays);
+      case MAP_OF_ENTRIES, MAP_OF_FIRST_ENTRIES ->
+          strict((in, row, out) -> maps.ofEntries(in, row, out, this == MAP_OF_FIRST_ENTRIES));
+      case KEYS, VALUES -> strict((in, row, out) -> maps.side(in, row, out, this == KEYS ? 0 : 1));
+      case ENTRIES -> strict(maps::entries);
+    };
+  }
+}
