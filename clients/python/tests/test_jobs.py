@@ -92,7 +92,8 @@ def test_a_key_joins_a_job_and_starts_anew_after_a_cancel(
 
 def test_an_append_of_two_jobs_is_applied_once(cluster: mayfly.Cluster) -> None:
     def add(day: str) -> list[dict[str, int]]:
-        for source, output, value in (("sum", "staged", "n + 1"), ("staged", "sum", "n")):
+        staged = f"staged/{day}"
+        for source, output, value in (("sum", staged, "n + 1"), (staged, "sum", "n")):
             query = f"CREATE EXTERNAL TABLE t LOCATION '{source}'; SELECT {value} AS n FROM t"
             job = cluster.sql(query, output, key=f"{output}/{day}", replace=True)
             assert job.wait()["counts"]["inputBytes"] > 0
@@ -101,6 +102,21 @@ def test_an_append_of_two_jobs_is_applied_once(cluster: mayfly.Cluster) -> None:
     cluster.sql("SELECT 0 AS n", "sum").wait()
     assert add("monday") == add("monday") == [{"n": 1}]
     assert add("tuesday") == add("monday") == [{"n": 2}]
+
+    back = "CREATE EXTERNAL TABLE t LOCATION 'staged/monday'; SELECT n FROM t"
+    with pytest.raises(mayfly.MayflyError, match="--allow-loop"):
+        cluster.sql(back, "sum", key="back", replace=True)
+    job = cluster.sql(back, "sum", key="back", replace=True, allow_loop=True)
+    assert job.read().to_pylist() == [{"n": 1}]
+
+
+def test_a_changed_task_is_refused_until_it_says_what_it_means(cluster: mayfly.Cluster) -> None:
+    first = cluster.sql("SELECT 1 n", "changed", key="changed", replace=True).wait()
+    with pytest.raises(mayfly.MayflyError, match="--on-change rerun"):
+        cluster.sql("SELECT 2 n", "changed", key="changed", replace=True)
+    assert cluster.sql("SELECT 2 n", "changed", key="changed", on_change="keep").id == first["id"]
+    again = cluster.sql("SELECT 2 n", "changed", key="changed", replace=True, on_change="rerun")
+    assert again.read().to_pylist() == [{"n": 2}]
 
 
 def test_the_daily_example_can_be_run_again(home: Path) -> None:

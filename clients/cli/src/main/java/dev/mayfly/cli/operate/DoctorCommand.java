@@ -82,7 +82,8 @@ public final class DoctorCommand extends ReportingCommand {
       }
       boolean leader = check("leader", () -> fleet(client.api().cluster()));
       if (storage && leader && check("log and bucket", () -> agreement(client))) {
-        TrialJob probe = new TrialJob(client);
+        check("loops", () -> LoopText.of(client.api().loops()));
+TrialJob probe = new TrialJob(client);
         if (check("probe job", () -> probe.run(limit))) {
           check("worker JVM", probe::jvm);
         }

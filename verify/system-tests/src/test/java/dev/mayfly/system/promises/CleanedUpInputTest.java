@@ -158,7 +158,7 @@ class CleanedUpInputTest {
     store("days/day=1/a.csv", 1);
     store("days/day=2/a.csv", 2);
     task(query.formatted("n"), "day 1").assertSucceeded();
-    task(query.formatted("n / (n - 1)"), "day 1").assertFailedWith("zero");
+    task(query.formatted("n / (n - 1)"), "day 1", "out", RERUN).assertFailedWith("zero");
     cluster.store().delete(List.of("days/day=1/a.csv"));
 
     assertOnlyKept(query.formatted("n"), "day 1", "input files have changed");
@@ -184,7 +184,7 @@ class CleanedUpInputTest {
   void aCopyMayPickOneOfADaysTwoChangedCopies() throws Exception {
     String score = table("total") + "SELECT n + 1 AS n, %d AS batch, '%s' AS model FROM total";
     String copy =
-        "CREATE EXTERNAL TABLE s LOCATION 'scores/*'; SELECT n FROM s WHERE model = 'a' AND batch"
+        "CREATE EXTERNAL TABLE s LOCATION 'scores'; SELECT n FROM s WHERE model = 'a' AND batch"
             + " = ";
     task("SELECT 1 AS n", "first", "total").assertSucceeded();
     for (int day : List.of(1, 2)) {

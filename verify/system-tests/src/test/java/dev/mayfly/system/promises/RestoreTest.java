@@ -244,7 +244,8 @@ class RestoreTest {
 
       mayfly("accept-loss").assertSucceeded();
       assertThat(cluster.lines("latest")).containsExactly("n", "1");
-      latest(2).assertSucceeded();
+latest(2).assertFailedWith("storage has lost", "--on-change rerun");
+latest(2, "rerun").assertSucceeded();
       assertThat(cluster.lines("latest")).containsExactly("n", "2");
     }
   }
@@ -282,6 +283,10 @@ class RestoreTest {
   }
 
   private Command latest(int day) throws Exception {
+return latest(day, "keep");
+}
+
+private Command latest(int day, String onChange) throws Exception {
     String query = "SELECT " + day + " AS n";
     return mayfly(
         "sql",
@@ -290,7 +295,7 @@ class RestoreTest {
         "--replace",
         "--key=latest/" + day,
         "--retry",
-        "--on-change=keep");
+        "--on-change=" + onChange);
   }
 
   private Command append(int day) throws Exception {

@@ -99,7 +99,7 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
         "picked",
         Mark.ROW,
         batch(columns, withRetention ? RECENT : "", "$D"),
-        total("SELECT " + ALL + " FROM [staged/*] WHERE batch = $D"));
+        total("SELECT " + ALL + " FROM [staged] WHERE batch = $D"));
   }
 
   static Shape yesterdaysModel() {
@@ -132,7 +132,7 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
         new Task("post/$D-pay", posting.formatted("$BIT")),
         total(
             "SELECT id, 0 AS day, 'eu' AS region, sum(a) AS a, 0 AS b FROM (SELECT id, a FROM"
-                + " [total] WHERE a <> 0 UNION ALL SELECT id, n FROM [post/*] WHERE day > $Y) GROUP"
+                + " [total] WHERE a <> 0 UNION ALL SELECT id, n FROM [post] WHERE day > $Y) GROUP"
                 + " BY id"));
   }
 

@@ -1,0 +1,32 @@
+package dev.mayfly.cli.operate;
+
+import dev.mayfly.scheduler.api.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What {@code doctor} says of the loops in the history, one to a line. */
+final class LoopText {
+  private static final String NEXT_LINE = "\n      ";
+
+  private LoopText() {}
+
+  static String of(Loop.Listing listing) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        (listing.loops().isEmpty() ? "no output was" : "these outputs were")
+            + " made from an earlier version by way of other paths"
+            + (listing.whole() ? "" : ", as far back as was searched"));
+    for (Loop loop : listing.loops()) {
+      lines.add(
+          "'%s' through '%s', last by job %s: %s"
+              .formatted(
+                  loop.output(),
+                  String.join("', '", loop.through()),
+                  loop.job(),
+                  loop.problem() == null
+                      ? "it runs with --retry"
+                      : "with --retry it needs --allow-loop, since " + loop.problem()));
+    }
+    return String.join(NEXT_LINE, lines);
+  }
+}
