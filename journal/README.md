@@ -159,9 +159,10 @@ The testers are models.
 | [a-key-for-retried-tasks](a-key-for-retried-tasks.md) | With `--retry`, the log decides whether a key starts another job. Its loops among paths are **superseded** |
 | [which-versions-made-a-result](which-versions-made-a-result.md) | A retry is judged by the versions that jobs read and published |
 | [receipts](receipts.md) | Each job leaves its key and sources in the bucket, so that a log that went back can learn them |
-| [what-makes-two-inputs-the-same](what-makes-two-inputs-the-same.md) | A retry compares files by their bytes, and outputs by how they were made and what they hold |
+| [what-makes-two-inputs-the-same](what-makes-two-inputs-the-same.md) | **Superseded.** A retry compared files by their bytes, and outputs by how they were made and what they hold |
 | [where-columns-come-from](where-columns-come-from.md) | **Undone.** A record of each result's columns, to tell a harmless late update from one that loses rows |
-| [what-a-step-takes](what-a-step-takes.md) | An old input of an append is stale unless its step's plan proves it harmless |
+| [what-a-step-takes](what-a-step-takes.md) | **Superseded.** An old input of an append was stale unless its step's plan proved it harmless |
+| [declaring-what-a-retry-means](declaring-what-a-retry-means.md) | A retry after a change is refused until the caller says what it means. The leader logs its decision, and a spent key leaves a mark for good |
 | [ordering-puts](ordering-puts.md) | Puts take turns in the log |
 | [planning-from-one-state](planning-from-one-state.md) | A plan counts only between two equal stamps from the leader |
 | [accepting-a-loss](accepting-a-loss.md) | The newest whole version is published again above the lost ones |

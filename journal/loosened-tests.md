@@ -147,3 +147,32 @@ Models that wrote none of these changes read them.
 
 `MinioFoldersTest` has its starts after crashes again, and `RetriedAppendTest` a lookup that is joined.
 `CleanedUpInputTest` now expects a refusal, and still the kept rows, for a day whose folder has gone. Another model found that as strict.
+
+## Replaced when retries stopped guessing
+
+These asserted an inference that [was withdrawn](declaring-what-a-retry-means.md). The model that made the change wrote this list, and a second reader has yet to check it.
+
+| Test | What it asserted | What covers it now |
+|---|---|---|
+| `StaleInputsTest`, `AppendShapesTest`, `RowsTakenTest`: deleted | Which stale inputs a plan proves harmless | Every stale input is refused: `RetryModelTest`, `LateStepsTest` |
+| `RepeatedDaysTest`, `KeptDaysTest`: deleted | A day runs again by itself if its rows would differ | `RetryModelTest`, with no excepted seeds: a day runs again only if asked, and never over another key |
+| `UpgradedKeysTest`: deleted | Guesses about keys whose records of 0.3.0 were replayed | `KeyMarksTest`, `RetriedAppendTest.anInputOfUnknownHistoryReplacesNothingThatItMayBeMadeFrom` |
+| `FingerprintTest`, and `CopiedBucketTest.aDayWhoseFilesArePartlyPutAgain…`: deleted | Files with other ETags are compared by their bytes | Another ETag is a change: the rest of `CopiedBucketTest`, which now declares `keep` or `rerun` |
+| `LastVersionTest.aJobThatTheLastReleaseSealedPastTheEnd…`: deleted | A replay of 0.3.0's log | Nothing, since such a log is no longer replayed |
+| `SubmitterTest.planningCodeIsTheSameRequestOnOtherInput`: deleted | An expected failure | `CopiedBucketTest.aJobWithNoSourceIsRefusedUnlessItIsKept` |
+| `RetriedAppendTest`: rewritten | Shared staging paths, old lookups and rebuilt totals run with no option | They are refused there, and its random orders are in `RetryModelTest`. Its demand that every day arrive in the end is left only for staging by day |
+| `RetriedKeyTest`: two cases deleted, and five declare `rerun` | An append ignores late data, and other jobs run again unasked | The refusals, there and in `RetriedAppendTest` |
+| `RecalledKeysTest`, `ChangedDiskTest`, `RestoreTest` | A lost job runs again unasked, a replaced day is returned, and a forgotten append is refused | The same rows after `rerun` or `keep`. A forgotten append is returned. An append to a rebuilt total, and a lost staged step, are refused. A log of 0.3.0 is imitated by editing a snapshot |
+| `LateStepsTest` | Six sound late steps run, and seven wrong ones were expected failures | All 21 are refused, and the six run with `--allow-loop` |
+| `DailyUpdatesTest` | No sound shape is ever refused | Every task has `rerun`. Shapes of one chain need nothing more, and those of two have `--allow-loop` while they run in turn. The random orders never have it |
+| `CleanedUpInputTest`, `KeyedSubmitTest`, `OutputPathsTest`, the chaos `Owner`, Python's `test_jobs.py` | A clean-up returns the job, late data or a removal runs it again, and a late merge or a shared path passes | The same rows after the declared option. The late merge is refused, and Python stages by day |
+
+Five of the testers' scripts were replaced.
+
+| Script | Why | The replacement requires |
+|---|---|---|
+| `half-done-append-is-lost-on-retry` | Its set-up shares a staging path | That refusal, and then day 1 exactly once |
+| `repeated-key-fails-once-its-input-is-gone` | A removed input is a change | A refusal that names `keep`, and the job with it |
+| `retry-empties-its-day-after-a-same-bytes-upload` | Its set-up needs another ETag to count as no change | No new job, and the same rows |
+| `retry-key-skips-a-lost-job` | It passes on a refusal alone | That `keep` is refused too, and that `rerun` gives the rows |
+| `stalled-try-publishes-old-input-over-new` | Its control needs late data to run unasked | The same total with `rerun` on both tries |

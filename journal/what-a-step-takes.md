@@ -1,5 +1,7 @@
 # What a step takes from each input
 
+**Superseded** by [declaring-what-a-retry-means](declaring-what-a-retry-means.md). The code and tests that this names were in 0.4.0.
+
 This extends [which-versions-made-a-result](which-versions-made-a-result.md). [A record of columns](where-columns-come-from.md) was tried in its place, and undone.
 
 ## Problem

@@ -1,5 +1,7 @@
 # What makes two inputs the same
 
+**Superseded** by [declaring-what-a-retry-means](declaring-what-a-retry-means.md). The code and tests that this names were in 0.4.0.
+
 A retry must return its key's job if its input is unchanged, and run if it has changed. Either mistake gives wrong rows with exit 0: an old day over a newer one, or a
 correction that is missed. The first two answers went by ETags, and then by sizes and times. A tester broke the second in five ways by reading it.
 

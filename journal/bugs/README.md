@@ -11,18 +11,6 @@ Many of these are fixed in part, and the table names the part that is left. Each
 
 | What is left | What was tried | Test |
 |---|---|---|
-| [An append through `get` and `put` is applied again, and a loop that is no append ignores late data](k9-k10-loops-that-cannot-be-told-apart.md) | Each has the same requests as a sound workflow, so any rule gives both one answer | `RetriedAppendTest.rowsThatGoRoundThroughFilesAreAppendedOnce`, `RetriedAppendTest.aLoopThatIsNoAppendTakesLateData` |
-| [A late copy from a shared staging path takes another day's rows](copy-key-is-spent-on-another-days-rows.md) | Refusing while staged rows wait would refuse the next day's sound copy | `RetriedAppendTest.aCopyFromASharedPathSucceedsOnlyIfItsOwnDayArrives` |
-| [The same on an append's second day](append-that-starts-through-staging-loses-its-guards.md) | Counting any path with three versions stalled the model of a workflow | `RetriedAppendTest.anAppendThatBeganAtItsStagingPathDoesNotAnswerForAnotherDaysRows` |
-| [A late copy that picks its rows by a stored column drops a day](copy-that-filters-a-stored-column-drops-a-day.md) | A record of each result's columns was built and undone | `StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused`, `DailyUpdatesTest.aCopyThatPicksAmongFilteredCopiesIsRefused` |
-| [A late update overwrites a change that one job made meanwhile](late-update-by-left-join-drops-a-day.md) | The same record | `StaleInputsTest.norOneThatWasMadeInPlace` |
-| [A late join blanks or drops the rows that were appended meanwhile](late-update-blanks-the-rows-added-since.md) | The same record | `LateStepsTest` |
-| [A late union doubles the rows that were changed meanwhile](late-union-doubles-changed-rows.md) | The same record, which did not catch it | `LateStepsTest` |
-| [A retry empties a cleaned-up day after another change, a failed try or a week](cleaned-up-day-folder-empties-its-result.md) | The plain case is refused. Refusing after another change would stop sound nightly tasks. The other two were not tried | `CleanedUpInputTest.aDayOutlastsTheLossOfItsFolderThoughItsLookupWasMadeAgain`, `CleanedUpInputTest.aDayOutlastsTheLossOfItsFolderAfterAFailedTry` |
-| [A removed table with no column list hides another's new rows](unlisted-table-still-hides-a-change.md) | Mended for tables with a list. A count of tables was not tried | `CleanedUpInputTest.aTableWithNoColumnListAndNothingToReadHidesNoChange` |
-| [A correction that is taken back across a copy runs an old day again](correction-taken-back-across-a-copy-reruns-a-day.md) | Knowing a source by its bytes alone would skip sound nightly tasks | `RepeatedDaysTest.noTaskIsWrongOrRefusedWithoutCause` |
-| [A forgotten copy step of an append of three jobs under 0.3.0 drops later days](old-copy-step-of-0.3.0-drops-later-days.md) | It has the form of any monthly job with an old lookup | `UpgradedKeysTest.butNotWithBoth` |
-| [Kept jobs run again after a move from a store that draws its ETags](copied-bucket-reruns-kept-jobs.md) | Files are compared by their bytes, but only the old store knew how it made ETags | `FingerprintTest.aMismatchProvesNothingIfTheStoreDrawsItsEtags` |
 | [The log and the bucket go back together, unnoticed](k8-log-and-bucket-go-back-together.md) | Every stored byte is then that of a cluster which was started late | `ChangedDiskTest.aLogAndABucketThatGoBackTogetherAreNoticed` |
 | [A half-done copy that keeps the objects' times is trusted](half-copied-bucket-with-its-times-is-trusted.md) | It equals a bucket from which another tool has deleted files | `ChangedDiskTest.aHalfCopiedBucketIsNoticedThoughItsObjectsKeepTheirTimes` |
 | [A lost job of 0.3.0 shows as succeeded on a backup of another history](better-backup-keeps-a-lost-job-succeeded.md) | Every job now has a receipt, but none can be made for those of 0.3.0 | `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` |
@@ -37,12 +25,6 @@ Many of these are fixed in part, and the table names the part that is left. Each
 
 | What is left | What was tried | Test |
 |---|---|---|
-| [The second of two daily updates is refused](second-update-of-a-day-is-refused-every-day.md) | A record of each result's columns mended it, but let rows be lost, and was undone | `DailyUpdatesTest.twoFeedsMayBeLoadedBeforeEitherIsApplied` |
-| [An append with a retention and yesterday's lookup is refused](append-with-yesterdays-lookup-is-refused.md) | The same record | `DailyUpdatesTest.anAppendWithARetentionMayJoinYesterdaysModel` |
-| [A join is refused after an update through a staging path](table-with-two-daily-updates-is-refused-every-day.md) | The same record | `StaleInputsTest.orBeFilteredThroughAStagingPathMeanwhile` |
-| [A retry fails once a table with no column list has been removed](one-missing-table-hides-a-changed-one.md) | The other tables can't be seen without a plan | `CleanedUpInputTest.aRetryReturnsItsJobOnceATableWithNoColumnListHasGone` |
-| [A copy that picks one of a day's two changed copies is refused](two-changed-copies-a-day-block-every-later-day.md) | Its request is that of a late copy which loses a day | `CleanedUpInputTest.aCopyMayPickOneOfADaysTwoChangedCopies` |
-| [The retry of a Java append with no `source` is refused](retried-java-append-without-a-source-is-refused.md) | Its name and class are the same for each day's rows | `SubmitterTest.planningCodeIsTheSameRequestOnOtherInput` |
 | [A CSV row with words in all typed columns is refused as a header](two-missing-words-fail-as-a-header.md) | Common words for a missing value are excepted | `DriftingFilesTest.aRowWithOtherWordsInAllTypedColumnsIsNoHeader` |
 | [So is a row whose values name half of the columns](row-that-names-other-columns-fails-as-a-header.md) | A fix let a real header through, and was undone | `DriftingFilesTest.aRowThatNamesHalfOfTheColumnsIsNoHeader` |
 | [`CASE` does not guard subqueries past 256 stages](case-does-not-guard-a-subquery.md) | Every guard that fits is kept. Carrying a failure with its row was weighed | `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` |
@@ -67,6 +49,31 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | [A benchmark stood still on a fleet](k35-storm-stood-still-after-the-large-run.md) | It did not repeat on one machine | None |
 | [Healthy workers were given up as 3,000 started](k36-healthy-workers-given-up-in-a-storm.md) | It did not repeat with 100 | None |
 | [One cost was 2.3% under the bill](k41-cost-under-the-bill.md) | It did not repeat | None |
+
+## Now refused until the caller says what is meant
+
+These came from guessing what a retry means, and ended with [that guess](../declaring-what-a-retry-means.md). An entry says if a part is beyond the reach of any rule.
+
+| Bug | Test |
+|---|---|
+| [An append through `get` and `put` was applied again, and a loop that is no append ignored late data](k9-k10-loops-that-cannot-be-told-apart.md) | `RetryModelTest`, `RetriedAppendTest.aCorrectionOfAnAppendIsNeitherIgnoredNorAppliedBesideIt` |
+| [A late copy from a shared staging path took another day's rows](copy-key-is-spent-on-another-days-rows.md) | `RetriedAppendTest.aCopyFromAPathThatTwoKeysHaveWrittenNeedsAllowLoop` |
+| [So did one on an append's second day](append-that-starts-through-staging-loses-its-guards.md) | `RetriedAppendTest.soDoesOneWhoseTotalBeganAtThatPath` |
+| [A late copy that picked its rows by a stored column dropped a day](copy-that-filters-a-stored-column-drops-a-day.md) | `DailyUpdatesTest.aCopyThatPicksAmongFilteredCopiesIsRefused` |
+| [A late update overwrote a change that one job had made meanwhile](late-update-by-left-join-drops-a-day.md) | `LateStepsTest` |
+| [A late join blanked or dropped the rows that had been appended meanwhile](late-update-blanks-the-rows-added-since.md) | `LateStepsTest` |
+| [A late union doubled the rows that had been changed meanwhile](late-union-doubles-changed-rows.md) | `LateStepsTest` |
+| [A retry emptied a cleaned-up day](cleaned-up-day-folder-empties-its-result.md) | `CleanedUpInputTest`, `RetryOptionsTest` |
+| [A removed table, or a removed name in braces, hid another's new rows](unlisted-table-still-hides-a-change.md) | `CleanedUpInputTest.aTableWithNoColumnListAndNothingToReadHidesNoChange`, `RetryOptionsTest` |
+| [A correction that was taken back across a copy ran an old day again](correction-taken-back-across-a-copy-reruns-a-day.md) | `RetryModelTest` |
+| [A forgotten copy step of 0.3.0 dropped later days](old-copy-step-of-0.3.0-drops-later-days.md) | `RetriedAppendTest.anInputOfUnknownHistoryReplacesNothingThatItMayBeMadeFrom` |
+| [Kept jobs ran again after a move from a store that draws its ETags](copied-bucket-reruns-kept-jobs.md) | `CopiedBucketTest.everyJobCanBeKeptAndNoneRunsAgainUnasked` |
+| [The second of two daily updates could not run with `--retry`](second-update-of-a-day-is-refused-every-day.md) | `DailyUpdatesTest.twoFeedsMayBeLoadedBeforeEitherIsApplied` |
+| [Nor could an append with a retention and yesterday's lookup](append-with-yesterdays-lookup-is-refused.md) | `DailyUpdatesTest.anAppendWithARetentionMayJoinYesterdaysModel` |
+| [Nor could a join after an update through a staging path](table-with-two-daily-updates-is-refused-every-day.md) | `DailyUpdatesTest.noTaskIsRefusedWhileEachDayEndsBeforeTheNextBegins` |
+| [Nor could a copy that picks one of a day's two changed copies](two-changed-copies-a-day-block-every-later-day.md) | `CleanedUpInputTest.aCopyMayPickOneOfADaysTwoChangedCopies` |
+| [A retry could not return its job once a table with no column list had been removed](one-missing-table-hides-a-changed-one.md) | `CleanedUpInputTest.aRetryMayKeepItsJobOnceATableWithNoColumnListHasGone` |
+| [Nor could that of a Java append with no `source`](retried-java-append-without-a-source-is-refused.md) | `CopiedBucketTest.aJobWithNoSourceIsRefusedUnlessItIsKept` |
 
 ## Fixed
 
@@ -93,16 +100,16 @@ An entry may name more tests than this one.
 | [A caught error from `output.accept` shifted the columns of later rows](caught-emit-error-shifts-columns.md) | `UserCodeTest` |
 | [A chain of FULL joins never finished planning](chain-of-full-joins-never-plans.md) | `LargePlansTest` |
 | [`chaos merges` failed for lack of a race, with every promise kept](chaos-merges-misses-its-races.md) | `chaos merges` |
-| [A copy that picked its day by a stored column dropped a day that had cleaned up](cleaned-up-rival-lets-a-late-copy-drop-a-day.md) | `StaleInputsTest.aRivalCountsOnceItHasBeenRemoved` |
+| [A copy that picked its day by a stored column dropped a day that had cleaned up](cleaned-up-rival-lets-a-late-copy-drop-a-day.md) | `RetryModelTest` |
 | [A scheduler kept the clock that it started with, and failed sound jobs](clock-at-start-is-kept-for-life.md) | `MemberClockTest` |
 | [`coalesce` did not guard a subquery](coalesce-does-not-guard-a-subquery.md) | `GuardsTest.caseGuardsASubquery` |
 | [`SALES.CSV` beside `SALES.CSV.GZ` counted twice](compressed-copy-in-capitals-counts-twice.md) | `MisleadingFilesTest.aFileBesideItsCompressedCopyIsRefused` |
-| [After one copy, every later run of a fixed key read its unchanged files through the client](copy-makes-every-later-run-read-its-input.md) | `KeptDaysTest.aJobThatRunsAfterACopyKeepsItsOwnListing` |
-| [After a copy, a day that read files of put and of a streaming writer ran again over a newer one](copy-reruns-a-day-of-two-uploaders.md) | `FingerprintTest.aFewFilesMayHaveHadEtagsOfEitherKind` |
-| [After a copy, a day whose input pyarrow wrote ran again over a newer one](copy-reruns-a-day-that-pyarrow-wrote.md) | `FingerprintTest.aMismatchProvesNothingIfThePartsMayHaveHadAnotherSize` |
+| [After one copy, every later run of a fixed key read its unchanged files through the client](copy-makes-every-later-run-read-its-input.md) | `RetryModelTest` |
+| [After a copy, a day that read files of put and of a streaming writer ran again over a newer one](copy-reruns-a-day-of-two-uploaders.md) | `RetryModelTest` |
+| [After a copy, a day whose input pyarrow wrote ran again over a newer one](copy-reruns-a-day-that-pyarrow-wrote.md) | `RetryModelTest` |
 | [A retried day wiped all later days, if its copy picked the day by a folder filter](copy-that-picks-its-day-by-a-filter-drops-later-days.md) | `KeyedSubmitTest.aCopyThatPicksItsDayByAFolderFilterReadsOnlyThatDay` |
-| [A late copy step dropped a later day, if it also read a fresh lookup](copy-with-a-lookup-drops-a-later-day.md) | `RetriedAppendTest.aFreshLookupDoesNotHideStaleStagedRowsAndAnOldOneStopsNothing` |
-| [A late copy dropped a later day if its subquery on the total became a join](copy-with-in-under-or-drops-a-day.md) | `RowsTakenTest` |
+| [A late copy step dropped a later day, if it also read a fresh lookup](copy-with-a-lookup-drops-a-later-day.md) | `RetriedAppendTest` |
+| [A late copy dropped a later day if its subquery on the total became a join](copy-with-in-under-or-drops-a-day.md) | `RetryModelTest` |
 | [With `logs/` as a link, commands in a copy still acted on the original](copy-with-linked-logs-acts-on-the-original.md) | `FolderTest.aProcessBelongsToItsFolderUnderAnyNameAndToNoCopy` |
 | [A value subquery on a JSON equality repeated its outer row](correlated-json-equality-repeats-rows.md) | `SemanticsTest` |
 | [Counting lines outlasted a short life](counting-lines-outlasts-a-short-life.md) | `BoundedWorkTest.countingLinesTakesASmallPartOfALife` |
@@ -134,7 +141,7 @@ An entry may name more tests than this one.
 | [An `Error` in a function named no input line](error-in-function-names-no-line.md) | `UserCodeTest.anErrorArrivesWithItsLineToo` |
 | [An escaped separator kept its backslash](escaped-separator-in-quotes.md) | `MisleadingFilesTest.anEscapedSeparatorOrLineBreakLosesItsEscape` |
 | [With `Event` invocations, a task that ends its own worker was tried until its deadline](exiting-task-never-fails-under-events.md) | `FailureOwnerTest.amongEventsALoneTaskThatEndsItsWorkersFailsThreeTriesLater` |
-| [After a loss of the log, an append whose staged rows had expired was applied twice](expired-staging-doubles-a-recalled-append.md) | `RecalledKeysTest.anAppendWhoseStagedRowsHaveExpiredIsStillApplied` |
+| [After a loss of the log, an append whose staged rows had expired was applied twice](expired-staging-doubles-a-recalled-append.md) | `RecalledKeysTest` |
 | [An `accept-loss` that had failed took effect later, on the right disk](failed-accept-loss-fails-jobs-later.md) | `VouchingTest.anAcceptanceThatStorageHeldUpComesToNothingOnceTheRightDiskIsBack` |
 | [An `accept-loss` that had failed hid good outputs on the right disk](failed-accept-loss-overwrites-the-right-disk.md) | `ChangedDiskTest.anAcceptanceThatIsCutShortChangesNothingOnTheRightDisk` |
 | [A callback that threw left its output path reserved](failed-callback-keeps-the-path.md) | `SubmitterTest.aCallbackThatThrowsFreesThePath` |
@@ -145,15 +152,15 @@ An entry may name more tests than this one.
 | [A filter above fourteen CASE steps never finished planning](filter-over-chained-cases-never-plans.md) | `LargePlansTest.aFilterAGroupingAndALimitAboveAChainOfChoices` |
 | [`orderBy(descending).first(n)` gave the least rows](first-after-orderby-ignores-the-order.md) | `RepeatedStepsTest.firstTakesTheOrderThatCameBefore` |
 | [On five MinIO nodes, two that were down hid stored files](five-minio-nodes-hide-files-from-a-query.md) | `MinioNodesTest` |
-| [A monthly task with a fixed key was refused for good after one run by hand](fixed-key-is-refused-for-good-after-a-manual-run.md) | `RepeatedDaysTest` |
-| [A fixed key of 0.3.0 was refused after a copy, though new files had come](fixed-key-of-0.3.0-is-refused-after-a-copy.md) | `UpgradedKeysTest.afterACopyATaskMayReplaceOnlyItsOwnResult` |
+| [A monthly task with a fixed key was refused for good after one run by hand](fixed-key-is-refused-for-good-after-a-manual-run.md) | `RetryModelTest` |
+| [A fixed key of 0.3.0 was refused after a copy, though new files had come](fixed-key-of-0.3.0-is-refused-after-a-copy.md) | `RetryModelTest` |
 | [A fold that was grouped by a cast could not read the cast's column](fold-by-a-cast-column-fails-at-run-time.md) | `UserCodeTest.aFolderReadsTheColumnThatItsComputedKeyIsNamedAfter` |
 | [A fold's state of a quarter of the heap failed its checkpoint](fold-state-that-fits-fails-its-checkpoint.md) | `FoldTest.stateIsSavedAndLoadedWithNoCopy` |
 | [A folder in braces lost its column, or its leading zeros](folder-column-in-braces-is-lost-or-mistyped.md) | `TableColumnsTest.aFolderInBracesGivesAColumnWithAllItsValues` |
-| [The last step of an append ran again after a week, and dropped later days](forgotten-copy-step-runs-again-and-drops-days.md) | `RetriedAppendTest.everyStepOfAForgottenAppendIsRefused` |
-| [A day that 0.3.0 ran, and 0.4.0 forgot, ran again over a newer one](forgotten-day-of-0.3.0-replaces-a-newer.md) | `UpgradedKeysTest.anOldDayReplacesNoNewerOneUntilItIsCorrected` |
-| [A forgotten day refused a correction of the same size](forgotten-day-refuses-a-correction.md) | `RepeatedDaysTest` |
-| [A day that had left the history ran again over a newer one](forgotten-day-replaces-a-newer.md) | `KeptDaysTest` |
+| [The last step of an append ran again after a week, and dropped later days](forgotten-copy-step-runs-again-and-drops-days.md) | `RetriedAppendTest` |
+| [A day that 0.3.0 ran, and 0.4.0 forgot, ran again over a newer one](forgotten-day-of-0.3.0-replaces-a-newer.md) | `RetryModelTest` |
+| [A forgotten day refused a correction of the same size](forgotten-day-refuses-a-correction.md) | `RetryModelTest` |
+| [A day that had left the history ran again over a newer one](forgotten-day-replaces-a-newer.md) | `RetryModelTest` |
 | [The option `format` was applied to a published output](format-option-applied-to-an-output.md) | `PublishedFilesTest.anOutputHasItsOwnFormatAndCompression` |
 | [Frozen workers held the room for long frames](frozen-workers-hold-the-room-for-long-frames.md) | `FrameDecoderTest.aFrameThatStandsStillLosesItsRoomAndOneThatCrawlsKeepsIt` |
 | [A start that met a full disk made a sound disk look old](full-disk-at-start-makes-a-sound-disk-old.md) | `MinioFoldersTest.aFailedDiskKeepsNoneFromStarting` |
@@ -170,7 +177,7 @@ An entry may name more tests than this one.
 | [A guard emptied a count, and the subquery then divided by it](guard-empties-a-count-and-divides-by-zero.md) | `GuardsTest.caseGuardsASubquery` |
 | [A chain of FULL joins in a CASE branch never finished planning](guarded-chain-of-full-joins-never-plans.md) | `LargePlansTest.aGuardedChainOfFullJoins` |
 | [Guards passed the limit on stages once tables were not tiny](guards-still-pass-the-limit-on-stages.md) | `LargePlansTest.subqueriesOfALargerTableStayWithinTheLimitOnStages` |
-| [A day whose first task had left the history, and whose second had not, replaced a newer day](half-forgotten-day-replaces-a-newer.md) | `RepeatedDaysTest` |
+| [A day whose first task had left the history, and whose second had not, replaced a newer day](half-forgotten-day-replaces-a-newer.md) | `RetryModelTest` |
 | [A published output's header became a row](header-of-an-output-read-as-a-row.md) | `PublishedFilesTest` |
 | [An output with no header lost a first row that held a column's name](headerless-output-loses-its-first-row.md) | `PublishedFilesTest` |
 | [A disk that had finished healing counted as healing for good](healed-disk-counts-as-healing-for-good.md) | `MinioFoldersTest.aDiskThatHasFinishedHealingIsSound` |
@@ -208,7 +215,7 @@ An entry may name more tests than this one.
 | [A start-up cache from another kind of processor could crash a worker](k45-start-up-cache-from-another-processor.md) | `WorkerIT.theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles` |
 | [`up` started MinIO with a key whose name everyone knows](k5-minio-key-named-mayfly.md) | `MinioTest` |
 | [On MinIO, large output that could not be read was published](k7-large-damaged-output-is-published-on-minio.md) | `MinioContractTest.anObjectWithTooFewSoundShardsIsLostAndNoOutage` |
-| [One run by hand with a key stopped a nightly task on every later night](keyed-manual-run-stops-a-nightly-task.md) | `KeptDaysTest.aSourceWithOtherRowsIsFollowedPastARunByHandButNotPastALaterTask` |
+| [One run by hand with a key stopped a nightly task on every later night](keyed-manual-run-stops-a-nightly-task.md) | `RetryModelTest` |
 | [The parts of a killed put were never freed](killed-put-keeps-its-parts.md) | `AbandonedUploadsTest` |
 | [A killed put kept its room in the log, and blocked its own repeat](killed-put-keeps-its-room-and-blocks-its-repeat.md) | `PutOrderTest` |
 | [Killed puts made a put of other names wait for 35 minutes](killed-puts-hold-up-other-names.md) | `PutOrderTest.killedPutsOfOtherNamesGiveWayAfterAMinuteAndLiveOnesStay` |
@@ -216,9 +223,9 @@ An entry may name more tests than this one.
 | [A long query outgrew the limit on stages, and a wide one gave no answer](large-queries-outgrow-limits.md) | `LargePlansTest.aLongPlanStaysWithinTheLimitOnStages` |
 | [One query that outgrew the disk stopped every scheduler](large-result-stops-every-scheduler.md) | `FullDiskTest.noWriteFillsTheDiskEvenForAMoment` |
 | [A late copy of a retry started a job that had been forgotten](late-copy-of-a-joining-try.md) | `RetriedKeyTest.aLateCopyOfATryThatJoinedAForgottenJobStartsNoOther` |
-| [A late copy dropped a day if its staging step computed a column](late-copy-of-changed-rows-drops-a-day.md) | `DailyUpdatesTest.aCopyThatPicksAmongCopiesOfEveryRowIsRefusedOnlyIfItIsLate` |
-| [A late copy step undid a total that had been rebuilt](late-copy-step-undoes-a-rebuilt-total.md) | `RetriedAppendTest.aLateCopyIsRefusedThoughARebuiltTotalFeedsAnotherAppend` |
-| [A late copy dropped a later day if its query also looked at the total](late-copy-that-checks-the-total-drops-a-day.md) | `KeyedSubmitTest.aLateCopyThatOnlyConsultsTheTotalIsRefusedAndAMergeIsNot` |
+| [A late copy dropped a day if its staging step computed a column](late-copy-of-changed-rows-drops-a-day.md) | `DailyUpdatesTest` |
+| [A late copy step undid a total that had been rebuilt](late-copy-step-undoes-a-rebuilt-total.md) | `RetriedAppendTest` |
+| [A late copy dropped a later day if its query also looked at the total](late-copy-that-checks-the-total-drops-a-day.md) | `KeyedSubmitTest` |
 | [A late forced delete removed a put's own new files, or a published output](late-forced-delete-takes-a-folder.md) | `MinioNodesTest.noLateTryOfADeleteTakesAFolderOfItsName` |
 | [A late line in a scheduler's log hid why it had not started](late-log-line-hides-why-a-start-failed.md) | `NodeProcessTest.aProgramsOwnLastWordIsTheCauseThoughAThreadLogsAfterIt` |
 | [A later day's folder made an earlier day's retry run again](later-days-folder-reruns-an-earlier-day.md) | `CopiedBucketTest.aDayIsKnownByTheFoldersThatItsFilterReads` |
@@ -233,9 +240,9 @@ An entry may name more tests than this one.
 | [A task with a long checkpoint was never resumed over a slow link](long-grant-never-crosses-a-slow-link.md) | `DialTest.staysWhileALongMessageKeepsArrivingAndSaysSo` |
 | [A hundred days in braces were refused](long-list-in-braces-is-refused.md) | `LocationsTest.bracesMayBeLongerThanAKey` |
 | [A long WITH query that was used twice read folders that both uses excluded](long-with-query-reads-excluded-folders.md) | `SharingTest` |
-| [A late append of three tasks dropped a later day, if its middle task read a fresh lookup](lookup-in-a-middle-step-hides-stale-rows.md) | `RetriedAppendTest.aFreshLookupInAMiddleStepDoesNotHideStaleStagedRows` |
-| [A lookup that was refreshed between a day's two steps got the next day refused](lookup-refreshed-mid-append-blocks-the-next-day.md) | `StaleInputsTest.aLookupMayBeRefreshedBetweenTheStepsOfAnyDay` |
-| [A lost append was called applied once its job had left the history](lost-append-out-of-history-is-called-applied.md) | `ChangedDiskTest.lostAppendsThatHaveLeftTheHistoryRunAgain` |
+| [A late append of three tasks dropped a later day, if its middle task read a fresh lookup](lookup-in-a-middle-step-hides-stale-rows.md) | `RetriedAppendTest` |
+| [A lookup that was refreshed between a day's two steps got the next day refused](lookup-refreshed-mid-append-blocks-the-next-day.md) | `RetryModelTest` |
+| [A lost append was called applied once its job had left the history](lost-append-out-of-history-is-called-applied.md) | `ChangedDiskTest` |
 | [A put that had succeeded kept jobs from its folder](lost-end-of-a-put-holds-its-names.md) | `RacingPutsTest.aPutThatHasSucceededKeepsNoJobAwayThoughItsEndWasLost` |
 | [With `Event` invocations, one analyst kept every worker of a platform that had lost room](lost-host-starves-other-analysts-under-events.md) | `DedicatedWorkerTest.anotherAnalystGetsATurnWhenThePlatformQueuesWhatItHasNoRoomFor` |
 | [After a loss of the log, a retried append was applied twice](lost-log-appends-twice.md) | `RecalledKeysTest` |
@@ -246,8 +253,8 @@ An entry may name more tests than this one.
 | [A manifest landed on a restored bucket without its files, and hid the good version](manifest-lands-on-restored-bucket.md) | `RestoreTest.lostJobsFailTheirKeysRunAgainAndTheirManifestsHideNothing` |
 | [One file's name stopped every scheduler, at each start](manifest-version-stops-every-scheduler.md) | `LastVersionTest` |
 | [A listing of markers that spanned two disks made the right one look old](markers-of-two-disks-confirm-each-other.md) | `MarkerListingTest` |
-| [A late merge that was refused as one task dropped a day as two](merge-in-two-steps-drops-a-day.md) | `StaleInputsTest.aLateMergeIsRefusedIfTheNextStepPicksAmongItsRows` |
-| [A late append dropped a later day if a middle step only consulted the total](middle-step-that-consults-the-total-drops-a-day.md) | `StaleInputsTest.aLateStepIsRefusedUnlessItKeepsAllRowsOfTheTotal` |
+| [A late merge that was refused as one task dropped a day as two](merge-in-two-steps-drops-a-day.md) | `RetryModelTest` |
+| [A late append dropped a later day if a middle step only consulted the total](middle-step-that-consults-the-total-drops-a-day.md) | `RetryModelTest` |
 | [`min_by` picked the row whose key was NaN](min-by-picks-a-nan-key.md) | `PairsTest` |
 | [On MinIO, files under `a__XLDIR__/` vanished](minio-hides-xldir-names.md) | `FileNamesTest` |
 | [On MinIO, a killed put's late completion undid a later put](minio-late-put-is-not-aborted.md) | `RacingPutsTest.aLateCompletionIsFencedThoughStorageDoesNotListItsUpload` |
@@ -267,7 +274,7 @@ An entry may name more tests than this one.
 | [Offsets, padding and bytes that were misread or refused](odd-but-sound-values.md) | `OddFilesTest.everyOffsetOfATimestampCounts` |
 | [Once a bucket had been copied, a later loss of the log hid a correction](old-copy-hides-a-correction-after-a-lost-log.md) | `CopiedBucketTest.anOldCopyHidesNoCorrectionAfterALossOfTheLog` |
 | [A member with an old disk waited for ever after another had moved away and back](old-disk-undoes-a-move-back.md) | `OperatorTest.anOldDiskLearnsThatAMemberHasMovedBack` |
-| [An old job of a key could answer for a later one that had been forgotten](old-job-answers-for-its-forgotten-successor.md) | `RepeatedDaysTest` |
+| [An old job of a key could answer for a later one that had been forgotten](old-job-answers-for-its-forgotten-successor.md) | `RetryModelTest` |
 | [After an old log was accepted, the repeat of an append that it knew was refused](old-log-refuses-the-repeat-of-a-kept-append.md) | `RecalledKeysTest.theNightsCommandsAreRepeatedAndEachAppendIsAppliedOnce` |
 | [A restored log showed a lost job as succeeded](old-log-revives-a-lost-job.md) | `ChangedDiskTest.aLostJobStaysLostWhenTheLogGoesBackToBeforeTheAcceptance` |
 | [One member's folder from before a restore dropped acknowledged jobs, or left no leader](old-member-drops-acknowledged-jobs.md) | `TwoHistoriesTest` |
@@ -296,14 +303,14 @@ An entry may name more tests than this one.
 | [A Parquet task on a slow link was handed off before its first row](parquet-task-stands-still-on-a-slow-link.md) | `BoundedWorkTest.onASlowLinkNoColumnWaitsForTheWholeOfAnother` |
 | [A folder of files was reserved as an output path while storage was on an empty disk](path-is-reserved-on-an-empty-disk.md) | `ReservingOnAnOldDiskTest` |
 | [`percentile_disc` at two thirds gave the next value](percentile-fraction-rounded-up.md) | `LastDigitsTest.aPercentileKeepsItsFraction` |
-| [After a copy, a job with a plain key was refused as one of 0.3.0](plain-key-is-taken-for-0.3.0-after-a-copy.md) | `CopiedBucketTest.aDayWhoseFilesArePartlyPutAgainIsReturnedAndSoIsOneThatWasNoRetry` |
+| [After a copy, a job with a plain key was refused as one of 0.3.0](plain-key-is-taken-for-0.3.0-after-a-copy.md) | `CopiedBucketTest` |
 | [A grant of over 1 MiB was sent again for ever](planned-stage-with-many-inputs-never-starts.md) | `ExtremesTest.aStagePlannedLaterGetsNoMoreListsInlineThanAnyOther` |
 | [A job's planning did not find its JAR's resources](planning-lacks-the-jars-class-loader.md) | `SubmitterTest.planningFindsTheJarsResourcesThroughItsThread` |
 | [One analyst could take another's folder of printed results](printed-folder-is-taken-over.md) | `StoredOutputsTest.theFolderOfPrintedResultsBelongsToTheAnalystThatItNames` |
 | [A result that could not be printed was deleted, and the command exited 0](printed-result-cut-off-exits-zero.md) | `CommandLineIT.aFailedWriteToStandardOutputFailsTheCommandAndKeepsTheResult` |
 | [A prune deleted the only version that a restored bucket had](prune-deletes-last-version-of-restored-bucket.md) | `OldDiskClientsTest.aPruneSparesTheOnlyVersionOfARestoredBucket` |
 | [A name in braces that matched nothing was dropped](pruned-version-in-braces-gives-fewer-rows.md) | `LocationsTest.aNameThatMatchesNothingIsAnErrorUnlessItHasAWildcard` |
-| [After a copy, repeating a day's put and job put an old day over a newer](put-again-after-a-copy-reruns-a-kept-day.md) | `CopiedBucketTest.aDayWhoseFilesArePartlyPutAgainIsReturnedAndSoIsOneThatWasNoRetry` |
+| [After a copy, repeating a day's put and job put an old day over a newer](put-again-after-a-copy-reruns-a-kept-day.md) | `CopiedBucketTest` |
 | [`put` left out files whose names it could not decode](put-drops-files-with-undecodable-names.md) | `FileNamesTest` |
 | [A put from a pipe overwrote its data with nothing](put-from-a-pipe-stores-nothing.md) | `UnseenUploadsTest.aPipesBytesAreSentAgain` |
 | [A put from a stalled pipe ignored SIGTERM](put-from-a-stalled-pipe-ignores-sigterm.md) | `UnseenUploadsTest.anInterruptEndsAPutFromAPipeThatHasStalled` |
@@ -319,11 +326,11 @@ An entry may name more tests than this one.
 | [A random function whose dataflow was used twice mixed two runs](random-map-used-twice-mixes-two-runs.md) | `RepeatedStepsTest.aFunctionThatIsUsedTwiceRunsOnce` |
 | [A job's own bug was retried without end as a storage fault](read-after-close-is-blamed-on-storage.md) | `TaskAttemptTest.aTasksOwnMistakesWithStorageAreNotBlamedOnStorage` |
 | [A read-only folder in `/tmp` stopped every later worker in a sandbox](read-only-folder-poisons-a-lambda-sandbox.md) | `ScratchTest` |
-| [Once a table was rebuilt, the retry of an append was told to append again](rebuilt-table-tells-a-retry-to-append-twice.md) | `RetriedAppendTest.everyDayOfARebuiltTotalStillAnswersItsRetry` |
+| [Once a table was rebuilt, the retry of an append was told to append again](rebuilt-table-tells-a-retry-to-append-twice.md) | `RetriedAppendTest` |
 | [An `rm` that was refused removed the output later](refused-rm-removes-the-output-later.md) | `ClosedTriesTest.aLateCopyOfARefusedRemovalOrSubmitGetsTheSameRefusal` |
 | [A regular expression gave equal rows different answers](regex-alternatives-lose-letter-case.md) | `SemanticsTest` |
 | [A submit that a loss had refused kept its output path](release-during-a-loss-keeps-the-path.md) | `ReservingOnAnOldDiskTest.aTryThatIsGivenUpWhileTheDiskIsAwayHoldsNothingOnceItIsBack` |
-| [A task was skipped for good although its source had new rows](remade-source-with-new-rows-is-skipped.md) | `KeptDaysTest.aSourceWithOtherRowsIsFollowedPastARunByHandButNotPastALaterTask` |
+| [A task was skipped for good although its source had new rows](remade-source-with-new-rows-is-skipped.md) | `RetryModelTest` |
 | [After `rm`, the output's path could never hold a file](removed-output-blocks-a-file-for-good.md) | `FileNamesTest.thePathOfARemovedOutputCanHoldAFile` |
 | [One byte that was not UTF-8 kept a removed administrator's token alive](removed-user-keeps-access.md) | `UsersFileTest` |
 | [A removed version could still be read by its manifest's key](removed-version-is-read-by-its-key.md) | `FilesTest.aVersionThatAnInterruptedRemovalLeftIsNotRead` |
@@ -333,12 +340,12 @@ An entry may name more tests than this one.
 | [A space in the address of `member replace` kept a healthy scheduler from starting](replace-with-a-space-stops-a-member.md) | `OperatorTest.anAddressThatCouldNotBeReadBackIsRefused` |
 | [A replaced member was let back in by members that had lost their disks](replaced-member-is-let-back-in.md) | `OperatorTest.aMemberIsReplacedAtANewAddressAndTheOldOneIsKeptOut` |
 | [A roll-back under the running bundled store was never noticed](restore-under-a-running-store-unnoticed.md) | `DamageTest.aFolderThatWentBackIsNeitherListedNorChanged` |
-| [A retried append of two jobs lost a day](retried-two-job-append-loses-a-day.md) | `RetriedAppendTest.aDayThatStoppedHalfwayIsAppliedByItsRetry` |
+| [A retried append of two jobs lost a day](retried-two-job-append-loses-a-day.md) | `RetriedAppendTest` |
 | [A retried task failed if its cleaned-up input had left a marker, or lay in another bucket](retry-fails-after-other-cleanups.md) | `LocationsTest.anInputThatWasCleanedUpIsMissing` |
 | [After a lost bucket, a retried key exited 0 and did not run its job](retry-key-skips-a-lost-job.md) | `RestoreTest.lostJobsFailTheirKeysRunAgainAndTheirManifestsHideNothing` |
 | [One analyst's retry of an old job made the cluster refuse everybody's waiting submits](retry-of-an-old-job-refuses-waiting-submits.md) | `RetriedKeyTest.aRetryOfAJobThatIsAboutToBeForgottenBarsNoOtherSubmit` |
-| [A daily job was refused for good, as if it were a late step of an append](retry-refuses-a-daily-job-for-good.md) | `RetriedAppendTest.aDailyJobMayReadATableThatWasOnceMadeFromItsOutput` |
-| [After an old log was accepted, a retry exited 0 for a removed result](retry-returns-a-removed-result-after-an-old-log.md) | `RetriedKeyTest.runsAgainIfItsResultWasRemovedInAHistoryThatTheLogHasLost` |
+| [A daily job was refused for good, as if it were a late step of an append](retry-refuses-a-daily-job-for-good.md) | `RetriedAppendTest` |
+| [After an old log was accepted, a retry exited 0 for a removed result](retry-returns-a-removed-result-after-an-old-log.md) | `RetriedKeyTest` |
 | [Reversed statistics left out rows that matched](reversed-statistics.md) | `StoredBoundsTest.statisticsThatContradictThemselvesSayNothing` |
 | [`rm` was refused for want of the space that it would free](rm-is-refused-when-outputs-fill-the-disk.md) | `JobLifecycleTest.aNearlyFullDiskRefusesNewJobsButFinishesAcceptedOnes` |
 | [`rm` of a folder of outputs said "removed", if the folder was once an output](rm-of-a-folder-says-removed-and-removes-nothing.md) | `CommandLineIT.aFolderOfOutputsThatWasOnceAnOutputIsNotSaidToBeRemoved` |
@@ -357,7 +364,7 @@ An entry may name more tests than this one.
 | [A subquery in the ON of a semi join was refused for its aliases](semi-join-check-refuses-aliases.md) | `NamesAndLabelsTest.anAliasIsNoColumnOfASemiJoin` |
 | [A semi join in a subquery read the wrong table](semi-join-reads-tables-out-of-reach.md) | `NamesAndLabelsTest.aSemiJoinReadsTheOuterRowAsAnyJoinDoes` |
 | [A MinIO disk that was over half full never healed once it was set aside](set-aside-copy-fills-its-disk.md) | `MinioFoldersTest.anOldDiskThatHasNoRoomToHealIsLeftAsItIs` |
-| [A constant that two days shared let a late copy drop one](shared-constant-hides-a-rival-day.md) | `DailyUpdatesTest.aCopyThatPicksAmongCopiesOfEveryRowIsRefusedOnlyIfItIsLate` |
+| [A constant that two days shared let a late copy drop one](shared-constant-hides-a-rival-day.md) | `DailyUpdatesTest` |
 | [A dataflow with a function below it lost its filters when it was used twice](shared-function-step-loses-its-filters.md) | `RepeatedStepsTest.filtersStillReachTheStepsAboveASharedFunction` |
 | [A shared scan read a column from folders that its filter excluded](shared-scan-reads-folders-that-a-filter-excludes.md) | `SharingTest.aColumnIsNotReadInFoldersThatItsUseLeavesOut` |
 | [One silent connection failed a command, though its leader was well](silent-connection-fails-a-command.md) | `SchedulerApiTest.repeatsACallThatALiveLeaderNeverAnswers` |
@@ -370,7 +377,7 @@ An entry may name more tests than this one.
 | [Six small faults of the page](small-faults-of-the-page.md) | `PageTruthTest` |
 | [A sort ran out of memory when its long rows sorted together](sort-runs-out-of-memory-on-uneven-rows.md) | `SortTest.blocksStaySmallWhereLongRowsMeet` |
 | [Three ordinary kinds of subquery were refused](sound-subqueries-are-refused.md) | `NamesAndLabelsTest` |
-| [A staging step ignored its mended input](staged-step-ignores-mended-input.md) | `RetriedAppendTest.stagedRowsThatHaveGoneNoFurtherTakeMendedInput` |
+| [A staging step ignored its mended input](staged-step-ignores-mended-input.md) | `RetriedAppendTest` |
 | [After a roll-back, a warm worker mixed two plans in one result](stale-shared-value-after-a-new-plan.md) | `WarmStageTest` |
 | [A stalled try published old input over a later try's result](stalled-try-publishes-old-input-over-new.md) | `RetriedKeyTest.aTryThatStalledAfterPlanningDoesNotPublishOverALaterOne` |
 | [`SELECT *` gave a repeated column the name of a real one](star-renames-a-column-over-another.md) | `NamesAndLabelsTest` |
@@ -383,20 +390,20 @@ An entry may name more tests than this one.
 | [A struct's field took the values of later rows](struct-field-shifted.md) | `ParquetValuesTest.aTaskMayStartAmongTheNullsOfAStructsField` |
 | [A struct with the fields `e` and `E` was refused once a file lacked one](struct-fields-apart-by-case-are-refused.md) | `DriftingFilesTest.fieldsThatOneStructHasSideBySideAreNoSpellingsOfEachOther` |
 | [A worker that outlived the log ignored its next task](surviving-worker-ignores-grants-after-a-lost-log.md) | `LeaseKeeperTest.anIdleWorkerThatIsGrantedAnOldTokenLeavesAndSaysSo` |
-| [A late copy dropped a later day if the table's first version had read a lookup](table-in-a-lookups-loop-drops-a-day.md) | `RetriedAppendTest.aLateCopyIsRefusedThoughTheFirstTotalWasMadeFromTheLookup` |
+| [A late copy dropped a later day if the table's first version had read a lookup](table-in-a-lookups-loop-drops-a-day.md) | `RetriedAppendTest` |
 | [A table's options changed the values of a published output](table-options-rewrite-published-outputs.md) | `PublishedFilesTest.optionsForTextApplyOnlyWhereTextIsReadAsAnotherType` |
 | [A correction that was taken back ran a day's third step over a later day](taken-back-correction-reruns-a-third-step.md) | `CleanedUpInputTest.aCorrectionThatIsTakenBackDoesNotRunADaysThirdStepAgain` |
 | [A task's own mistake in reading an object was blamed on storage](task-that-misreads-its-spill-waits-on-storage.md) | `ClaimedLossTest` |
 | [Tasks that were planned at run time escaped `--max-tasks`, and exhausted every scheduler's heap](tasks-planned-at-run-time-crash-the-schedulers.md) | `TaskRoomTest` |
 | [The test kit dropped a row of each file that had no header](tester-drops-a-row-of-each-headerless-file.md) | `JobTesterTest.sortedLinesLeaveOutOnlyHeaders` |
 | [Text in a file that was not sampled became a number](text-in-an-unsampled-file.md) | `DriftingFilesTest.textIsParsedOnlyForAColumnThatTheUserDeclared` |
-| [A day of three steps that 0.3.0 ran still replaced a newer one](three-steps-of-0.3.0-replace-a-newer-day.md) | `UpgradedKeysTest.theDoubtPassesThroughAMiddleStep` |
+| [A day of three steps that 0.3.0 ran still replaced a newer one](three-steps-of-0.3.0-replace-a-newer-day.md) | `RetryModelTest` |
 | [A test of the page raced its snapshot](timeline-test-raced-its-snapshot.md) | `PageTruthTest.aTimelineSaysWhenItLacksAttempts` |
 | [With TLS, a command gave up on a connection that closed during the handshake](tls-command-gives-up-on-a-closed-connection.md) | `SchedulerApiTest.waitsForAPortThatClosesDuringTheHandshake` |
 | [`TRY_CAST` of a quotient had other digits than `CAST`](try-cast-of-a-quotient-loses-digits.md) | `LastDigitsTest.tryCastRoundsTheExactQuotient` |
 | [A deadline of twelve days from Python was refused as no duration](twelve-days-in-milliseconds-are-refused.md) | `DurationsTest.daysMayBeSpelledInMilliseconds` |
 | [Two puts at once both succeeded, and left a doubled or mixed table](two-puts-at-once-mix-their-files.md) | `RacingPutsTest.ofTwoReplacementsAtOnceTheTableHoldsOne` |
-| [A day that was staged in two parts blocked every later day](two-staged-parts-block-the-next-day.md) | `StaleInputsTest.eachDayMayBeStagedInTwoPartsButNoOldOneIsCopiedAgain` |
+| [A day that was staged in two parts blocked every later day](two-staged-parts-block-the-next-day.md) | `RetryModelTest` |
 | [Two stars inside a name swallowed the slash after them](two-stars-swallow-a-slash.md) | `LocationsTest.twoStarsTakeTheirSlashWithThemOnlyIfTheyAreAWholeName` |
 | [Two starts of one node left a process that `down` missed](two-starts-leave-a-node-that-down-misses.md) | `RacingStartsTest` |
 | [The leader remembered every asynchronous invocation for ever](unanswered-invocations-pile-up.md) | `FunctionsTest.invocationsWhoseEndIsNeverReportedAreForgotten` |
@@ -407,9 +414,9 @@ An entry may name more tests than this one.
 | [A dictionary's entry that no row used failed the job](unused-category-fails-a-sound-file.md) | `ParquetValuesTest.onlyTheEntriesThatRowsUseMustFit` |
 | [`up` left no room to replace a frozen worker](up-leaves-no-room-for-a-frozen-worker.md) | `RoomForLostWorkersTest` |
 | [An `up` that `down` overtook said "ready" and exited 0](up-that-down-overtakes-says-ready.md) | `RacingStartsTest.theLastCheckOfUpWaitsForADownThatHasOvertakenIt` |
-| [After an upgrade, the copy of what 0.3.0 had staged dropped a later append](upgrade-loses-the-base-of-a-staged-append.md) | `RetriedAppendTest.whatAnEarlierVersionStagedFromAForgottenJobIsCopiedOnlyOntoThatVersion` |
+| [After an upgrade, the copy of what 0.3.0 had staged dropped a later append](upgrade-loses-the-base-of-a-staged-append.md) | `RetriedAppendTest` |
 | [One failed job in a log of 0.2.0 made the upgrade lose later jobs](upgrade-replays-ended-jobs-as-unfinished.md) | `EarlierJobsTest.aJobOfTheSecondReleaseThatAllowedNoBadRecordStillFailsOnReplay` |
-| [The upgrade took an append that storage had lost under 0.3.0 for applied](upgrade-takes-a-lost-append-for-applied.md) | `UpgradedKeysTest.anAppendThatStorageLostIsNotTakenForApplied` |
+| [The upgrade took an append that storage had lost under 0.3.0 for applied](upgrade-takes-a-lost-append-for-applied.md) | `RetryModelTest` |
 | [`user add` lost the token if the profile could not be written](user-add-loses-the-token.md) | `CommandLineIT.aTokenIsPrintedEvenIfItsProfileCannotBeWritten` |
 | [A byte order mark was missed](utf8-mark-under-encoding.md) | `RoundTripTest` |
 | [A `start` that waited for another node kept `up` from starting that node](waiting-start-blocks-up-and-down.md) | `RacingStartsTest.aStartThatWaitsForAnotherNodeLetsUpStartThatNode` |

@@ -1,5 +1,9 @@
 # An append whose first day went through the shared staging path lost that path's guards
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A job is now refused if any input was made from an older version of the path that it replaces, or by way of a path that several keys have written, whatever its query does. The test is `RetriedAppendTest.soDoesOneWhoseTotalBeganAtThatPath`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the clients, and again by a tester of the core. Both are models.
 
 **How it showed.** A day whose input was mended kept its first rows. Another day was staged over waiting rows, and the lost day's two tasks then exited 0 again.

@@ -1,5 +1,9 @@
 # An append is refused if it joins yesterday's lookup and has a retention
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** Its request is that of a job which loses rows, so it stays refused by default. The caller can now declare it sound with `--allow-loop`, which the refusal names. The test is `DailyUpdatesTest.anAppendWithARetentionMayJoinYesterdaysModel`.
+
+## As it stood in 0.4.0
+
 This is **open**, and 0.3.0 ran it.
 
 **Found by** a tester of the fixes, a model.

@@ -1,5 +1,9 @@
 # A retry after its day's folder was cleaned up replaced the day's result with nothing
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A key that has succeeded no longer runs again unasked, and is not returned once an input has changed. The retry is refused until it says `--on-change keep` or `rerun`. That also ends three later finds: a task of eleven tables, a lookup that was stored again with the same bytes, and a task that also reads later days. The test is `CleanedUpInputTest`, `RetryOptionsTest`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the fixes, a model. 0.3.0 has it too.
 
 **How it showed.** A task read one day's folder of a table. That folder was removed while others stayed, and the retry published an empty version.

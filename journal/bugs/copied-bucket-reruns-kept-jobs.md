@@ -1,5 +1,9 @@
 # After a restore by `aws s3 sync`, kept jobs ran again, and an old day replaced a newer
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A key that has succeeded no longer runs again unasked, and is not returned once an input has changed. The retry is refused until it says `--on-change keep` or `rerun`. The test is `CopiedBucketTest.everyJobCanBeKeptAndNoneRunsAgainUnasked`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the operator's tools, a model.
 
 **How it showed.** The bucket was restored with every byte the same, and the night's commands were repeated. Day 1, whose input `put` had stored, ran again.

@@ -1,5 +1,9 @@
 # A copy step that took another day's rows went on reporting success
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A job is now refused if any input was made from an older version of the path that it replaces, or by way of a path that several keys have written, whatever its query does. A shared path that holds only new rows closes no loop, and is beyond reach: reading it equals reading a lookup that is refreshed daily. The test is `RetriedAppendTest.aCopyFromAPathThatTwoKeysHaveWrittenNeedsAllowLoop`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the fixes for retries, a model.
 
 **How it showed.** With one staging path, day 2's rows were removed from it, day 3 staged its own, and day 2's copy took those.

@@ -1,5 +1,9 @@
 # A copy that picked its day by a stored column dropped a later day
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A job is now refused if any input was made from an older version of the path that it replaces, or by way of a path that several keys have written, whatever its query does. The test is `DailyUpdatesTest.aCopyThatPicksAmongFilteredCopiesIsRefused`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the fixes, a model.
 
 **How it showed.** Days 1 and 2 were staged in `staged/DAY`. The copy read all of `staged`, with `WHERE batch = DAY`. Day 2 was copied and then day 1, which exited 0 and dropped day 2.

@@ -1,5 +1,9 @@
 # A correction that is taken back across a copy runs an old day again
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A key that has succeeded no longer runs again unasked, and is not returned once an input has changed. The retry is refused until it says `--on-change keep` or `rerun`. The test is `RetryModelTest`.
+
+## As it stood in 0.4.0
+
 **Found by** the model in `RepeatedDaysTest`. It was not shown on real processes.
 
 **How it shows.** A day's first task runs, runs on a corrected file, and runs on the first file again, with a copy of the bucket in between. Its second task has only ever seen the first file's rows.

@@ -1,5 +1,9 @@
 # Two loops that the cluster can't tell from their opposites
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A key that has succeeded no longer runs again unasked, and is not returned once an input has changed. The retry is refused until it says `--on-change keep` or `rerun`. That covers both the files that came round and the late ones. Two things are beyond reach. A first run or a declared rerun on files that hold an old total equals one on fresh files. And late rows that arrive only inside a version which was made from the key's own result look like the next day of an append, so that retry returns its job. The test is `RetryModelTest`, `RetriedAppendTest.aCorrectionOfAnAppendIsNeitherIgnoredNorAppliedBesideIt`.
+
+## As it stood in 0.4.0
+
 These are **open**. Earlier checks by models found them (K9 and K10), and the tester of histories gave them triggers.
 
 **An append through files.** A task does `get total`, `put` of those files, and a query that adds a day to them and replaces

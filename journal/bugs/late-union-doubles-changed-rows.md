@@ -1,5 +1,9 @@
 # A late UNION with an old copy doubles the rows that have changed
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A job is now refused if any input was made from an older version of the path that it replaces, or by way of a path that several keys have written, whatever its query does. The test is `LateStepsTest`.
+
+## As it stood in 0.4.0
+
 This is **open**, and 0.3.0 does the same.
 
 **Found by** a tester of the fixes, a model.

@@ -1,5 +1,9 @@
 # A late update by a left join dropped a later day
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A job is now refused if any input was made from an older version of the path that it replaces, or by way of a path that several keys have written, whatever its query does. The test is `LateStepsTest`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the fixes, a model.
 
 **How it showed.** `staged/DAY` held new balances, and the copy took `coalesce(s.balance, t.balance)` from `total LEFT JOIN staged`. Day 1's copy came after day 2's, exited 0 and overwrote its balance.

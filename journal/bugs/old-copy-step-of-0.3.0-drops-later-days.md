@@ -1,5 +1,9 @@
 # After the upgrade, a copy step that 0.3.0 had forgotten ran again and dropped every later day
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A job that replaces a path is now refused if the history of an input is not known. A key that 0.3.0 forgot, and whose job read only files, is beyond reach: no byte of it is left. The test is `RetriedAppendTest.anInputOfUnknownHistoryReplacesNothingThatItMayBeMadeFrom`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the operator's tools, a model.
 
 **How it showed.** An append of two jobs left the history under 0.3.0. After the upgrade and one more day, its copy step was retried and exited 0. The total went from four days to two.

@@ -1,5 +1,9 @@
 # One missing table made a retry skip the new rows of another
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** A removed input is a change, so the retry is refused by default. `--on-change keep` returns the job, and needs no plan. The test is `CleanedUpInputTest.aRetryMayKeepItsJobOnceATableWithNoColumnListHasGone`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the fixes, a model. 0.3.0 failed instead.
 
 **How it showed.** One of a task's two tables was removed and the other got a new file. The retry exited 0 as a repeat.

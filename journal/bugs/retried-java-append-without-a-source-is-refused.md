@@ -1,5 +1,9 @@
 # A retried Java append that has no source is refused
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** Such a job is known only by its plan, which has changed, so the retry stays refused by default. `OnChange.KEEP` returns the job. The test is `CopiedBucketTest.aJobWithNoSourceIsRefusedUnlessItIsKept`.
+
+## As it stood in 0.4.0
+
 This is **open**, and has no fix within that call's arguments.
 
 **Found by** a tester of the clients, a model.

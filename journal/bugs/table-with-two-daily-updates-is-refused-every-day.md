@@ -1,5 +1,9 @@
 # A table with two daily updates was refused every day
 
+**Since 0.5.0 this is [refused](../declaring-what-a-retry-means.md).** Its request is that of a job which loses rows, so it stays refused by default. The caller can now declare it sound with `--allow-loop`, which the refusal names. The test is `DailyUpdatesTest.noTaskIsRefusedWhileEachDayEndsBeforeTheNextBegins`.
+
+## As it stood in 0.4.0
+
 **Found by** a tester of the fixes, a model. The [first form of the levels](../what-a-step-takes.md) had brought it in, and no release had it.
 
 **How it showed.** Each day, `orders/DAY` took a column from `customers`, `customers` got its sign-ups, and a left join with the orders then recomputed one of its columns. All ran in order, and the third task was always refused.

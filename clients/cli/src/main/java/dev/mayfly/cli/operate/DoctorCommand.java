@@ -83,7 +83,7 @@ public final class DoctorCommand extends ReportingCommand {
       boolean leader = check("leader", () -> fleet(client.api().cluster()));
       if (storage && leader && check("log and bucket", () -> agreement(client))) {
         check("loops", () -> LoopText.of(client.api().loops()));
-TrialJob probe = new TrialJob(client);
+        TrialJob probe = new TrialJob(client);
         if (check("probe job", () -> probe.run(limit))) {
           check("worker JVM", probe::jvm);
         }

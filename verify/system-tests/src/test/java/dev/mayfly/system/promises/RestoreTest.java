@@ -244,8 +244,8 @@ class RestoreTest {
 
       mayfly("accept-loss").assertSucceeded();
       assertThat(cluster.lines("latest")).containsExactly("n", "1");
-latest(2).assertFailedWith("storage has lost", "--on-change rerun");
-latest(2, "rerun").assertSucceeded();
+      latest(2).assertFailedWith("storage has lost", "--on-change rerun");
+      latest(2, "rerun").assertSucceeded();
       assertThat(cluster.lines("latest")).containsExactly("n", "2");
     }
   }
@@ -283,10 +283,10 @@ latest(2, "rerun").assertSucceeded();
   }
 
   private Command latest(int day) throws Exception {
-return latest(day, "keep");
-}
+    return latest(day, "keep");
+  }
 
-private Command latest(int day, String onChange) throws Exception {
+  private Command latest(int day, String onChange) throws Exception {
     String query = "SELECT " + day + " AS n";
     return mayfly(
         "sql",

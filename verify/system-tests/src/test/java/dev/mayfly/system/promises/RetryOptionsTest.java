@@ -90,14 +90,18 @@ class RetryOptionsTest {
   void doctorListsALoopThatNeedsTheOption() throws Exception {
     task("SELECT 1 AS n", "sum").assertSucceeded();
     for (int day = 0; day < 2; day++) {
-      Command.run(cluster.folder(), "sql", rowsOf("sum"), "--output=shared", "--replace").assertSucceeded();
+      Command.run(cluster.folder(), "sql", rowsOf("sum"), "--output=shared", "--replace")
+          .assertSucceeded();
     }
-    Command.run(cluster.folder(), "sql", rowsOf("shared"), "--output=sum", "--replace").assertSucceeded();
+    Command.run(cluster.folder(), "sql", rowsOf("shared"), "--output=sum", "--replace")
+        .assertSucceeded();
 
-    assertThat(Command.run(cluster.folder(), "doctor").assertSucceeded()).contains("'sum' through 'shared'", "needs --allow-loop");
+    assertThat(Command.run(cluster.folder(), "doctor").assertSucceeded())
+        .contains("'sum' through 'shared'", "needs --allow-loop");
   }
 
-  @Test void anOptionThatWouldDoNothingIsRefused() throws Exception {
+  @Test
+  void anOptionThatWouldDoNothingIsRefused() throws Exception {
     Command.run(cluster.folder(), "sql", "SELECT 1", "--output=x", "--key=x", KEEP)
         .assertFailedWith("--retry");
     Command.run(cluster.folder(), "sql", "SELECT 1", "--output=x", "--allow-loop")

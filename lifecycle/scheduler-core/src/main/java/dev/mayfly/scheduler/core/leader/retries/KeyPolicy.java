@@ -98,8 +98,12 @@ public final class KeyPolicy {
     }
     List<Result> inputs = state.lineage().inputsOf(request);
     Optional<Success> success = history.lastSuccess();
-    if (asked.unplanned() != null && success.filter(its -> !its.lost()).isEmpty()) { return nothingToReturn(); }
-if (success.isPresent()) { return after(success.get(), inputs); }
+    if (asked.unplanned() != null && success.filter(its -> !its.lost()).isEmpty()) {
+      return nothingToReturn();
+    }
+    if (success.isPresent()) {
+      return after(success.get(), inputs);
+    }
     // Others may have read the manifest of a job that a loss ended before its success was logged.
     return outdated()
         .or(
@@ -131,7 +135,7 @@ if (success.isPresent()) { return after(success.get(), inputs); }
     Optional<String> noRerun =
         asked.unplanned() == null
             ? history.rerunProblem(success, inputs)
-            : Optional.of( "that input can't be read");
+            : Optional.of("that input can't be read");
     return outdated()
         .orElseGet(
             () ->
