@@ -1,6 +1,6 @@
 # A job succeeds though another tool has deleted its file since the seal
 
-This is open, and no fix can close it.
+This lies [beyond any engine](../what-no-engine-can-see.md), and the promises rest on its not happening.
 
 **Found by.** The tester who checked a record of requests, a model that wrote none of the code. Its probe goes by the name K7, as does
 [damage before the seal](k7-large-damaged-output-is-published-on-minio.md), which is fixed.

@@ -1,6 +1,6 @@
 # A half-copied bucket is trusted if its tool keeps the objects' times
 
-This is **open**. It is what remains of [bucket-is-trusted-halfway-through-a-restore](bucket-is-trusted-halfway-through-a-restore.md), which a model found.
+This lies [beyond any engine](../what-no-engine-can-see.md), and the promises rest on its not happening. It is what remains of [bucket-is-trusted-halfway-through-a-restore](bucket-is-trusted-halfway-through-a-restore.md), which a model found.
 
 **How it shows.** Replication between stores has copied the markers, with their times, and not yet some inputs or manifests. The cluster is given that bucket, and a query reads what is there.
 

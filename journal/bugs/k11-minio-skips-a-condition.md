@@ -1,4 +1,4 @@
-# MinIO skips `If-None-Match` without a read quorum (partly open)
+# MinIO skips `If-None-Match` without a read quorum
 
 **Found by.** A review of MinIO's source by a model.
 
@@ -9,13 +9,15 @@ When one disk failed its last step, MinIO undid it by deleting the object's thir
 least two of an object's three copies, so it takes an emptied disk beside a stopped node.
 
 **Fix.** A repeat can do harm only after another try has been acknowledged. A writer that retries has had no such answer, so that
-leaves manifests, which any leader may write. With several endpoints, `S3Put` first lists such a key. The listing shows the object or
+leaves manifests, which any leader may write. With several endpoints, the client first lists such a key. The listing shows the object or
 waits, a read of a listed object waits for its quorum, and the same bytes are not written again. I tried a HEAD first, but MinIO answers it with 404.
 
-**Still open:** a request that is already on its way, from a paused leader or as a late copy, while all those faults happen. Only
+**0.4.0 left** a request that is already on its way, from a paused leader or as a late copy, while all those faults happen. Only
 the store can refuse that one, and it checks no other condition either in that state. A multipart upload would make a late copy harmless, but not a paused
 leader's own completion: by MinIO's source it skips the condition and is undone in the same way. So that was not built.
 
-**Test.** `MinioNodesTest.aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum`. Its last part is expected to fail.
+**Since 0.5.0,** such a key is written by an upload whose id is noted first, and [each writer aborts the others'](../freezing-minio.md#the-skipped-condition). That stops a paused leader too.
 
-**Cost.** Two or three more requests for each manifest.
+**Test.** `MinioNodesTest.aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum`, and the one after it.
+
+**Cost.** About twenty more requests for each manifest.

@@ -1,6 +1,6 @@
 # A delete that storage applies over 35 minutes late can remove a later put's file
 
-This is open, except on the bundled store.
+This lies [beyond any engine](../what-no-engine-can-see.md), and the promises rest on its not happening. The bundled store prevents it.
 
 **Found by.** Reading the code, when the wait was designed.
 

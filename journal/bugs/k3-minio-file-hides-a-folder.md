@@ -13,7 +13,7 @@ location on MinIO that could reach into a folder named like an empty object. Nam
 Hive's empty parts, a few flags such as `DONE` and [some others](empty-rotated-log-blocks-a-table-on-minio.md) are taken as files. Refusing every object that a glob could take as a
 folder would have refused any table with a `README` beside its days.
 
-A folder that another tool stores behind a file with contents or an extension is still hidden. No listing shows that it
+A folder that another tool stores behind a file with contents or an extension stayed hidden in 0.4.0. No listing shows that it
 exists: the walk ends at once if its own folder is an object, and returns only that object if it meets one.
 
 | Also considered | Why not |
@@ -22,7 +22,8 @@ exists: the walk ends at once if its own folder is an object, and returns only t
 | MinIO's `inspect-data`, which takes a glob of paths on its disks | Tried, and it does reach every path. But it needs MinIO's root key, and sends small files whole: 103 MB in 6 s for a table of 1,000 files and 50 MB, which lists in 0.4 s. For names alone it takes a call for each folder |
 | `put` stores an empty `NAME/` for each folder, which MinIO keeps beside a file `NAME` | It covers no other tool's folders, and every reader of the bucket would see those objects. Not tried |
 
-**Test.** `LocationsTest.aMarkerThatMayHideAFolderIsRefused`.
-`MinioContractTest.aFileDoesNotHideTheFolderOfItsName` shows the rest, and is expected to fail.
+Since 0.5.0, planning asks MinIO's disks with [patterns that match no listed file](../freezing-minio.md#a-file-that-hides-a-folder), and refuses a table with such a folder.
+
+**Test.** `LocationsTest.aMarkerThatMayHideAFolderIsRefused`, and `MinioContractTest.aListingInWhichAFileHidesAFolderIsRefused`.
 
 **Cost.** On MinIO, an empty file with no extension and another name must be deleted, or left out of the location.

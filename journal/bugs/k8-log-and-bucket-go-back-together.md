@@ -1,6 +1,6 @@
 # A log and a bucket that go back together are not noticed
 
-This is **open**. An earlier check by a model found it (K8), and the tester of histories gave it a trigger.
+This lies [beyond any engine](../what-no-engine-can-see.md), and the promises rest on its not happening. An earlier check by a model found it (K8), and the tester of histories gave it a trigger.
 
 **How it shows.** Every scheduler's folder and the store's are restored from one moment. The cluster goes on, and a job that it had
 acknowledged since then gets 404.

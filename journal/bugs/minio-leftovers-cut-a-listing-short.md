@@ -32,11 +32,11 @@ For such a key the client also takes each endpoint for a node, and works out the
 At first its listing of the whole bucket, or of the only folder that it may list, took the capped walk, as 0.3.0 did, so as not to fail in one outage of four.
 That could be short, so it now waits too. No reply shows that a disk reached its cap, and each longer prefix may pick the same node again.
 
-**Still open:** such a key behind a load balancer, which the manual advises against. It can't tell which node is down. To refuse whenever a disk is away would
-also refuse a single MinIO process for good, since its health check gives the same answer. The disks' state can be 10 s old.
+**Since 0.5.0,** a key that may not ask for the disks' state [lists nothing](../freezing-minio.md#a-listing-that-ends-early), since behind a load balancer it could not tell which node was down.
+The trials and the guess from the endpoints are gone. A table's listing is also checked against a new count of the disks.
 
 **Test.** `MinioContractTest.whatDisksKeptOfDeletedFilesDoesNotEndAListing`, and `MinioNodesTest`, which stops each of
-four processes in turn, and also the one that keeps a short name. That test's last part, with a key that may only read and one address for all nodes, is expected to fail.
+four processes in turn, and also the one that keeps a short name. Its last part shows the refusal.
 
 **Cost.** While a disk is away, a table is walked twice. With one of four nodes down, a key without `admin:InspectData` can't list a table with a
 name of one letter one time in 64, nor the whole bucket one time in four. The same goes for the only folder that its `s3:prefix` allows, so such a query fails where 0.3.0 answered, rightly or not. Each shorter prefix that it may list makes that four times rarer.

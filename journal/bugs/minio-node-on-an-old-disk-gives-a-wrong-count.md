@@ -1,4 +1,4 @@
-# One MinIO node on an old disk gave wrong counts (partly open)
+# One MinIO node on an old disk gave wrong counts
 
 **Found by.** The tester of operations, a model that wrote none of the code.
 
@@ -13,9 +13,10 @@ empty. Otherwise the start is refused, since emptying it could lose the last cop
 
 The cluster's markers were the other option. A disk that lacks the newest one may just have been down, so they can't tell the two apart.
 
-**Still open:** a file system's snapshot from since the node's last start, if the node then crashed, and nodes that Mayfly does not start. Such a disk is byte for byte that of a node which
-crashed at the time of the snapshot, and which must keep its data. No request shows which disks acknowledged a write.
+A file system's snapshot from the run in which the node then crashed was byte for byte a current disk. Now `MinioRuns` keeps a mark on each
+disk for exactly as long as MinIO runs, so [only the snapshot has it](../freezing-minio.md#an-old-disk). Mayfly can't see the disks of nodes that it does not start,
+so for those this is one of the things that the promises rest on.
 
-**Test.** `MinioFoldersTest`. Its test of a snapshot and a crash is expected to fail.
+**Test.** `MinioFoldersTest`.
 
 **Cost.** A folder that is moved to another drive by itself is rebuilt, and the copy takes room until it is deleted.
