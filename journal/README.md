@@ -142,6 +142,9 @@ The testers are models.
 | [a-dead-store-node](a-dead-store-node.md) | A silent endpoint is probed, and late parts are sent again |
 | [deletes-on-minio](deletes-on-minio.md) | Deletes go only to a node that has just shown that it can write |
 | [erasure-sets](erasure-sets.md) | Deletes and listings on MinIO are checked in every erasure set |
+| [freezing-minio](freezing-minio.md) | MinIO's safeguards are one decorator, and a set-up that can't be verified is refused |
+| [matching-s3-and-ceph](matching-s3-and-ceph.md) | The client takes S3's and Ceph's odd replies, and the bundled store imitates them |
+| [what-no-engine-can-see](what-no-engine-can-see.md) | Four faults of storage are assumptions, since each looks like something sound |
 | [listing-minio](listing-minio.md) | MinIO is listed with version 1 of the call, and the kind of store is a setting |
 | [bundled-store-layout](bundled-store-layout.md) | An object is a file named by its key's hash |
 

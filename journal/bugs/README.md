@@ -11,15 +11,19 @@ Many of these are fixed in part, and the table names the part that is left. Each
 
 | What is left | What was tried | Test |
 |---|---|---|
+| [A lost job of 0.3.0 shows as succeeded on a backup of another history](better-backup-keeps-a-lost-job-succeeded.md) | Every job now has a receipt, but none can be made for those of 0.3.0 | `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` |
+| [A MinIO node that Mayfly does not start believes an old disk](minio-node-on-an-old-disk-gives-a-wrong-count.md) | Mayfly marks the disks of its own nodes, and can't see others' | None |
+
+### Beyond any engine
+
+[The promises rest on these not happening](../what-no-engine-can-see.md).
+
+| What is left | Why | Test |
+|---|---|---|
 | [The log and the bucket go back together, unnoticed](k8-log-and-bucket-go-back-together.md) | Every stored byte is then that of a cluster which was started late | `ChangedDiskTest.aLogAndABucketThatGoBackTogetherAreNoticed` |
 | [A half-done copy that keeps the objects' times is trusted](half-copied-bucket-with-its-times-is-trusted.md) | It equals a bucket from which another tool has deleted files | `ChangedDiskTest.aHalfCopiedBucketIsNoticedThoughItsObjectsKeepTheirTimes` |
-| [A lost job of 0.3.0 shows as succeeded on a backup of another history](better-backup-keeps-a-lost-job-succeeded.md) | Every job now has a receipt, but none can be made for those of 0.3.0 | `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` |
 | [A job succeeds though another tool has deleted its files since the seal](file-deleted-after-the-seal.md) | Any check leaves a moment after it | `PublishingTest.aJobWhoseFileIsDeletedAfterTheSealDoesNotSucceed` |
-| [MinIO believes a snapshot from the run in which its node crashed](minio-node-on-an-old-disk-gives-a-wrong-count.md) | That disk equals one of a node that crashed earlier | `MinioFoldersTest.aSnapshotFromSinceTheLastStartIsOldAfterACrashToo` |
-| [On MinIO, another tool's file hides a folder of its name](k3-minio-file-hides-a-folder.md) | MinIO's `inspect-data` sees it, but needs the root key and sends small files whole | `MinioContractTest.aFileDoesNotHideTheFolderOfItsName` |
-| [MinIO skips `If-None-Match` for a write that is already on its way](k11-minio-skips-a-condition.md) | The client checks first. Only the store can refuse a late request | `MinioNodesTest.aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum` |
 | [A delete that is over 35 minutes late removes a newer file](k15-very-late-delete.md) | The bundled store refuses it. Other stores have no such guard | `VeryLateDeleteTest.aDeleteThatOutlastsItsWaitRemovesNoLaterFile` |
-| [A limited key's listing ends early behind a load balancer](minio-leftovers-cut-a-listing-short.md) | Refusing whenever a disk is away would refuse a single MinIO process for good | `MinioNodesTest.aShortNameWhoseKeeperIsDownIsListedWholeOrRefused` |
 
 ### Refusals, failures and delays
 
@@ -198,12 +202,14 @@ An entry may name more tests than this one.
 | [500 JSON objects were set aside as one bad record](json-array-one-bad-record.md) | `MisleadingFilesTest.eachObjectOnABadLineIsABadRecord` |
 | [A default beside `->` never compared equal](json-default-compared.md) | `SemanticsTest` |
 | [JSON's `true` cast to a null number](json-flag-as-number.md) | `SemanticsTest` |
+| [On MinIO, a late write could destroy a manifest](k11-minio-skips-a-condition.md) | `MinioNodesTest.aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum` |
 | [A power cut could lose a new segment, and a failed write of the configuration was ignored](k12-new-segment-is-not-synced.md) | `DiskTest.aNewSegmentsFolderIsSyncedBeforeItsEntriesAreAcknowledged` |
 | [A lone member took damage for a torn write, and cut off acknowledged entries](k13-damage-is-taken-for-a-torn-write.md) | `DiskTest.aLoneMemberCutsOffNothingThatItAcknowledged` |
 | [A dead MinIO node's lock on a marker stopped publishing for 95 s](k17-dead-minio-node-holds-up-publishing.md) | `VouchingTest.aMarkerWhoseKeyIsLockedIsPassedOverAndDoesNoHarmWhenItLands` |
 | [A rolling restart of MinIO failed a large `put`](k20-rolling-restart-fails-a-put.md) | `MinioNodesTest.anUploadThatARollingRestartLeavesOnTooFewDisksIsLost` |
 | [Twenty lost workers failed a sound job](k25-twenty-lost-workers-fail-a-sound-job.md) | `FailureOwnerTest.lostWorkersEndAJobAsSoonAsTheEvidenceAgainstItAllows` |
 | [Each successor fetched a long row group again](k26-parquet-row-group-must-fit-one-life.md) | `BoundedWorkTest.aSuccessorFetchesOnlyTheRestOfARowGroup` |
+| [On MinIO, a file hid a folder of its name](k3-minio-file-hides-a-folder.md) | `MinioContractTest.aListingInWhichAFileHidesAFolderIsRefused` |
 | [On MinIO, an expired file failed a job whose key may not read the bucket's rules](k31-expired-file-fails-a-limited-key.md) | `MinioContractTest.aKeyThatMayNotReadTheRulesListsNoExpiredObject` |
 | [A silent or destroyed MinIO node was said to stall writes for 47 s](k32-silent-minio-node-stalls-writes.md) | None, since it did not show |
 | [A job whose manifest the store refused stayed sealed for ever](k34-refused-manifest-outlives-deadline-and-cancel.md) | `RefusedPathsTest` |
@@ -258,6 +264,7 @@ An entry may name more tests than this one.
 | [`min_by` picked the row whose key was NaN](min-by-picks-a-nan-key.md) | `PairsTest` |
 | [On MinIO, files under `a__XLDIR__/` vanished](minio-hides-xldir-names.md) | `FileNamesTest` |
 | [On MinIO, a killed put's late completion undid a later put](minio-late-put-is-not-aborted.md) | `RacingPutsTest.aLateCompletionIsFencedThoughStorageDoesNotListItsUpload` |
+| [Leftovers of deleted files cut a listing short on MinIO](minio-leftovers-cut-a-listing-short.md) | `MinioNodesTest.aShortNameWhoseKeeperIsDownIsListedWholeOrRefused` |
 | [On MinIO, a table with `web/` and `web-eu/` lost files](minio-listing-ends-early.md) | `MinioContractTest.aFolderThatSortsJustBeforeAnotherDoesNotEndAListing` |
 | [On MinIO, `put --replace` succeeded and deleted rows were still counted](minio-replace-keeps-deleted-files.md) | `MisbehavingServerTest.severalNodesGetNoBatchSinceTheyWouldAcknowledgeOneThatFewDisksGot` |
 | [A locale that is not installed changed the arguments](missing-locale-changes-parameters.md) | `CommandLineIT.anArgumentIsReadAsUtf8OrRefused` |
