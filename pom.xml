@@ -32,6 +32,7 @@
     <module>dataflow/sql</module>
     <module>dataflow/tables</module>
     <module>clients/client</module>
+    <module>clients/statements</module>
     <module>clients/cli</module>
     <module>clients/cluster</module>
     <module>clients/testkit</module>

@@ -31,7 +31,7 @@
     </dependency>
     <dependency>
       <groupId>dev.mayfly</groupId>
-      <artifactId>mayfly-sql</artifactId>
+      <artifactId>mayfly-statements</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

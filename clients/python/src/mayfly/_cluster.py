@@ -7,6 +7,7 @@ import os
 import tempfile
 import warnings
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from decimal import Decimal
 from enum import Enum
 from pathlib import Path
@@ -22,6 +23,8 @@ Value = str | bool | int | float | Decimal | datetime.date
 
 LocalPath = str | os.PathLike[str]
 
+Dialect = Literal["mayfly", "trino"]
+
 
 class JobOptions(TypedDict, total=False):
     """The options of `mayfly sql` and `mayfly submit` that have these names."""
@@ -34,6 +37,20 @@ class JobOptions(TypedDict, total=False):
     deadline: str | datetime.timedelta | None
     max_cost: float | None
     priority: int | None
+
+
+@dataclass(frozen=True)
+class Commit:
+    """What a statement that changes tables has done."""
+
+    type: str
+    """Its first words, such as `INSERT`."""
+    rows: int | None
+    """How many it wrote or changed, or None if it changed only definitions."""
+    job: str | None
+    """The job that committed it, or None if there was nothing to do."""
+    repeat: bool
+    """Whether an earlier call with its key did the work."""
 
 
 class JobError(MayflyError):
@@ -77,14 +94,31 @@ class Cluster:
         params: Mapping[str, Value] | None = None,
         *,
         format: Literal["parquet", "csv", "jsonl"] = "parquet",
+        schema: str | None = None,
+        dialect: Dialect | None = None,
         **options: Unpack[JobOptions],
     ) -> Job:
         """Starts a query, given as text or as a `Path`, and returns once its job is durable."""
-        source, text = ("-", query) if isinstance(query, str) else (os.path.abspath(query), "")
-        pairs = [f"{_plain(name)}={_spell(value)}" for name, value in (params or {}).items()]
-        return self._start(
-            "sql", [source], output, {"format": format, "param": pairs, **options}, text
-        )
+        source, text = _source(query)
+        settings = {"format": format, "schema": schema, "dialect": dialect, "param": _pairs(params)}
+        return self._start("sql", [source], output, {**settings, **options}, text)
+
+    def execute(
+        self,
+        statement: str | os.PathLike[str],
+        params: Mapping[str, Value] | None = None,
+        *,
+        schema: str | None = None,
+        dialect: Dialect | None = None,
+        **options: Unpack[JobOptions],
+    ) -> Commit:
+        """Runs a statement that changes tables to its end. Under a `key` it commits only once."""
+        source, text = _source(statement)
+        settings = {"schema": schema, "dialect": dialect, "param": _pairs(params)}
+        done = self._call("sql", [source], {**settings, **options}, text)
+        if "type" not in done:
+            raise JobError(done)
+        return Commit(done["type"], done.get("rows"), done.get("job"), done["repeat"])
 
     def submit(
         self,
@@ -179,6 +213,15 @@ class Job:
 
     def _ask(self, command: str) -> dict[str, Any]:
         return dict(self._cluster._call(command, [self.id]))
+
+
+def _source(sql: str | os.PathLike[str]) -> tuple[str, str]:
+    """The command's argument, and its standard input."""
+    return ("-", sql) if isinstance(sql, str) else (os.path.abspath(sql), "")
+
+
+def _pairs(params: Mapping[str, Value] | None) -> list[str]:
+    return [f"{_plain(name)}={_spell(value)}" for name, value in (params or {}).items()]
 
 
 def _plain(value: object) -> object:

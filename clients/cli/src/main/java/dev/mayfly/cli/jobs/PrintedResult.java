@@ -2,15 +2,19 @@ package dev.mayfly.cli.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.Table;
 import dev.mayfly.cli.text.Terminal;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.files.Downloads;
+import dev.mayfly.formats.BatchWriter;
 import dev.mayfly.formats.csv.CsvWriter;
+import dev.mayfly.formats.json.JsonLinesWriter;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.statements.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -73,11 +77,7 @@ public final class PrintedResult {
     for (Manifest.DataFile file : manifest.files()) {
       text.writeBytes(Downloads.read(client.store(), file));
     }
-    if (style == Style.TABLE) {
-      table(columns, text.toByteArray()).lines().forEach(terminal::print);
-    } else {
-      terminal.printData(text.toString(UTF_8));
-    }
+    show(text, columns, style, terminal);
     try {
       terminal.requireWritten();
     } catch (IOException e) {
@@ -86,6 +86,30 @@ public final class PrintedResult {
               .formatted(e.getMessage(), path));
     }
     var _ = client.remove(path);
+  }
+
+  /** Prints an answer that needed no job. */
+  static void print(Outcome.Rows answer, Style style, Terminal terminal) throws IOException {
+    Schema columns = answer.columns();
+    var text = new ByteArrayOutputStream();
+    BatchWriter writer =
+        style.format().equals("csv")
+            ? CsvWriter.open(columns, style == Style.CSV, text)
+            : JsonLinesWriter.open(columns, text);
+    Batch rows = new Batch(columns.types());
+    answer.rows().forEach(rows::append);
+    writer.write(rows);
+    writer.finish();
+    show(text, columns, style, terminal);
+  }
+
+  private static void show(
+      ByteArrayOutputStream text, Schema columns, Style style, Terminal terminal) {
+    if (style == Style.TABLE) {
+      table(columns, text.toByteArray()).lines().forEach(terminal::print);
+    } else {
+      terminal.printData(text.toString(UTF_8));
+    }
   }
 
   private static Table table(Schema columns, byte[] jsonLines) {

@@ -4,25 +4,26 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
-import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.cli.jobs.PrintedResult.Style;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.input.StoreCatalog;
+import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.operators.planner.Costs;
-import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.Dialect;
-import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,8 +32,8 @@ import picocli.CommandLine.Parameters;
 /** {@code mayfly sql}. */
 @Command(
     description = {
-      "Run SQL: its tables' declarations, and then one query.",
-      "With no --output, print the result if it is small."
+      "Run SQL: any declarations of tables, and then one query or other statement.",
+      "With no --output, print a query's result if it is small."
     })
 public final class SqlCommand extends SubmittingCommand {
   @Parameters(
@@ -62,11 +63,17 @@ public final class SqlCommand extends SubmittingCommand {
       description = "mayfly (the default) or trino.")
   private String dialect = "mayfly";
 
+  @Option(
+      names = "--schema",
+      paramLabel = "SCHEMA",
+      description = "That of the stored tables whose names have none.")
+  private @Nullable String schema;
+
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
 
   /** A query, and how its job writes the rows. */
-  private record Request(QueryText text, String format, boolean headerless) {}
+  private record Request(QueryText text, PreparedSql sql, String format, boolean headerless) {}
 
   /** Those of the result, as the query was last planned. */
   private @Nullable Schema columns;
@@ -74,32 +81,43 @@ public final class SqlCommand extends SubmittingCommand {
   @Override
   protected boolean run() throws IOException {
     QueryText text = QueryText.of(argument);
-    if (!explain && !publishes()) {
-      return print(text);
+    Session session = Session.DEFAULT.withSql(settings()).withKey(key()).limitedTo(limits());
+    try (MayflyClient client = explain ? connect() : connectPatiently()) {
+      return run(client, text, new Statements(client).prepare(text.sql(), session));
+    } catch (SqlException e) {
+      throw new IllegalArgumentException(text.origin() + ", " + e.getMessage(), e);
     }
-    var request = new Request(text, Objects.requireNonNullElse(format, "csv"), headerless);
-    if (explain) {
-      try (MayflyClient client = connect()) {
-        Explanation explanation =
-            Explanation.of(client.catalog().inOneState(catalog -> plan(request, catalog)));
-        report(explanation, explanation.lines());
-      }
-      return true;
-    }
-    return submit(submission(request, output()));
   }
 
-  private boolean print(QueryText text) throws IOException {
-    Style style = style();
-    var request = new Request(text, style.format(), style.format().equals("csv"));
-    try (MayflyClient client = connectPatiently()) {
-      String path = PrintedResult.newPath(client);
-      if (!runForItself(client, submission(request, path))) {
-        return false;
-      }
-      PrintedResult.print(client, path, Objects.requireNonNull(columns), style, terminal());
+  private boolean run(MayflyClient client, QueryText text, PreparedSql sql) throws IOException {
+    var request = new Request(text, sql, Objects.requireNonNullElse(format, "csv"), headerless);
+    if (explain) {
+      Explanation explanation =
+          Explanation.of(client.catalog().inOneState(catalog -> plan(request, catalog)).graph());
+      report(explanation, explanation.lines());
+      return true;
+    } else if (sql.changeType().isPresent()) {
+      return change(client, sql, text.name());
+    } else if (publishes()) {
+      return submit(client, submission(request, output()));
+    }
+    Optional<Outcome.Rows> answer = sql.answer();
+    if (answer.isPresent()) {
+      PrintedResult.print(answer.get(), style(), terminal());
       return true;
     }
+    return print(client, text, sql);
+  }
+
+  private boolean print(MayflyClient client, QueryText text, PreparedSql sql) throws IOException {
+    Style style = style();
+    var request = new Request(text, sql, style.format(), style.format().equals("csv"));
+    String path = PrintedResult.newPath(client);
+    if (!runForItself(client, submission(request, path))) {
+      return false;
+    }
+    PrintedResult.print(client, path, Objects.requireNonNull(columns), style, terminal());
+    return true;
   }
 
   private Style style() {
@@ -123,27 +141,16 @@ public final class SqlCommand extends SubmittingCommand {
     if (settings().dialect() != Dialect.MAYFLY) {
       source.add("dialect " + settings().dialect());
     }
-    return Submission.compiled(
+    if (schema != null) {
+      source.add("schema " + settings().schema());
+    }
+    return Submission.transacting(
             request.text().name(), source, catalog -> plan(request, catalog), output)
-        .describedAs(
-            source.stream()
-                    .skip(3)
-                    .map(each -> "-- --param " + each + "\n")
-                    .collect(Collectors.joining())
-                + sql);
+        .describedAs(request.sql().description());
   }
 
-  /** The columns of tables that list none come from the same state of the bucket as their files. */
-  private TaskGraph plan(Request request, StoreCatalog catalog) throws IOException {
-    try {
-      return Planner.planFirstThatFits(
-          Sql.plans(request.text().sql(), settings(), catalog::columns)
-              .map(plan -> output(plan, request)),
-          catalog,
-          Costs.of(catalog.speeds()));
-    } catch (SqlException e) {
-      throw new IllegalArgumentException(request.text().origin() + ", " + e.getMessage(), e);
-    }
+  private PlannedTransaction plan(Request request, StoreCatalog catalog) throws IOException {
+    return request.sql().plan(catalog, plan -> output(plan, request));
   }
 
   private SqlSettings settings() {

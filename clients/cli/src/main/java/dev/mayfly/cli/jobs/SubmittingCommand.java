@@ -1,5 +1,6 @@
 package dev.mayfly.cli.jobs;
 
+import dev.mayfly.cli.text.CommitText;
 import dev.mayfly.cli.text.Errors;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.client.MayflyClient;
@@ -10,8 +11,12 @@ import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OnChange;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.StatementFailedException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -30,7 +35,9 @@ public abstract class SubmittingCommand extends FollowingCommand {
   @Option(
       names = "--key",
       paramLabel = "KEY",
-      description = "Name this submit. Repeating it returns the same job, and starts no other.")
+      description =
+          "Name this submit. Repeating it returns the same job, and starts no other. A change of"
+              + " tables commits at most once under its key.")
   private @Nullable String key;
 
   @Option(
@@ -90,8 +97,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
     return output != null
         || replace
         || detach
-        || key != null
-        || retry
+        || (retry && key == null)
         || onChange != null
         || allowLoop
         || json();
@@ -108,11 +114,19 @@ public abstract class SubmittingCommand extends FollowingCommand {
     };
   }
 
-  private Submission withOptions(Submission plain) {
+  protected final @Nullable String key() {
+    return key;
+  }
+
+  protected final JobLimits limits() {
     Long deadlineMs = deadline == null ? null : Long.valueOf(Durations.parse(deadline).toMillis());
+    return new JobLimits(deadlineMs, maxCost, priority);
+  }
+
+  private Submission withOptions(Submission plain) {
     return plain
         .replacing(replace)
-        .limitedTo(new JobLimits(deadlineMs, maxCost, priority))
+        .limitedTo(limits())
         .withKey(key)
         .retrying(retry)
         .onChange(onChange())
@@ -137,33 +151,73 @@ public abstract class SubmittingCommand extends FollowingCommand {
                   || api().cancel(id).state().ended();
             },
             "its job may still run");
-    JobStatus job = await(client, client.submit(withOptions(plain), reserved::set).id());
+    // Nothing of it is kept for a key to return.
+    Submission unkeyed = withOptions(plain).retrying(false).withKey(null);
+    JobStatus job = await(client, client.submit(unkeyed, reserved::set).id());
     Runtime.getRuntime().removeShutdownHook(cancel);
     return job.state() == JobState.SUCCEEDED || conclude(job);
   }
 
   /** Submits with the options applied, follows unless detached, and returns whether all is well. */
   protected final boolean submit(Submission plain) throws IOException {
-    Submission submission = withOptions(plain);
     try (MayflyClient client = connectPatiently()) {
-      JobStatus job = submitOrAbandon(client, submission);
-      if (job.repeat()) {
-        terminal().note(JobText.repeat(job));
-      } else if (!detach) {
-        terminal().note("job " + job.id() + " is accepted, and goes on if this command ends");
-      }
-      if (!detach) {
-        JobStatus ended = await(client, job.id());
-        return conclude(job.repeat() ? ended.asRepeat() : ended);
-      }
-      report(job, List.of(job.id()));
-      // A repeated key can name a job that has already gone wrong.
-      boolean wentWrong = job.state().ended() && job.state() != JobState.SUCCEEDED;
-      if (wentWrong) {
-        explain(job);
-      }
-      return !wentWrong;
+      return submit(client, plain);
     }
+  }
+
+  protected final boolean submit(MayflyClient client, Submission plain) throws IOException {
+    JobStatus job = submitOrAbandon(client, withOptions(plain));
+    if (job.repeat()) {
+      terminal().note(JobText.repeat(job));
+    } else if (!detach) {
+      noteAccepted(job);
+    }
+    if (!detach) {
+      JobStatus ended = await(client, job.id());
+      return conclude(job.repeat() ? ended.asRepeat() : ended);
+    }
+    report(job, List.of(job.id()));
+    // A repeated key can name a job that has already gone wrong.
+    boolean wentWrong = job.state().ended() && job.state() != JobState.SUCCEEDED;
+    if (wentWrong) {
+      explain(job);
+    }
+    return !wentWrong;
+  }
+
+  /** Runs a statement that changes the catalog, and returns whether all is well. */
+  protected final boolean change(MayflyClient client, PreparedSql sql, String plainName)
+      throws IOException {
+    if (output != null || replace || onChange != null || allowLoop) {
+      throw new IllegalArgumentException(
+          sql.changeType().orElseThrow() + " publishes no output, so it takes no option about one");
+    } else if (retry && key == null) {
+      throw new IllegalArgumentException("--retry needs a --key, which is the same on every try");
+    }
+    String shown = Objects.requireNonNullElse(name, plainName);
+    try {
+      Outcome outcome =
+          detach ? sql.startChange(shown) : sql.commit(shown, job -> follow(client, job));
+      if (outcome instanceof Outcome.Change started) {
+        report(started.job(), List.of(started.job().id()));
+      } else {
+        report(outcome, List.of(CommitText.of((Outcome.Finished) outcome)));
+      }
+      return true;
+    } catch (StatementFailedException e) {
+      return conclude(e.job());
+    }
+  }
+
+  private JobStatus follow(MayflyClient client, JobStatus job) throws IOException {
+    if (!job.stages().isEmpty()) {
+      noteAccepted(job);
+    }
+    return await(client, job.id());
+  }
+
+  private void noteAccepted(JobStatus job) {
+    terminal().note("job " + job.id() + " is accepted, and goes on if this command ends");
   }
 
   /** Ctrl-C during the upload would otherwise hold the output path until the reservation ends. */

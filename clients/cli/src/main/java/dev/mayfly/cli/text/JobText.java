@@ -3,6 +3,7 @@ package dev.mayfly.cli.text;
 import static dev.mayfly.cli.text.Amounts.count;
 import static dev.mayfly.cli.text.Amounts.format;
 
+import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -143,7 +144,9 @@ public final class JobText {
 
   /** Where its result is, or will be. */
   public static String output(JobStatus job) {
-    if (job.pruned()) {
+    if (job.output().equals(Submission.NO_OUTPUT)) {
+      return CommitText.of(job);
+    } else if (job.pruned()) {
       return "output: pruned or removed from " + job.output();
     }
     return "output: " + (job.manifest() == null ? job.output() : job.manifest());

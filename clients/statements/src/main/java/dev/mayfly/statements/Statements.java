@@ -1,0 +1,100 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.catalog.SystemTable;
+import dev.mayfly.statements.catalog.SystemTables;
+import dev.mayfly.statements.local.LocalRun;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * Runs SQL on a cluster. Thread-safe. A statement that is wrong throws {@link SqlException}.
+ *
+ * {@snippet :
+ * Statements sql = new Statements(client);
+ * sql.execute("INSERT INTO web.days SELECT * FROM raw.today", Session.DEFAULT.withKey("days/4"));
+ * List<Row> rows = sql.query("SELECT count(*) FROM web.days", Session.DEFAULT).rows();
+ * }
+ */
+public final class Statements {
+  private static final int MOST_ROWS = 1_000_000;
+  private static final int MOST_BYTES = 64_000_000;
+
+  private final MayflyClient client;
+  private final SystemTables system;
+
+  public Statements(MayflyClient client) {
+    this(client, List.of());
+  }
+
+  /** With more tables about the catalog than those of {@code information_schema}. */
+  public Statements(MayflyClient client, List<SystemTable> more) {
+    this.client = client;
+    this.system = new SystemTables(more);
+  }
+
+  /** Reads a statement's text, and asks the cluster nothing. */
+  public PreparedSql prepare(String sql, Session session) {
+    return new PreparedSql(client, system, sql, session);
+  }
+
+  /** Makes {@linkplain PreparedSql#start one try} of a statement. */
+  public Outcome start(String sql, Session session, Launch launch) throws IOException {
+    return prepare(sql, session).start(launch);
+  }
+
+  /** The columns of a statement's answer. A change has none. */
+  public Schema describe(String sql, Session session) throws IOException {
+    return prepare(sql, session).columns();
+  }
+
+  /**
+   * Runs a change to its end, and plans it again if it meets a conflict.
+   *
+   * @throws StatementFailedException if its job fails. After another IOException it may still
+   *     commit
+   */
+  public Outcome.Finished execute(String sql, Session session) throws IOException {
+    PreparedSql change = prepare(sql, session);
+    String type =
+        change
+            .changeType()
+            .orElseThrow(() -> new IllegalArgumentException("this is a query, so call query"));
+    return change.commit(type.toLowerCase(Locale.ROOT), job -> client.await(job.id()));
+  }
+
+  /** Runs a query whose result fits in memory: up to a million rows, and 64 MB of Parquet. */
+  public Outcome.Rows query(String sql, Session session) throws IOException {
+    PreparedSql query = prepare(sql, session);
+    if (query.changeType().isPresent()) {
+      throw new IllegalArgumentException("this is no query, so call execute");
+    }
+    String path = Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
+    Outcome outcome =
+        query.start(new Launch("query", null, null, new QueryOutput.Parquet(path), _ -> {}));
+    if (!(outcome instanceof Outcome.Query started)) {
+      return (Outcome.Rows) outcome;
+    }
+    JobStatus job = client.await(started.job().id());
+    if (job.state() != JobState.SUCCEEDED) {
+      throw new StatementFailedException(job);
+    }
+    Manifest result = client.newest(path);
+    if (result.rows() > MOST_ROWS || result.bytes() > MOST_BYTES) {
+      throw new IOException("the result is too large to hold in memory; it is kept at " + path);
+    }
+    Schema columns = Objects.requireNonNull(started.columns());
+    List<Row> rows = client.catalog().inOneState(storage -> LocalRun.read(storage, path, columns));
+    var _ = client.remove(path);
+    return new Outcome.Rows(columns, rows);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.mayfly.statements.catalog;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.sql.script.TableName;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a table, a view or an external table looks like.
+ *
+ * @param query a view's
+ */
+public record Description(
+    TableName name, List<Column> columns, @Nullable String comment, @Nullable String query) {
+  /** One of its columns. */
+  public record Column(String name, Type type, boolean required, @Nullable String comment) {
+    /** Columns that may be null, and have no comments. */
+    public static List<Column> of(Schema schema) {
+      return schema.columns().stream()
+          .map(column -> new Column(column.name(), column.type(), false, null))
+          .toList();
+    }
+
+    /** As Trino spells it. */
+    public String typeName() {
+      return type.equals(Type.TIMESTAMP)
+          ? "timestamp(6)"
+          : type.toString().toLowerCase(Locale.ROOT);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.mayfly.statements.catalog;
+
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.TableName;
+import dev.mayfly.sql.script.TableReference;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that describe the catalog. A plan scans them, until their rows are filled in. */
+public final class SystemTables {
+  /** No declaration can give this option, so it tells these scans from all others. */
+  private static final Map<String, String> MARK = Map.of("system table", "true");
+
+  private final Map<String, SystemTable> tables = new HashMap<>();
+
+  /** Those of {@code information_schema}, and more. */
+  public SystemTables(List<SystemTable> more) {
+    Stream.concat(InformationSchema.TABLES.stream(), more.stream())
+        .forEach(table -> tables.put(table.name().quoted(), table));
+  }
+
+  public boolean has(TableName name) {
+    return tables.containsKey(name.quoted());
+  }
+
+  /** Whether a statement asks only about the catalog. */
+  public boolean answers(Script script) {
+    if (!(script.statement() instanceof Statement.Query(QueryText query))) {
+      return !(script.statement() instanceof Statement.Change);
+    } else if (!script.tables().isEmpty()) {
+      return false;
+    }
+    List<TableReference> read = new ParsedQuery(query, Set.of(), script.settings()).tables();
+    return !read.isEmpty() && read.stream().allMatch(table -> has(table.name()));
+  }
+
+  /** Stands for one of them in a plan. */
+  public Plan scan(TableName name) {
+    return new Plan.Scan(
+        name.quoted(), Objects.requireNonNull(tables.get(name.quoted())).columns(), MARK);
+  }
+
+  /**
+   * Replaces each {@link #scan} with rows.
+   *
+   * @param entries all that the plan can want, or null if the catalog must be listed
+   */
+  public Plan fill(Plan plan, CatalogReader reader, @Nullable List<CatalogEntry> entries) {
+    IdentityHashMap<Plan, Plan> filled = new IdentityHashMap<>();
+    for (Plan step : Plans.steps(plan)) {
+      Expr condition = step instanceof Plan.Filter filter ? filter.condition() : Exprs.TRUE;
+      if (Plans.inputs(step).stream()
+          .anyMatch(input -> isScan(input) || filled.containsKey(input))) {
+        filled.put(
+            step,
+            Plans.mapInputs(
+                step,
+                input ->
+                    isScan(input)
+                        ? rows((Plan.Scan) input, condition, reader, entries)
+                        : filled.getOrDefault(input, input)));
+      }
+    }
+    return filled.getOrDefault(plan, plan);
+  }
+
+  private static boolean isScan(Plan step) {
+    return step instanceof Plan.Scan scan && scan.options().equals(MARK);
+  }
+
+  private Plan rows(
+      Plan.Scan scan, Expr condition, CatalogReader reader, @Nullable List<CatalogEntry> entries) {
+    SystemTable table = Objects.requireNonNull(tables.get(scan.location()));
+    CatalogContents contents =
+        new CatalogContents(reader, new NameFilter(table, condition), entries);
+    try {
+      return new Plan.Values(table.columns(), table.source().rows(contents).toList());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The catalog as statements see it: names, stored definitions and the tables that list them. */
+package dev.mayfly.statements.catalog;

@@ -1,0 +1,119 @@
+package dev.mayfly.statements.plan;
+
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.Head;
+import dev.mayfly.scheduler.api.catalog.Write;
+import dev.mayfly.sql.script.Alteration;
+import dev.mayfly.sql.script.Identifier;
+import dev.mayfly.sql.script.SqlException.Code;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.Target;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.catalog.StoredDefinition;
+import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableChange;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Plans the statements that give an entry a new head, and write no rows. */
+final class Alterations {
+  private final Binder binder;
+  private final CatalogReader catalog;
+
+  Alterations(Binder binder, CatalogReader catalog) {
+    this.binder = binder;
+    this.catalog = catalog;
+  }
+
+  Draft comment(Statement.Comment comment) throws IOException {
+    Target target = comment.target();
+    Identifier column = comment.column();
+    ResolvedNames names = binder.resolve(target);
+    CatalogEntry entry = column == null ? names.require(target) : names.requireAnyKind(target);
+    Function<Head, Write> write = head -> Write.alter(entry, head);
+    if (entry.kind() != EntryKind.TABLE) {
+      StoredDefinition old = catalog.definition(entry);
+      StoredDefinition changed =
+          column == null
+              ? old.withComment(comment.text())
+              : old.withComment(column.indexIn(old.schema()), comment.text());
+      return Draft.storing(changed.upload(), write);
+    }
+    Table table = catalog.table(entry);
+    return Draft.storing(
+        table.alter(
+            column == null
+                ? new TableChange.Comment(comment.text())
+                : new TableChange.CommentOnColumn(existing(column, table), comment.text())),
+        write);
+  }
+
+  Draft alter(Statement.AlterTable alter) throws IOException {
+    ResolvedNames names = binder.resolve(alter.target());
+    if (alter.ifExists() && names.find(alter.target()) == null) {
+      return Draft.NOTHING;
+    }
+    CatalogEntry entry = names.requireTable(alter.target());
+    Table table = catalog.table(entry);
+    Function<Head, Write> write = head -> Write.alter(entry, head);
+    Function<TableChange, Draft> making = change -> Draft.storing(table.alter(change), write);
+    Predicate<Identifier> exists = column -> table.schema().find(column.name()) >= 0;
+    return switch (alter.alteration()) {
+      case Alteration.AddColumn add when !exists.test(add.column().name()) ->
+          making.apply(new TableChange.AddColumn(Creations.column(add.column())));
+      case Alteration.AddColumn add when add.ifNotExists() -> Draft.NOTHING;
+      case Alteration.AddColumn add -> {
+        Identifier name = add.column().name();
+        throw name.place()
+            .error(Code.COLUMN_ALREADY_EXISTS, "Column '" + name.name() + "' already exists");
+      }
+      case Alteration.DropColumn drop when drop.ifExists() && !exists.test(drop.column()) ->
+          Draft.NOTHING;
+      case Alteration.DropColumn drop ->
+          making.apply(new TableChange.DropColumn(existing(drop.column(), table)));
+      case Alteration.RenameColumn rename when rename.ifExists() && !exists.test(rename.column()) ->
+          Draft.NOTHING;
+      case Alteration.RenameColumn rename ->
+          making.apply(
+              new TableChange.RenameColumn(existing(rename.column(), table), rename.to().name()));
+      case Alteration.SetType set ->
+          making.apply(new TableChange.SetType(existing(set.column(), table), set.type()));
+      case Alteration.DropNotNull drop ->
+          making.apply(new TableChange.DropNotNull(existing(drop.column(), table)));
+      case Alteration.SetProperties set ->
+          Draft.storing(TableProperties.of(set.properties()).applyTo(table), write);
+      case Alteration.Execute execute -> rollBack(execute, entry, table);
+    };
+  }
+
+  private static Draft rollBack(Alteration.Execute execute, CatalogEntry entry, Table table) {
+    Identifier procedure = execute.procedure();
+    if (!procedure.name().equals("rollback_to_snapshot")) {
+      throw procedure
+          .place()
+          .error(Code.NOT_SUPPORTED, "EXECUTE " + procedure.name() + " is not supported");
+    }
+    List<Statement.Property> arguments = execute.arguments();
+    boolean named =
+        arguments.size() == 1 && arguments.getFirst().name().name().equals("snapshot_id");
+    long snapshot;
+    try {
+      snapshot = Long.parseLong(named ? String.join(",", arguments.getFirst().values()) : "");
+    } catch (NumberFormatException e) {
+      throw procedure
+          .place()
+          .error(Code.TYPE_MISMATCH, procedure.name() + " takes the id of a snapshot");
+    }
+    long version = table.versionOf(snapshot);
+    return Draft.storing(
+        table.alter(new TableChange.RollBack(snapshot)),
+        head -> Write.alter(entry, head).rollingBackTo(version));
+  }
+
+  private static String existing(Identifier column, Table table) {
+    return table.schema().name(column.indexIn(table.schema()));
+  }
+}

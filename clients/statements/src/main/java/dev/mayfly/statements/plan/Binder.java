@@ -1,0 +1,208 @@
+package dev.mayfly.statements.plan;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.script.AsOf;
+import dev.mayfly.sql.script.Place;
+import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.SqlException.Code;
+import dev.mayfly.sql.script.StatedColumns;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.TableName;
+import dev.mayfly.sql.script.TableReference;
+import dev.mayfly.sql.script.Target;
+import dev.mayfly.sql.subquery.Relations;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.catalog.StoredDefinition;
+import dev.mayfly.tables.Table;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves one statement's names, compiles its query with its views, and notes what that reads. */
+final class Binder {
+  private static final int MOST_NESTED_VIEWS = 64;
+
+  private final Script script;
+  private final CatalogReader catalog;
+  private final StatedColumns stated;
+  private final Map<String, Read> reads = new LinkedHashMap<>();
+  private final Map<String, Plan> views = new HashMap<>();
+
+  /** The views that are being compiled, outermost first. */
+  private final List<EntryName> open = new ArrayList<>();
+
+  private @Nullable ResolvedNames names;
+
+  Binder(Script script, CatalogReader catalog, StatedColumns stated) {
+    this.script = script;
+    this.catalog = catalog;
+    this.stated = stated;
+  }
+
+  ParsedQuery parse(QueryText query) {
+    return new ParsedQuery(query, script.tables().keySet(), script.settings());
+  }
+
+  /** Makes the statement's one call. Views come with all that they read. */
+  ResolvedNames resolve(List<Target> targets, List<TableReference> tables) throws IOException {
+    if (names != null) {
+      throw new IllegalStateException("a statement reads the catalog at one place in the log");
+    }
+    List<EntryName> wanted =
+        Stream.concat(
+                targets.stream()
+                    .map(target -> ResolvedNames.entryName(target.name(), target.place())),
+                entryNames(tables).stream())
+            .distinct()
+            .toList();
+    names =
+        new ResolvedNames(
+            wanted.isEmpty() ? List.of() : catalog.list(CatalogRequest.named(wanted)));
+    return names;
+  }
+
+  ResolvedNames resolve(Target... targets) throws IOException {
+    return resolve(List.of(targets), List.of());
+  }
+
+  /** The entries that these name. */
+  List<EntryName> entryNames(List<TableReference> tables) {
+    return tables.stream()
+        .filter(table -> !catalog.system().has(table.name()))
+        .map(table -> ResolvedNames.entryName(table.name(), table.place()))
+        .distinct()
+        .toList();
+  }
+
+  /** Compiles a query whose tables have been resolved. */
+  Stream<Plan> plans(ParsedQuery query) throws IOException {
+    return plans(query, null);
+  }
+
+  /** The same, with the only entries that its system tables need to list. */
+  Stream<Plan> plans(ParsedQuery query, @Nullable List<CatalogEntry> listed) throws IOException {
+    return query
+        .plans(script.scans(stated), rowsOf(query))
+        .map(plan -> catalog.system().fill(plan, catalog, listed));
+  }
+
+  List<Read> reads() {
+    return List.copyOf(reads.values());
+  }
+
+  private Map<TableReference, Plan> rowsOf(ParsedQuery query) throws IOException {
+    Map<TableReference, Plan> rows = new HashMap<>();
+    for (TableReference table : query.tables()) {
+      rows.put(table, Located.at(table.place(), () -> rowsOf(table)));
+    }
+    return rows;
+  }
+
+  private Plan rowsOf(TableReference table) throws IOException {
+    TableName name = table.name();
+    if (catalog.system().has(name) && table.asOf() == null) {
+      return catalog.system().scan(name);
+    }
+    CatalogEntry entry =
+        Objects.requireNonNull(names).find(ResolvedNames.entryName(name, table.place()));
+    if (entry == null) {
+      throw ResolvedNames.missing(name, table.place());
+    } else if (open.isEmpty()) {
+      reads.put(entry.id(), Read.of(entry));
+    } else {
+      reads.putIfAbsent(entry.id(), Read.throughView(entry));
+    }
+    String suffix = name.table().substring(entry.name().name().length());
+    if (table.asOf() != null && (entry.kind() != EntryKind.TABLE || !suffix.isEmpty())) {
+      throw table
+          .place()
+          .error(Code.NOT_SUPPORTED, "'" + name + "' has no snapshots to go back to");
+    } else if (!suffix.isEmpty()) {
+      Optional<Plan> rows =
+          entry.kind() == EntryKind.TABLE
+              ? catalog.table(entry).metadataTable(suffix.substring(1))
+              : Optional.empty();
+      return rows.orElseThrow(() -> ResolvedNames.missing(name, table.place()));
+    }
+    return switch (entry.kind()) {
+      case TABLE -> scan(catalog.table(entry), table);
+      case VIEW -> view(entry, table.place());
+      default -> {
+        StoredDefinition definition = catalog.definition(entry);
+        StoredDefinition.Files files = Objects.requireNonNull(definition.files());
+        yield new Plan.Scan(files.location(), definition.schema(), files.options());
+      }
+    };
+  }
+
+  private static Plan scan(Table table, TableReference use) {
+    AsOf asOf = use.asOf();
+    if (asOf == null) {
+      return use.withRowIds() ? table.scanWithRowIds() : table.scan();
+    } else if (!asOf.isVersion() && asOf.value() > System.currentTimeMillis()) {
+      throw use.place().error(Code.NOT_SUPPORTED, "FOR TIMESTAMP AS OF needs a time in the past");
+    }
+    return asOf.isVersion()
+        ? table.scanVersion(asOf.value())
+        : table.scanAsOf(Instant.ofEpochMilli(asOf.value()));
+  }
+
+  private Plan view(CatalogEntry view, Place use) throws IOException {
+    Plan rows = views.get(view.id());
+    if (rows != null) {
+      return rows;
+    } else if (open.contains(view.name())) {
+      throw use.error(Code.INVALID_VIEW, "The view " + view.name() + " reads itself");
+    } else if (open.size() == MOST_NESTED_VIEWS) {
+      throw use.error(Code.INVALID_VIEW, "Views may be nested " + MOST_NESTED_VIEWS + " deep");
+    }
+    StoredDefinition definition = catalog.definition(view);
+    open.add(view.name());
+    try {
+      rows = compile(Objects.requireNonNull(definition.query()));
+    } catch (SqlException e) {
+      throw use.error(
+          Code.INVALID_VIEW,
+          e.code() == Code.INVALID_VIEW
+              ? e.problem()
+              : "In the view " + view.name() + ", " + e.getMessage());
+    } finally {
+      open.removeLast();
+    }
+    Schema now = NewColumns.inLowerCase(rows.schema());
+    if (!now.equals(definition.schema())) {
+      throw use.error(
+          Code.INVALID_VIEW,
+          "The view %s is stale, since its query no longer gives the columns (%s); replace it"
+              .formatted(view.name(), definition.schema()));
+    }
+    views.put(view.id(), rows);
+    return rows;
+  }
+
+  private Plan compile(StoredDefinition.Query view) throws IOException {
+    Script stored = Script.read(view.sql(), view.settings(script.settings()));
+    ParsedQuery query =
+        new ParsedQuery(
+            ((Statement.Query) stored.statement()).query(), Set.of(), stored.settings());
+    return Relations.withOrigins(query.plans(Map.of(), rowsOf(query)).findFirst().orElseThrow());
+  }
+}

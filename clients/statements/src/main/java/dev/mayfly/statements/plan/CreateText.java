@@ -1,0 +1,98 @@
+package dev.mayfly.statements.plan;
+
+import static dev.mayfly.sql.script.Tokens.quoteName;
+import static dev.mayfly.sql.script.Tokens.quoteText;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.formats.TableOptions;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.sql.script.Target;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.catalog.Description;
+import dev.mayfly.statements.catalog.StoredDefinition;
+import dev.mayfly.tables.TableDefinition;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Answers SHOW CREATE, with a statement that would make the same entry. */
+final class CreateText {
+  private CreateText() {}
+
+  static Plan of(Target target, CatalogEntry entry, CatalogReader catalog) throws IOException {
+    String name = target.name().quoted();
+    String text =
+        switch (entry.kind()) {
+          case TABLE -> {
+            TableDefinition table = catalog.table(entry).definition();
+            yield "CREATE TABLE "
+                + name
+                + columns(catalog.describe(entry).columns())
+                + comment("\n", table.comment())
+                + properties(table);
+          }
+          case VIEW -> {
+            Description view = catalog.describe(entry);
+            yield "CREATE VIEW " + name + comment(" ", view.comment()) + " AS\n" + view.query();
+          }
+          case EXTERNAL -> "CREATE EXTERNAL TABLE " + name + files(catalog.definition(entry));
+          default -> "CREATE SCHEMA " + name + " AUTHORIZATION " + quoteName(entry.owner());
+        };
+    String kind = target.kind().name();
+    String heading = "Create " + kind.charAt(0) + kind.substring(1).toLowerCase(Locale.ROOT);
+    return new Plan.Values(
+        Schema.of(new Schema.Column(heading, Type.VARCHAR)), List.of(Row.of(text)));
+  }
+
+  private static String columns(List<Description.Column> columns) {
+    return columns.stream()
+        .map(
+            column ->
+                quoteName(column.name())
+                    + " "
+                    + column.typeName()
+                    + (column.required() ? " NOT NULL" : "")
+                    + comment(" ", column.comment()))
+        .collect(Collectors.joining(",\n   ", " (\n   ", "\n)"));
+  }
+
+  private static String comment(String before, @Nullable String text) {
+    return text == null ? "" : before + "COMMENT " + quoteText(text);
+  }
+
+  private static String properties(TableDefinition table) {
+    return "\nWITH (\n   format = 'PARQUET',\n   format_version = 2"
+        + array("partitioning", table.partitioning())
+        + array("sorted_by", table.sortedBy())
+        + "\n)";
+  }
+
+  private static String array(String property, List<String> values) {
+    return values.isEmpty()
+        ? ""
+        : values.stream()
+            .map(value -> quoteText(value))
+            .collect(Collectors.joining(", ", ",\n   " + property + " = ARRAY[", "]"));
+  }
+
+  private static String files(StoredDefinition table) {
+    StoredDefinition.Files files = Objects.requireNonNull(table.files());
+    Map<String, String> options = new TreeMap<>(files.options());
+    boolean inferred = options.remove(TableOptions.INFERRED) != null;
+    StringJoiner listed = new StringJoiner(", ", " OPTIONS (", ")").setEmptyValue("");
+    options.forEach((option, value) -> listed.add(quoteText(option) + " " + quoteText(value)));
+    return (inferred ? "" : columns(Description.Column.of(table.schema())))
+        + "\nLOCATION "
+        + quoteText(files.location())
+        + listed;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.mayfly.statements.plan;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Head;
+import dev.mayfly.scheduler.api.catalog.Write;
+import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlException.Code;
+import dev.mayfly.sql.script.StatedColumns;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.TableReference;
+import dev.mayfly.sql.script.Target;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.catalog.StoredDefinition;
+import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableColumn;
+import dev.mayfly.tables.TableWrite;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Plans CREATE. */
+final class Creations {
+  private final Binder binder;
+  private final CatalogReader catalog;
+  private final Script script;
+
+  /** The name that is being given, and the entry that makes way. */
+  private record Vacancy(EntryName name, EntryKind kind, @Nullable CatalogEntry replaced) {
+    Write fill(@Nullable Head head) {
+      return Write.create(name, kind, head, replaced);
+    }
+  }
+
+  Creations(Binder binder, CatalogReader catalog, Script script) {
+    this.binder = binder;
+    this.catalog = catalog;
+    this.script = script;
+  }
+
+  /** Resolves the statement's names. Returns null if IF NOT EXISTS leaves nothing to do. */
+  private @Nullable Vacancy vacancy(
+      Target target, EntryKind kind, Statement.IfExists ifExists, List<TableReference> read)
+      throws IOException {
+    ResolvedNames names = binder.resolve(List.of(target), read);
+    EntryName name = names.requireUsable(target);
+    CatalogEntry old = names.find(target);
+    if (old != null && ifExists == Statement.IfExists.SKIP) {
+      return null;
+    } else if (old != null && ifExists == Statement.IfExists.FAIL) {
+      throw ResolvedNames.taken(target);
+    } else if (old != null && old.kind() != kind) {
+      throw ResolvedNames.wrongKind(target, old, "which only its like can replace");
+    }
+    return new Vacancy(name, kind, old);
+  }
+
+  Draft schema(Statement.CreateSchema create) throws IOException {
+    Vacancy vacancy = vacancy(create.target(), EntryKind.SCHEMA, create.ifExists(), List.of());
+    if (vacancy == null) {
+      return Draft.NOTHING;
+    }
+    Write write = vacancy.fill(null);
+    return Draft.of(create.owner() == null ? write : write.ownedBy(create.owner()));
+  }
+
+  Draft role(Target role) throws IOException {
+    if (role.name().table().equals(CatalogReader.EVERYONE)) {
+      throw ResolvedNames.taken(role);
+    }
+    return Draft.of(
+        Objects.requireNonNull(vacancy(role, EntryKind.ROLE, Statement.IfExists.FAIL, List.of()))
+            .fill(null));
+  }
+
+  Draft table(Statement.CreateTable create) throws IOException {
+    TableProperties properties = TableProperties.of(create.properties());
+    Vacancy vacancy = vacancy(create.target(), EntryKind.TABLE, create.ifExists(), List.of());
+    if (vacancy == null) {
+      return Draft.NOTHING;
+    }
+    List<TableColumn> columns = create.columns().stream().map(Creations::column).toList();
+    return Draft.storing(
+        catalog.define(create.target().name(), properties.define(columns, create.comment())),
+        vacancy::fill);
+  }
+
+  static TableColumn column(Statement.Column column) {
+    return new TableColumn(
+        column.name().name(), column.type(), column.required(), column.comment());
+  }
+
+  Draft tableAs(Statement.CreateTableAs create) throws IOException {
+    TableProperties properties = TableProperties.of(create.properties());
+    ParsedQuery query = binder.parse(create.query());
+    Vacancy vacancy = vacancy(create.target(), EntryKind.TABLE, create.ifExists(), query.tables());
+    if (vacancy == null) {
+      return Draft.NOTHING;
+    }
+    Iterator<Plan> ways = binder.plans(query).iterator();
+    Plan best = ways.next();
+    List<TableColumn> columns =
+        NewColumns.of(best.schema(), create.names(), create.query().place()).columns().stream()
+            .map(column -> new TableColumn(column.name(), column.type(), false, null))
+            .toList();
+    Table table =
+        catalog.define(create.target().name(), properties.define(columns, create.comment()));
+    if (!create.withData()) {
+      return Draft.storing(table, vacancy::fill);
+    }
+    Stream<Plan> others =
+        StreamSupport.stream(Spliterators.spliteratorUnknownSize(ways, Spliterator.ORDERED), false);
+    return Draft.ofRows(
+        vacancy.fill(null).byCommitStage(),
+        TableWrite.append(table)
+            .plan(Stream.concat(Stream.of(best), others), Tuning.AUTOMATIC, catalog.storage()));
+  }
+
+  Draft view(Statement.CreateView create) throws IOException {
+    if (!script.tables().isEmpty()) {
+      throw script
+          .place()
+          .error(
+              Code.NOT_SUPPORTED,
+              "A view outlives this file's declarations; store them, with their schema in their"
+                  + " names");
+    }
+    ParsedQuery query = binder.parse(create.query());
+    Vacancy vacancy = vacancy(create.target(), EntryKind.VIEW, create.ifExists(), query.tables());
+    if (vacancy == null) {
+      return Draft.NOTHING;
+    }
+    Plan rows = binder.plans(query, List.of()).findFirst().orElseThrow();
+    CatalogEntry old = vacancy.replaced();
+    if (old != null && binder.reads().stream().anyMatch(read -> read.id().equals(old.id()))) {
+      throw create
+          .target()
+          .place()
+          .error(Code.INVALID_VIEW, "The view " + old.name() + " would read itself");
+    }
+    Schema columns = NewColumns.of(rows.schema(), List.of(), create.query().place());
+    return Draft.storing(
+        StoredDefinition.ofView(columns, create.comment(), create.text(), script.settings())
+            .upload(),
+        head -> vacancy.fill(head).reading(binder.entryNames(query.tables())));
+  }
+
+  Draft externalTable(Statement.CreateExternalTable create, StatedColumns stated)
+      throws IOException {
+    Vacancy vacancy = vacancy(create.target(), EntryKind.EXTERNAL, create.ifExists(), List.of());
+    return vacancy == null
+        ? Draft.NOTHING
+        : Draft.storing(
+            StoredDefinition.ofFiles(create.table().scan(stated)).upload(), vacancy::fill);
+  }
+}

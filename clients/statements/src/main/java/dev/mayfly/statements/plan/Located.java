@@ -1,0 +1,23 @@
+package dev.mayfly.statements.plan;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.sql.script.Place;
+import dev.mayfly.sql.script.SqlException;
+import java.io.IOException;
+
+/** Gives a place in the SQL to the refusals of code that knows of none. */
+final class Located {
+  private Located() {}
+
+  static <T> T at(Place place, Parallel.Call<T> step) throws IOException {
+    try {
+      return step.run();
+    } catch (BadInputException e) {
+      SqlException located =
+          place.error(SqlException.Code.GENERIC_USER_ERROR, String.valueOf(e.getMessage()));
+      located.initCause(e);
+      throw located;
+    }
+  }
+}

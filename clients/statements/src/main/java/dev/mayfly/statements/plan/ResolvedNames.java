@@ -1,0 +1,127 @@
+package dev.mayfly.statements.plan;
+
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.sql.script.Place;
+import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.SqlException.Code;
+import dev.mayfly.sql.script.TableName;
+import dev.mayfly.sql.script.Target;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What all of a statement's names mean, as of one place in the log. */
+final class ResolvedNames {
+  private final Map<EntryName, CatalogEntry> entries = new LinkedHashMap<>();
+
+  ResolvedNames(List<CatalogEntry> found) {
+    found.forEach(entry -> entries.put(entry.name(), entry));
+  }
+
+  /** The entry that a name needs. That of {@code t$files} is {@code t}. */
+  static EntryName entryName(TableName name, Place place) {
+    if (!name.catalog().equals(TableName.CATALOG)) {
+      throw place.error(
+          Code.CATALOG_NOT_FOUND,
+          "Catalog '%s' not found; tables are in the catalog %s"
+              .formatted(name.catalog(), TableName.CATALOG));
+    } else if (Math.max(name.schema().length(), name.table().length())
+        > EntryName.MOST_CHARACTERS) {
+      throw place.error(
+          Code.NOT_SUPPORTED, "A name may have " + EntryName.MOST_CHARACTERS + " characters");
+    }
+    int sign = name.table().indexOf('$', 1);
+    return new EntryName(name.schema(), sign < 0 ? name.table() : name.table().substring(0, sign));
+  }
+
+  List<CatalogEntry> all() {
+    return List.copyOf(entries.values());
+  }
+
+  @Nullable CatalogEntry find(EntryName name) {
+    return entries.get(name);
+  }
+
+  /** The entry of that very name, whatever its kind. */
+  @Nullable CatalogEntry find(Target target) {
+    return entries.get(new EntryName(target.name().schema(), target.name().table()));
+  }
+
+  /** A table may be a view here. */
+  CatalogEntry requireAnyKind(Target target) {
+    CatalogEntry entry = find(target);
+    if (entry == null) {
+      throw missing(target.name(), target.place());
+    }
+    return entry;
+  }
+
+  /** The entry, which must be of the kind that the statement says. */
+  CatalogEntry require(Target target) {
+    CatalogEntry entry = requireAnyKind(target);
+    if ((entry.kind() == EntryKind.VIEW) != (target.kind() == Target.Kind.VIEW)) {
+      throw wrongKind(target, entry, "not a " + target.kind().name().toLowerCase(Locale.ROOT));
+    }
+    return entry;
+  }
+
+  /** A table whose files Mayfly writes. */
+  CatalogEntry requireTable(Target target) {
+    CatalogEntry entry = require(target);
+    if (entry.kind() != EntryKind.TABLE) {
+      throw wrongKind(target, entry, "whose rows and columns no statement changes");
+    }
+    return entry;
+  }
+
+  /** Checks a name that is to be given to an entry. */
+  EntryName requireUsable(Target target) {
+    TableName name = target.name();
+    if (name.schema().equals(TableName.INFORMATION_SCHEMA) || name.table().contains("$")) {
+      throw target
+          .place()
+          .error(
+              Code.NOT_SUPPORTED,
+              "information_schema, and tables' names with $ in them, are reserved");
+    } else if (!name.isSchema()
+        && target.kind() != Target.Kind.ROLE
+        && find(EntryName.ofSchema(name.schema())) == null) {
+      throw missing(name.schemaName(), target.place());
+    }
+    return entryName(name, target.place());
+  }
+
+  static SqlException wrongKind(Target target, CatalogEntry entry, String consequence) {
+    String kind =
+        entry.kind() == EntryKind.EXTERNAL
+            ? "an external table"
+            : "a " + entry.kind().name().toLowerCase(Locale.ROOT);
+    return target
+        .place()
+        .error(Code.NOT_SUPPORTED, "'%s' is %s, %s".formatted(target.name(), kind, consequence));
+  }
+
+  /** dbt and SQLAlchemy look for Trino's words. */
+  static SqlException missing(TableName name, Place place) {
+    if (name.schema().isEmpty()) {
+      return place.error(Code.ROLE_NOT_FOUND, "Role '" + name + "' does not exist");
+    }
+    return name.isSchema()
+        ? place.error(Code.SCHEMA_NOT_FOUND, "Schema '" + name + "' does not exist")
+        : place.error(Code.TABLE_NOT_FOUND, "Table '" + name + "' does not exist");
+  }
+
+  static SqlException taken(Target target) {
+    Code code =
+        switch (target.kind()) {
+          case SCHEMA -> Code.SCHEMA_ALREADY_EXISTS;
+          case ROLE -> Code.ROLE_ALREADY_EXISTS;
+          case TABLE, VIEW -> Code.TABLE_ALREADY_EXISTS;
+        };
+    return target.place().error(code, "'" + target.name() + "' already exists");
+  }
+}

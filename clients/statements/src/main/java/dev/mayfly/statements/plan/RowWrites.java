@@ -1,0 +1,129 @@
+package dev.mayfly.statements.plan;
+
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.Privilege;
+import dev.mayfly.scheduler.api.catalog.Write;
+import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.SqlException.Code;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.Target;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableWrite;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Plans the changes of a table's rows. Each is a query, whose result a {@link TableWrite} takes.
+ */
+final class RowWrites {
+  private final Binder binder;
+  private final CatalogReader catalog;
+  private final SqlSettings settings;
+
+  /** A statement's table, and the ways to compute its query. */
+  private record Bound(CatalogEntry entry, Table table, NewRows rows, Stream<Plan> ways) {}
+
+  RowWrites(Binder binder, CatalogReader catalog, SqlSettings settings) {
+    this.binder = binder;
+    this.catalog = catalog;
+    this.settings = settings;
+  }
+
+  Draft draft(Statement.RowChange change) throws IOException {
+    Target target = change.target();
+    return switch (change) {
+      case Statement.Insert insert -> insert(insert);
+      case Statement.Truncate _ -> draft(new Statement.Delete(target, target.name().table(), null));
+      case Statement.Delete delete -> {
+        Bound bound = bind(target, ChangeQueries.of(delete));
+        yield write(
+            bound, TableWrite.delete(bound.table()), rows -> rows, Stream.of(Privilege.DELETE));
+      }
+      case Statement.Update update ->
+          merge(
+              bind(target, ChangeQueries.of(update)),
+              List.of(Statement.MergeCase.setting(null, update.assignments())));
+      case Statement.Merge merge -> merge(bind(target, ChangeQueries.of(merge)), merge.cases());
+    };
+  }
+
+  private Bound bind(Target target, QueryText text) throws IOException {
+    ParsedQuery query = binder.parse(text);
+    CatalogEntry entry = binder.resolve(List.of(target), query.tables()).requireTable(target);
+    Table table = catalog.table(entry);
+    return new Bound(entry, table, new NewRows(table, settings.dialect()), binder.plans(query));
+  }
+
+  private Draft write(
+      Bound bound, TableWrite how, UnaryOperator<Plan> shape, Stream<Privilege> needed)
+      throws IOException {
+    return Draft.ofRows(
+        Write.commit(bound.entry(), needed.distinct().sorted().toList()),
+        how.plan(bound.ways().map(shape), Tuning.AUTOMATIC, catalog.storage()));
+  }
+
+  private Draft insert(Statement.Insert insert) throws IOException {
+    Bound bound = bind(insert.target(), insert.query());
+    Table table = bound.table();
+    Map<Integer, Expr> fixed = new TreeMap<>();
+    List<Expr> named = new ArrayList<>();
+    for (Statement.Assignment each : insert.partition()) {
+      int column = each.column().indexIn(table.schema());
+      Expr value = bound.rows().assign(constant(each.value()), column, each.value().place());
+      fixed.put(column, value);
+      Expr stored = Exprs.column(table.schema(), column);
+      named.add(
+          ((Expr.Literal) value).value() == null
+              ? new Expr.IsNull(stored)
+              : new Expr.Compare(Expr.Comparison.EQUAL, stored, value));
+    }
+    UnaryOperator<Plan> shape =
+        rows -> bound.rows().inserted(rows, insert.columns(), fixed, insert.query().place());
+    if (!insert.overwrites()) {
+      return write(bound, TableWrite.append(table), shape, Stream.of(Privilege.INSERT));
+    }
+    TableWrite how =
+        named.isEmpty()
+            ? TableWrite.overwritePartitions(table)
+            : TableWrite.overwriteWhere(table, Exprs.and(named));
+    return write(bound, how, shape, Stream.of(Privilege.INSERT, Privilege.DELETE));
+  }
+
+  private Expr.Literal constant(QueryText value) {
+    ParsedQuery query =
+        new ParsedQuery(value.compose(List.of("SELECT (", value, ")")), Set.of(), settings);
+    if (query.tables().isEmpty()) {
+      Plan row = query.plans(Map.of(), Map.of()).findFirst().orElseThrow();
+      if (Constants.onlyValue(row) instanceof Expr.Literal constant) {
+        return constant;
+      }
+    }
+    throw value.place().error(Code.NOT_SUPPORTED, "A partition is named by constants");
+  }
+
+  private Draft merge(Bound bound, List<Statement.MergeCase> cases) throws IOException {
+    return write(
+        bound,
+        TableWrite.merge(bound.table()),
+        rows -> bound.rows().merged(rows, cases),
+        cases.stream()
+            .map(
+                each ->
+                    !each.matched()
+                        ? Privilege.INSERT
+                        : each.values().isEmpty() ? Privilege.DELETE : Privilege.UPDATE));
+  }
+}

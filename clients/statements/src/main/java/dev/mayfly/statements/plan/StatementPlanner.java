@@ -1,0 +1,114 @@
+package dev.mayfly.statements.plan;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.submit.PlannedTransaction;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.StatedColumns;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.TableName;
+import dev.mayfly.sql.script.Target;
+import dev.mayfly.statements.catalog.CatalogReader;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one statement, once. */
+public final class StatementPlanner {
+  private final Script script;
+  private final CatalogReader catalog;
+  private final StatedColumns stated;
+  private final Binder binder;
+
+  public StatementPlanner(Script script, CatalogReader catalog, StatedColumns stated) {
+    this.script = script;
+    this.catalog = catalog;
+    this.stated = stated;
+    this.binder = new Binder(script, catalog, stated);
+  }
+
+  /**
+   * The {@linkplain ParsedQuery#plans ways to compute} the rows of a statement that is no change.
+   */
+  public Stream<Plan> rows() throws IOException {
+    return switch (script.statement()) {
+      case Statement.Query(QueryText text) -> {
+        ParsedQuery query = binder.parse(text);
+        var _ = binder.resolve(List.of(), query.tables());
+        yield binder.plans(query);
+      }
+      case Statement.Show show -> show(show);
+      case Statement.ShowCreate(Target target) ->
+          Stream.of(CreateText.of(target, binder.resolve(target).require(target), catalog));
+      case Statement.Change _ -> throw new IllegalStateException("a change has no rows");
+    };
+  }
+
+  private Stream<Plan> show(Statement.Show show) throws IOException {
+    ParsedQuery query = binder.parse(show.query());
+    Target subject = show.subject();
+    if (subject == null
+        || catalog.system().has(subject.name())
+        || subject.name().equals(TableName.of(TableName.INFORMATION_SCHEMA, ""))) {
+      return binder.plans(query);
+    }
+    CatalogEntry entry = binder.resolve(subject).requireAnyKind(subject);
+    return binder.plans(query, subject.name().isSchema() ? null : List.of(entry));
+  }
+
+  /** The job that writes those rows. */
+  public PlannedTransaction query(Function<Plan, Output> write) throws IOException {
+    Catalog storage = catalog.storage();
+    TaskGraph graph =
+        Planner.planFirstThatFits(rows().map(write), storage, Costs.of(storage.speeds()));
+    return PlannedTransaction.ofQuery(graph, binder.reads());
+  }
+
+  /** The job of a change. Its transaction has no writes if there is nothing to do. */
+  public PlannedTransaction change(Statement.Change change, @Nullable CommitKey key)
+      throws IOException {
+    Draft draft = Located.at(change.target().place(), () -> draft(change));
+    TaskGraph graph = draft.graph();
+    // Emptying a table shows none of its rows, so it takes no right to read them.
+    boolean blind =
+        change instanceof Statement.Truncate
+            || (change instanceof Statement.Delete delete && delete.where() == null);
+    Transaction transaction =
+        new Transaction(blind ? List.of() : binder.reads(), draft.writes(), key);
+    return graph == null
+        ? PlannedTransaction.ofDefinitions(transaction, draft.uploads())
+        : new PlannedTransaction(graph, transaction, draft.uploads());
+  }
+
+  private Draft draft(Statement.Change change) throws IOException {
+    Creations creations = new Creations(binder, catalog, script);
+    EntryChanges entries = new EntryChanges(binder, catalog);
+    return switch (change) {
+      case Statement.CreateSchema create -> creations.schema(create);
+      case Statement.CreateRole create -> creations.role(create.target());
+      case Statement.CreateTable create -> creations.table(create);
+      case Statement.CreateTableAs create -> creations.tableAs(create);
+      case Statement.CreateView create -> creations.view(create);
+      case Statement.CreateExternalTable create -> creations.externalTable(create, stated);
+      case Statement.Drop drop -> entries.drop(drop);
+      case Statement.Rename rename -> entries.rename(rename);
+      case Statement.SetOwner set -> entries.setOwner(set);
+      case Statement.Rights rights -> entries.rights(rights);
+      case Statement.Comment comment -> new Alterations(binder, catalog).comment(comment);
+      case Statement.AlterTable alter -> new Alterations(binder, catalog).alter(alter);
+      case Statement.RowChange rows ->
+          new RowWrites(binder, catalog, script.settings()).draft(rows);
+    };
+  }
+}
