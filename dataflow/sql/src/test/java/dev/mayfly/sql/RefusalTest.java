@@ -76,7 +76,7 @@ final class RefusalTest {
     ^SELECT k FROM t EXCEPT ALL SELECT k FROM u => EXCEPT ALL
     SELECT 1 FROM t, LATERAL (^SELECT t.k) x => LATERAL
     SELECT 1 FROM ^UNNEST(x) => Name the columns of UNNEST
-    SELECT s^[1] FROM t => Arrays
+    SELECT ^s[1] FROM t => Expected an ARRAY or a MAP
     SELECT k::BIGINT, date_diff('day', day, day), ^nope FROM t => 'nope'
     SELECT 1 FROM ^t TABLESAMPLE SYSTEM (10) => TABLESAMPLE
     SELECT 1 FROM t ^SEMI JOIN u ON u.k = 1 => LEFT SEMI JOIN

@@ -1,19 +1,92 @@
 package dev.mayfly.sql.script;
 
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** Reads the type of a column that is being declared. */
+/** Reads types, nested ones as Trino, Hive and DuckDB spell them. */
 final class ColumnTypes {
   private static final Set<String> TEXT_TYPES = Set.of("VARCHAR", "CHAR", "CHARACTER");
 
-  private ColumnTypes() {}
+  private final Tokens tokens;
 
+  /**
+   * A declared length only describes the files: text is never cut or padded. A cast's would cut.
+   */
+  private final boolean ignoresLengths;
+
+  private ColumnTypes(Tokens tokens, boolean ignoresLengths) {
+    this.tokens = tokens;
+    this.ignoresLengths = ignoresLengths;
+  }
+
+  /** Reads the type of a column that is being declared. */
   static Type read(Tokens tokens) {
+    return new ColumnTypes(tokens, true).type(0);
+  }
+
+  /** Reads the type of a cast. */
+  static Type readInCast(Tokens tokens) {
+    return new ColumnTypes(tokens, false).type(0);
+  }
+
+  /** Whether the next tokens, which are a type, are a nested one. */
+  static boolean isNested(Tokens tokens) {
+    int after = tokens.peek(1).is("(") ? (tokens.peek(3).is(")") ? 4 : 6) : 1;
+    return opensFields(tokens) || (tokens.peek(after).is("[") && tokens.peek(after + 1).is("]"));
+  }
+
+  private static boolean opensFields(Tokens tokens) {
+    return tokens.peek().text().matches("(?i)array|map|row|struct")
+        && tokens.peek(1).text().matches("[(<]");
+  }
+
+  private Type type(int depth) {
     int offset = tokens.peek().offset();
+    try {
+      Type.checkDepth(depth);
+      Type type = opensFields(tokens) ? nested(depth + 1) : flat();
+      while (tokens.skip("[", "]")) {
+        type = Type.array(type);
+      }
+      return type;
+    } catch (SqlException e) {
+      throw e;
+    } catch (IllegalArgumentException e) {
+      throw tokens.error(offset, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Type nested(int depth) {
+    Tokens.Token kind = tokens.take();
+    String closing = tokens.take().is("(") ? ")" : ">";
+    Type type;
+    if (kind.is("ARRAY")) {
+      type = Type.array(type(depth));
+    } else if (kind.is("MAP")) {
+      Type key = type(depth);
+      tokens.expect(",");
+      type = Type.map(key, type(depth));
+    } else {
+      type = Type.row(tokens.list(() -> field(depth)));
+    }
+    tokens.expect(closing);
+    return type;
+  }
+
+  private Schema.Column field(int depth) {
+    boolean named =
+        tokens.peek(1).is(":")
+            || (tokens.peek(1).isName() && !tokens.peek(1).text().matches("(?i)precision|varying"));
+    String name = named ? tokens.name("a field's name") : "";
+    tokens.skip(":");
+    return new Schema.Column(name, type(depth));
+  }
+
+  private Type flat() {
     String name = tokens.name("a type").toUpperCase(Locale.ROOT);
     if (tokens.peek().is(name.equals("DOUBLE") ? "PRECISION" : "VARYING")) {
       tokens.take();
@@ -28,11 +101,8 @@ final class ColumnTypes {
       } while (tokens.skip(","));
       tokens.expect(")");
     }
-    try {
-      // A declared length only describes the files: text is never cut or padded.
-      return TEXT_TYPES.contains(name) ? Type.VARCHAR : TypeNames.resolve(name, sizes);
-    } catch (IllegalArgumentException e) {
-      throw tokens.error(offset, String.valueOf(e.getMessage()));
-    }
+    return ignoresLengths && TEXT_TYPES.contains(name)
+        ? Type.VARCHAR
+        : TypeNames.resolve(name, sizes);
   }
 }

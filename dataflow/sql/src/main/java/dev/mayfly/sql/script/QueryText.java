@@ -1,6 +1,8 @@
 package dev.mayfly.sql.script;
 
+import dev.mayfly.operators.scalar.Lambdas;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -92,8 +94,15 @@ public final class QueryText {
       cast(token);
     } else if (token.is("->") || token.is("->>")) {
       arrow(token);
-    } else if (token.is("[")) {
-      throw tokens.error(token.offset(), "Arrays are not supported");
+    } else if (token.is("[") && !(previous.equalsIgnoreCase("ARRAY") && !tokens.peek(-3).is("."))) {
+      subscript(token);
+    } else if (token.is(",") && startsLambda()) {
+      lambda(token);
+    } else if (token.is("AS")
+        && ColumnTypes.isNested(tokens)
+        && openCall().matches("(try_)?cast")) {
+      write(token, "AS ");
+      copyNestedType();
     } else if (token.is("AT") && tokens.skip("TIME", "ZONE")) {
       // Calcite lacks this operator, so the zone becomes a subscript.
       write(token, "[");
@@ -150,6 +159,56 @@ public final class QueryText {
     text.append(")]");
   }
 
+  /** Other operators become subscripts, so a real one is marked: {@code x["[]"(i)]}. */
+  private void subscript(Tokens.Token bracket) {
+    write(bracket, "[\"[]\"(");
+    copyArgument();
+    text.append(')');
+  }
+
+  /** Whether {@code x ->} or {@code (x, y) ->} follows, in a call that takes a lambda. */
+  private boolean startsLambda() {
+    int arrow = 1;
+    if (tokens.peek().is("(")) {
+      while (tokens.peek(arrow).isName() && tokens.peek(arrow + 1).text().matches("[,)]")) {
+        arrow += 2;
+      }
+    }
+    return tokens.peek(arrow).is("->") && Lambdas.areTakenBy(openCall());
+  }
+
+  private void lambda(Tokens.Token comma) {
+    write(comma, ", \"" + Lambdas.AS_CALL + "\"(");
+    for (Tokens.Token next = tokens.take(); !next.is("->"); next = tokens.take()) {
+      write(next, next.isName() ? Tokens.quoteName(next.value()) + "," : "");
+    }
+    copyArgument();
+    text.append(')');
+  }
+
+  /** The word before the innermost open bracket, in lower case. */
+  private String openCall() {
+    int at = -1;
+    for (int closed = 0; closed >= 0 && !tokens.peek(at).is(""); at--) {
+      Tokens.Token token = tokens.peek(at);
+      closed += token.is("]") ? 1 : token.is("[") ? -1 : -depthChange(token);
+    }
+    return tokens.peek(at).text().toLowerCase(Locale.ROOT);
+  }
+
+  /** Copies up to a comma or a closing bracket. */
+  private void copyArgument() {
+    int end = tokens.peek(tokens.distanceTo(distance -> tokens.peek(distance).is(","))).offset();
+    while (tokens.peek().offset() < end) {
+      copyNext();
+    }
+  }
+
+  /** Calcite takes it for the name of a type. */
+  private void copyNestedType() {
+    write(tokens.peek(), Tokens.quoteName(ColumnTypes.readInCast(tokens).toString()));
+  }
+
   private void copyParentheses() {
     for (int depth = depthChange(copyNext()); depth > 0 && !tokens.atEnd(); ) {
       depth += depthChange(copyNext());
@@ -176,6 +235,10 @@ public final class QueryText {
     write(colons, "[CAST(NULL AS ");
     if (!tokens.peek().isName()) {
       throw tokens.expected("a type");
+    } else if (ColumnTypes.isNested(tokens)) {
+      copyNestedType();
+      text.append(")]");
+      return;
     }
     copy();
     if (tokens.peek().is("PRECISION")) {

@@ -82,6 +82,8 @@ public final class Tokens {
       end = matcher.end();
       if (matcher.group("space") != null) {
         return end;
+      } else if (first == ':' && isInStruct(at)) {
+        end = at + 1;
       } else if (matcher.group("parameter") != null) {
         tokens.add(new Token(quotedValue(matcher.group("parameter"), at), at, end, true));
         return end;
@@ -100,6 +102,21 @@ public final class Tokens {
     }
     tokens.add(new Token(text.substring(at, end), at, end, false));
     return end;
+  }
+
+  /** Whether this is the colon of Hive's {@code struct<name:type>}. */
+  private boolean isInStruct(int colon) {
+    if (text.startsWith("::", colon) || tokens.isEmpty() || !tokens.getLast().isName()) {
+      return false;
+    }
+    int closed = 0;
+    for (int at = tokens.size() - 1; at > 0 && !tokens.get(at).is(";"); at--) {
+      closed += tokens.get(at).is(">") ? 1 : tokens.get(at).is("<") ? -1 : 0;
+      if (closed < 0) {
+        return tokens.get(at - 1).is("STRUCT");
+      }
+    }
+    return false;
   }
 
   private String quotedValue(String name, int at) {
