@@ -109,9 +109,12 @@ public final class Simulation {
     // The last sweep waits for two lifetimes by some member's clock, which may be ahead.
     long lifetimeMs = conditions.settings().workerLifetime().toMillis();
     oracle.output().requireOnlyOutput(2 * lifetimeMs - conditions.skewMs());
-    Rewind.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), backUp());
-    WrongDisk.run(around, backUp());
-    ManyDisks.run(around, old, backUp());
+    // A crash that the storm has put off may strike from now on, and leave no member current.
+    byte[] last = cluster.anyState();
+    Supplier<Rewind.Backup> now = () -> new Rewind.Backup(last, bucket.copy());
+    Rewind.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());
+    WrongDisk.run(around, now.get());
+    ManyDisks.run(around, old, now.get());
   }
 
   private Rewind.Backup backUp() {

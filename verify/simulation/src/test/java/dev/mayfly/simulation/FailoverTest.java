@@ -104,7 +104,7 @@ class FailoverTest {
       oracle.planned(new Plan("key", "ana", "out", false, spec, ByteString.EMPTY));
 
       var ana = new Event.Caller("ana", false);
-      var request = new ReserveRequest("key", "hash", World.EPOCH_MS + world.nowMs(), "out", false);
+      var request = ReserveRequest.of("key", "hash", World.EPOCH_MS + world.nowMs(), "out").build();
       String job =
           ask(n -> new Event.Reserve(n, ana, request, PublishedVersion.getDefaultInstance())).id();
       return ask(n -> new Event.Submit(n, ana, job, spec)).id();

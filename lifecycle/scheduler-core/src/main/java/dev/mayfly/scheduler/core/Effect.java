@@ -11,6 +11,7 @@ import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ public sealed interface Effect {
   /** A step of a put is durable. */
   record PutAnswer(long request, PutStatus status) implements Effect {}
 
+  /** What is known of a key of the catalog. */
+  record KeyAnswer(long request, CommitKeyStatus status) implements Effect {}
+
   /** A request is refused. */
   record Refuse(long request, Refusal refusal) implements Effect {}
 
@@ -71,7 +75,10 @@ public sealed interface Effect {
   /** Stores an object. */
   record Put(String key, ByteString bytes) implements StorageWork {}
 
-  /** Checks that files are as they were written, and looks at a job's path: see OutputSites. */
+  /**
+   * Checks that files are as they were written, and looks at a job's path, if it has one: see
+   * OutputSites.
+   */
   record CheckOutput(String path, String analyst, boolean removes, List<ObjectRef> files)
       implements StorageWork {}
 

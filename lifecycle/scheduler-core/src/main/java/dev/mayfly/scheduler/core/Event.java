@@ -9,6 +9,7 @@ import dev.mayfly.proto.PutStep;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,6 +111,9 @@ public sealed interface Event {
 
   /** A step of a put. Answered with {@link Effect.PutAnswer} or a refusal. */
   record Put(long request, PutStep step) implements Event {}
+
+  /** Asks about a key of the catalog. Answered with {@link Effect.KeyAnswer} or a refusal. */
+  record AskKey(long request, Caller caller, CommitKey key) implements Event {}
 
   /** Compares the log with the bucket. Answered with {@link Effect.Vouched} or a refusal. */
   record Vouch(long request, Kind kind) implements Event {

@@ -13,6 +13,7 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Writing;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
@@ -186,7 +187,9 @@ final class Rig {
   }
 
   List<String> objectsButReceipts() {
-    return objects.stream().filter(key -> !key.startsWith(ReceiptKey.PREFIX)).toList();
+    return objects.stream()
+        .filter(key -> !key.startsWith(ReceiptKey.PREFIX) && !key.startsWith(CatalogObjects.COPIES))
+        .toList();
   }
 
   /** Leaves the bucket as 0.3.0 would have, which wrote none. */
@@ -313,6 +316,7 @@ final class Rig {
       }
       case Effect.Answer answer -> answers.put(answer.request(), answer);
       case Effect.PutAnswer answer -> answers.put(answer.request(), answer);
+      case Effect.KeyAnswer answer -> answers.put(answer.request(), answer);
       case Effect.Vouched vouched -> answers.put(vouched.request(), vouched);
       case Effect.Refuse refuse -> answers.put(refuse.request(), refuse);
       case Effect.Applied record -> applied.add(record);

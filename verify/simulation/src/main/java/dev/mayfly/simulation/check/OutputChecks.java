@@ -2,6 +2,7 @@ package dev.mayfly.simulation.check;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
@@ -114,7 +115,7 @@ public final class OutputChecks implements Bucket.Watcher {
     if (key.startsWith(MarkerKey.PREFIX)) {
       return;
     }
-    if (key.startsWith("_mayfly/keys/outputs/")) {
+    if (key.startsWith(KeyMarks.PREFIX)) {
       JobState state = accounts.job(key.substring(key.lastIndexOf('-') + 1)).state;
       Invariant.ALL_OR_NOTHING.require(
           state == JobState.SUCCEEDED, () -> key + " appeared while its job was " + state);

@@ -4,6 +4,7 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.core.Effect;
@@ -86,17 +87,15 @@ public final class Submission {
     String tryId = plan.key() + "-" + ++tries;
     Long read = appends ? Listing.published(bucket, plan.output()).getVersion() : null;
     ReserveRequest body =
-        new ReserveRequest(
-            plan.key(),
-            "hash",
-            firstTriedAtMs,
-            plan.output(),
-            plan.replace(),
-            read,
-            tryId,
-            retried,
-            retried ? "input-" + world.between(1, 2) : null,
-            plan.removes());
+        ReserveRequest.of(plan.key(), "hash", firstTriedAtMs, plan.output())
+            .replace(plan.replace())
+            .readVersion(read)
+            .tryId(tryId)
+            .retry(retried)
+            .onChange(retried ? OnChange.RERUN : null)
+            .inputHash(retried ? "input-" + world.between(1, 2) : null)
+            .remove(plan.removes())
+            .build();
     later(
         appends ? world.between(0, 20_000) : 0,
         () ->

@@ -117,6 +117,7 @@ final class LeaderDriver {
       case Effect.Close(long number) -> close(number);
       case Effect.Invoke(long invocation, _, _) -> invoke(invocation);
       case Effect.Answer answer -> reply(answer.request(), answer);
+      case Effect.KeyAnswer answer -> reply(answer.request(), answer);
       case Effect.PutAnswer answer -> reply(answer.request(), answer);
       case Effect.Vouched vouched -> reply(vouched.request(), vouched);
       case Effect.Refuse refusal -> reply(refusal.request(), refusal);

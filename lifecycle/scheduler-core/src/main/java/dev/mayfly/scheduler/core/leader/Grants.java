@@ -38,7 +38,7 @@ record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteA
             .setOrigin(task.origin())
             .setStart(task.start())
             .setEnd(task.end())
-            .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
+            .setIntermediate(!mayBePublished(task.stage()))
             .setBackup(attempt.lease.isBackup())
             .setHasSlack(hasSlack(task))
             .setFastestBytesPerSecond(writes.fastestBytesPerSecond())
@@ -50,7 +50,16 @@ record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteA
     if (task.head() != null) {
       grant.setHead(task.head());
     }
+    if (task.stage().commits()) {
+      grant.addAllBases(task.job().intent().basesIn(context.state.catalog().sealed()));
+    }
     proxy.sendGrant(grant);
+  }
+
+  private static boolean mayBePublished(Stage stage) {
+    Stage last = stage.job().stages().getLast();
+    return stage.equals(last)
+        || (last.commits() && last.spec().getInputsList().contains(stage.index()));
   }
 
   private SpeedProfile.Builder speedsFor(Job job) {

@@ -1,9 +1,12 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.ExpireReservation;
 import dev.mayfly.proto.ForgetJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkSwept;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -221,16 +225,46 @@ final class Janitor {
         });
   }
 
-  /** An object that a manifest names is not dead, whatever the log says. */
+  /** An object that a manifest or a commit's copy names is not dead, whatever the log says. */
   private void deleteUnpublished(Job job, BooleanSupplier turn, List<String> keys, Runnable then) {
-    chores.run(
+    findPublished(
         job,
-        new Effect.FindManifest(job.output(), job.id()),
         turn,
-        found -> {
-          Set<String> published = ((Event.Found) found).files();
+        keys,
+        published -> {
           List<String> dead = keys.stream().filter(key -> !published.contains(key)).toList();
           chores.run(job, new Effect.Delete(dead), turn, _ -> then.run());
         });
+  }
+
+  private void findPublished(
+      Job job, BooleanSupplier turn, List<String> keys, Consumer<Set<String>> then) {
+    if (!job.changesCatalog()) {
+      chores.run(
+          job,
+          new Effect.FindManifest(job.output(), job.id()),
+          turn,
+          found -> then.accept(((Event.Found) found).files()));
+    } else if (job.hasOwnCommit() && job.seal().getAtMs() == 0) {
+      // The log has this commit only from an accepted loss. A copy that can't be read may name
+      // anything.
+      CommitId commit = job.commit().getId();
+      chores.run(
+          job,
+          new Effect.Get(CatalogObjects.copyKey(commit), CatalogObjects.MOST_BYTES),
+          turn,
+          got ->
+              then.accept(
+                  Set.copyOf(
+                      CatalogObjects.copy(commit, ((Event.Got) got).bytes())
+                          .map(
+                              copy ->
+                                  CatalogObjects.addedBy(copy).stream()
+                                      .map(ObjectRef::getKey)
+                                      .toList())
+                          .orElse(keys))));
+    } else {
+      then.accept(Set.of());
+    }
   }
 }

@@ -27,6 +27,8 @@ import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
+import dev.mayfly.scheduler.core.leader.tables.KeyInquiries;
+import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.report.Reports;
 import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.Change;
@@ -63,6 +65,8 @@ public final class Leader {
   private final Vouching vouching;
   private final Inquiries inquiries;
   private final Publisher publisher;
+  private final Transactions transactions;
+  private final KeyInquiries keyInquiries;
   private final KeyMarkWriter keyMarks;
   private final Janitor janitor;
   private final Requests requests;
@@ -93,7 +97,10 @@ public final class Leader {
     executors = new Executors(context);
     limits = new LimitWatch(context, executors);
     queue = new FairQueue(context);
-    stages = new StageOpener(queue, chores);
+    vouching = new Vouching(context, chores, cluster);
+    transactions = new Transactions(context, chores, vouching, this::advance);
+    keyInquiries = new KeyInquiries(context, chores, vouching);
+    stages = new StageOpener(queue, chores, transactions::mayOpen);
     Hosts hosts = new Hosts(context);
     placement = new Placement(context, queue, stages, hosts);
     memory = new MemoryWatch(context);
@@ -103,20 +110,20 @@ public final class Leader {
     Expiry expiry = new Expiry(context, budgets);
     fleet = new Fleet(context, setbacks::hasUnexplainedLosses);
     workforce = new Workforce(context, executors, queue, placement, expiry, fleet);
-    outlook = new Outlook(context, executors, queue, fleet, setbacks, chores, room);
+    outlook = new Outlook(context, executors, queue, fleet, setbacks, chores, room, transactions);
     waits = new Waits(context);
     attempts =
         new Attempts(
             context, executors, workforce, queue, stages, placement, budgets, room, policy);
     recovery = new Recovery(context, stages, chores);
-    vouching = new Vouching(context, chores, cluster);
+
     reception =
         new Reception(
             context, executors, workforce, fleet, expiry, budgets, attempts, recovery, vouching,
             timeline);
     LostManifests adoption = new LostManifests(context, chores);
     inquiries = new Inquiries(context, vouching, adoption);
-    publisher = new Publisher(context, chores, recovery, vouching, adoption);
+    publisher = new Publisher(context, chores, recovery, vouching, adoption, transactions);
     keyMarks = new KeyMarkWriter(context, chores, vouching);
     janitor = new Janitor(context, chores, vouching, memory);
     requests = new Requests(context, vouching, memory, room, this::report, this::expect);
@@ -163,6 +170,7 @@ public final class Leader {
       case Event.Release request -> requests.release(request);
       case Event.Prune request -> requests.prune(request);
       case Event.Put request -> puts.received(request);
+      case Event.AskKey request -> keyInquiries.received(request);
       case Event.Vouch request -> inquiries.received(request);
       case Event.ChoreEnded(long chore, Event.ChoreResult result) -> chores.ended(chore, result);
     }
@@ -213,6 +221,10 @@ public final class Leader {
       case EXPIRE -> janitor.decided(record.getExpire().getJob());
       case SWEPT -> janitor.decided(record.getSwept().getJob());
       case FORGET -> janitor.decided(record.getForget().getJob());
+      case CATALOG -> {
+        transactions.decided(record.getCatalog());
+        vouching.decided(record);
+      }
       case PUT -> puts.decided(record, verdict);
       case VOUCH -> vouching.decided(record);
       case COMMIT,
@@ -225,7 +237,6 @@ public final class Leader {
           FAIL,
           PLAN_MERGE,
           DROP_MERGE,
-          CATALOG,
           RAISE_LEVEL,
           CHANGE_NOT_SET -> {}
     }
@@ -244,12 +255,10 @@ public final class Leader {
       case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());
       case Change.LeaseEnded end -> attempts.ended(end);
       case Change.TaskAdded(Task task) -> placement.requeue(task);
-      case Change.StageFinished(Stage stage) -> {
-        stages.advance(stage.job());
-        publisher.advance(stage.job());
-      }
+      case Change.StageFinished(Stage stage) -> advance(stage.job());
       case Change.RolledBack(Job job, List<Stage> changed) -> {
         setbacks.rolledBack(changed);
+        transactions.rolledBack(job);
         stages.reopen(job, changed);
         recovery.audit(job);
         // The loss of a merge may leave nothing to run, and the last check no longer counts.
@@ -263,6 +272,7 @@ public final class Leader {
         attempts.jobEnded(job);
         recovery.jobEnded(job);
         publisher.jobEnded(job);
+        transactions.jobEnded(job);
         context.emit(new Effect.JobEnded(job.id()));
       }
     }
@@ -270,6 +280,11 @@ public final class Leader {
 
   private void begin(Job job) {
     queue.open(job);
+    advance(job);
+    transactions.begin(job);
+  }
+
+  private void advance(Job job) {
     stages.advance(job);
     publisher.advance(job);
   }

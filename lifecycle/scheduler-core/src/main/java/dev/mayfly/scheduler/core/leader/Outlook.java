@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.leader.failures.Setbacks;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
+import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.report.LiveView.Wait;
 import dev.mayfly.scheduler.core.state.Job;
@@ -25,7 +26,8 @@ record Outlook(
     Fleet fleet,
     Setbacks setbacks,
     Chores chores,
-    TaskRoom room)
+    TaskRoom room,
+    Transactions transactions)
     implements LiveView {
   @Override
   public Progress progress(Stage stage) {
@@ -58,6 +60,10 @@ record Outlook(
     if (storage.isPresent()) {
       return new Wait(
           "storage: " + storage.get(), idle || outage.isPresent() ? Stall.STORAGE : null);
+    }
+    Optional<String> other = transactions.waitOf(job);
+    if (other.isPresent()) {
+      return new Wait(other.get(), null);
     }
     return setbacks
         .problem(job, Failure.Cause.HOST)

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.leader;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishJob;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.Seal;
@@ -16,9 +17,11 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.LostManifests;
 import dev.mayfly.scheduler.core.leader.history.ReceiptShelf;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
+import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -27,7 +30,7 @@ import java.util.function.Consumer;
 /**
  * Takes a finished job through: check its output, seal, write the manifest, log success. The check
  * and the write each lie between a new marker and a listing, and are done again unless those show
- * the right bucket.
+ * the right bucket. A job that changes the catalog goes to {@link Transactions} after its check.
  */
 public final class Publisher {
   private static final int MANIFEST_FORMAT = 1;
@@ -42,6 +45,7 @@ public final class Publisher {
   private final Vouching vouching;
   private final LostManifests adoption;
   private final ReceiptShelf receipts;
+  private final Transactions transactions;
 
   /** Jobs of earlier leaders. A log that went back by a moment may not know that one published. */
   private final Set<Job> inherited;
@@ -54,10 +58,13 @@ public final class Publisher {
       Chores chores,
       Recovery recovery,
       Vouching vouching,
-      LostManifests adoption) {
+      LostManifests adoption,
+      Transactions transactions) {
+    this.transactions = transactions;
     this.vouching = vouching;
     this.adoption = adoption;
     inherited = new HashSet<>(context.state.activeJobs());
+    inherited.removeIf(Job::changesCatalog);
     this.context = context;
     this.chores = chores;
     this.recovery = recovery;
@@ -104,9 +111,9 @@ public final class Publisher {
               advance(job);
             }
           });
-    } else if (job.readyToSeal()) {
+    } else if (job.readyToSeal() && transactions.admits(job)) {
       afterNewMarker(job, unbroken -> check(job, unbroken));
-    } else if (job.state() == JobState.PUBLISHING) {
+    } else if (job.state() == JobState.PUBLISHING && !job.changesCatalog()) {
       BooleanSupplier sinceCheck = checked.remove(job);
       if (sinceCheck != null && sinceCheck.getAsBoolean()) {
         receipts.write(job, () -> writeManifest(job, sinceCheck));
@@ -144,8 +151,10 @@ public final class Publisher {
     if (!unbroken.getAsBoolean()) {
       advance(job);
     } else if (!found.lostKeys().isEmpty()) {
-      recovery.found(job, found.lostKeys());
-    } else {
+      recover(job, found.lostKeys());
+    } else if (job.changesCatalog()) {
+      transactions.seal(job, unbroken);
+    } else if (!transactions.rejectIfDenied(job)) {
       checked.put(job, unbroken);
       PublishedVersion seen = found.seen();
       context.propose(
@@ -157,6 +166,15 @@ public final class Publisher {
                       .setSeen(seen)
                       .setOwner(seen.hasFolderOwner() ? seen.getFolderOwner() : seen.getOwner())
                       .setManifestFormat(MANIFEST_FORMAT)));
+    }
+  }
+
+  private void recover(Job job, List<String> lost) {
+    if (job.intent().uploads().map(ObjectRef::getKey).anyMatch(lost::contains)) {
+      context.failJob(
+          job, "storage lacks a definition that the client was to upload; submit it again");
+    } else {
+      recovery.found(job, lost);
     }
   }
 

@@ -39,7 +39,7 @@ final class Forecast {
   }
 
   static JobStatus.Progress of(Job job, List<JobStatus.Stage> reports, int slots) {
-    return job.seal().getVersion() > 0
+    return job.seal().getVersion() > 0 || job.commit().hasId()
         ? new JobStatus.Progress(1, null)
         : new Forecast(job, reports).estimate(slots);
   }

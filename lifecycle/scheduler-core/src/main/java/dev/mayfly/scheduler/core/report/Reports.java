@@ -5,6 +5,7 @@ import dev.mayfly.proto.JobSpec;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.core.catalog.ApiForms;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
@@ -49,7 +50,7 @@ public final class Reports {
         false,
         counts(job),
         JobCosts.of(job, nowMs),
-        null);
+        ApiForms.outcomeOf(job));
   }
 
   private static JobLimits limits(JobSpec spec) {

@@ -269,7 +269,7 @@ final class AdmissionRules {
     if (!job.analyst().equals(request.getAnalyst())) {
       return notYours(job);
     }
-    if (!job.stages.isEmpty()) {
+    if (!job.stages.isEmpty() || job.state == JobState.SUCCEEDED) {
       return Verdict.repeat(job);
     }
     if (job.state != JobState.RESERVED) {
@@ -294,6 +294,10 @@ final class AdmissionRules {
     List<StageSpec> stages = request.getSpec().getStagesList();
     if (stages.isEmpty()) {
       return Verdict.refused(Reason.INVALID, "a job needs at least one stage");
+    }
+    Optional<String> mismatch = CommitRules.mismatch(job, request.getSpec());
+    if (mismatch.isPresent()) {
+      return Verdict.refused(Reason.INVALID, mismatch.get());
     }
     long tasks = PlanLoad.tasks(stages);
     if (tasks > request.getMaxTasks()) {
@@ -323,6 +327,7 @@ final class AdmissionRules {
     job.planBytes = spec.getSerializedSize();
     job.spec = spec.toBuilder().clearStages().build();
     job.addStages(spec.getStagesList());
+    CommitRules.passKey(state, job.transaction().getKey());
     changes.accept(new Change.Submitted(job));
   }
 

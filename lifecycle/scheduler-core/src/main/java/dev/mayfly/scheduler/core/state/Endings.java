@@ -79,7 +79,9 @@ final class Endings {
     if (how != JobState.SUCCEEDED) {
       state.lineage.of(job).ifPresent(result -> result.gone = true);
     }
-    job.spec = job.spec.toBuilder().clearJar().clearOutput().build();
+    String key = job.transaction().getKey();
+    job.holdsKey = false;
+    job.spec = job.spec.toBuilder().clearJar().clearOutput().clearTransaction().build();
     for (Stage stage : job.stages) {
       for (Lease lease : List.copyOf(stage.leases)) {
         endLease(lease, Ending.JOB_ENDED, "the job has ended", at);
@@ -87,6 +89,7 @@ final class Endings {
       stage.dropTasks();
     }
     state.deactivate(job);
+    CommitRules.passKey(state, key);
     if (how == JobState.SUCCEEDED && job.removes()) {
       state.jobs().stream()
           .filter(other -> other.output().equals(job.output()) && !other.removes())

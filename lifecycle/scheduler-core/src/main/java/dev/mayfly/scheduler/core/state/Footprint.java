@@ -22,10 +22,12 @@ public final class Footprint {
 
   /** It is quick but for the files of a job that has ended. */
   public static long of(Job job) {
-    long bytes = JOB + of(job.reservation) + of(job.spec) + of(job.failure);
+    long bytes =
+        JOB + of(job.reservation) + of(job.spec) + of(job.failure) + job.commit.getSerializedSize();
     // Until then, its files are its tasks' segments.
     bytes += job.state.ended() ? of(job.files) : 0;
     bytes += MESSAGE * (job.tries.size() + job.spec.getOutput().getColumnsCount());
+    bytes += 2 * MESSAGE * (job.transaction().getReadsCount() + job.transaction().getWritesCount());
     if (!job.findings.isEmpty()) {
       bytes += 3 * of(job.findings.toMessage());
     }

@@ -1,22 +1,31 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.state.catalog.Proposal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -44,6 +53,9 @@ public final class Job {
   JobFindings findings = new JobFindings();
   long badRecords;
   String cancelledBy = "";
+  CommitSummary commit = CommitSummary.getDefaultInstance();
+  Rejection rejection = Rejection.NOT_REJECTED;
+  boolean holdsKey;
 
   /** The numbers of the results that its plan reads, until it ends. */
   long[] sources = Lineage.NO_SOURCES;
@@ -221,8 +233,61 @@ public final class Job {
     return stages.getLast().segments().stream().map(ListedSegment::getObject).toList();
   }
 
-  /** Every object that its manifest is to name. */
+  /** Whether it ends in a commit of the catalog, and so has no output path. */
+  public boolean changesCatalog() {
+    return output().isEmpty();
+  }
+
+  public boolean byAdmin() {
+    return reservation.getAdmin();
+  }
+
+  /** Empty if it has none, and before it starts and after it ends. */
+  public TransactionSpec transaction() {
+    return spec.getTransaction();
+  }
+
+  /** Whether every other job with its transaction's key must wait for it to end. */
+  public boolean holdsKey() {
+    return holdsKey;
+  }
+
+  /** The commit that it has sealed, or that it repeats. All zeros if there is none. */
+  public CommitSummary commit() {
+    return commit;
+  }
+
+  public boolean hasOwnCommit() {
+    return commit.getId().getJob().equals(id());
+  }
+
+  public Rejection rejection() {
+    return rejection;
+  }
+
+  /** What it brings to the catalog, once it is ready to be sealed. */
+  public Proposal proposal() {
+    Checkpoint result = stages.getLast().commits() ? stages.getLast().tasks.getFirst().head : null;
+    Map<String, ObjectRef> segments = new HashMap<>();
+    stages.forEach(
+        stage ->
+            stage.tasks.forEach(
+                task -> task.segments.forEach(segment -> segments.put(segment.getKey(), segment))));
+    StagedCommit staged = result == null ? StagedCommit.getDefaultInstance() : result.getStaged();
+    boolean needed = transaction().getWritesList().stream().anyMatch(WriteSpec::getStaged);
+    return new Proposal(id(), analyst(), transaction(), needed ? staged : null, segments);
+  }
+
+  /** Its transaction, without anything that its tasks have written. */
+  public Proposal intent() {
+    return new Proposal(id(), analyst(), transaction(), null, Map.of());
+  }
+
+  /** Every object that its manifest, or the copy of its commit, is to name. */
   public List<ObjectRef> toPublish() {
+    if (changesCatalog()) {
+      return proposal().objects();
+    }
     return Stream.concat(outputSegments().stream(), setAside().lists().stream()).toList();
   }
 

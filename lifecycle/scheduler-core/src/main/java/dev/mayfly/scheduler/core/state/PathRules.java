@@ -15,6 +15,9 @@ public final class PathRules {
 
   /** Why a path can't be reserved, if it can't. */
   static Optional<Refusal> reservationProblem(State state, ReserveJob request) {
+    if (request.getOutput().isEmpty()) {
+      return Optional.empty();
+    }
     for (Job other : state.activeJobs()) {
       String wanted = request.getOutput() + "/";
       String held = other.output() + "/";

@@ -155,7 +155,11 @@ public final class Puts {
   Optional<Refusal> obstacle(ReserveJob request, long at) {
     return byToken.values().stream()
         .filter(put -> put.phase != Phase.SENDING && !isExpired(put, at))
-        .filter(put -> !request.getRemove() && put.touches(request.getOutput()))
+        .filter(
+            put ->
+                !request.getRemove()
+                    && !request.getOutput().isEmpty()
+                    && put.touches(request.getOutput()))
         .findFirst()
         .map(
             put -> {
@@ -190,7 +194,7 @@ public final class Puts {
             .skip(1)
             .anyMatch(put::overlaps),
         active.stream()
-            .filter(job -> !job.removes())
+            .filter(job -> !job.removes() && !job.changesCatalog())
             .map(Job::output)
             .filter(output -> put.touches(output.split("/", 2)[0]))
             .toList());

@@ -14,6 +14,7 @@ public final class Rules {
   private final OutputRules output;
   private final VouchingRules vouching;
   private final WaitRules waits;
+  private final CommitRules commits;
 
   /** Every change that a record makes is passed to {@code changes}, which must only collect it. */
   public Rules(State state, Consumer<Change> changes) {
@@ -26,6 +27,7 @@ public final class Rules {
     vouching = new VouchingRules(state, endings);
     output = new OutputRules(state, changes, endings);
     waits = new WaitRules(state);
+    commits = new CommitRules(state, changes, endings);
   }
 
   /** Applies one record, whole or not at all. */
@@ -60,9 +62,10 @@ public final class Rules {
         }
         yield vouching.vouch(record.getVouch(), at);
       }
+      case CATALOG -> commits.apply(record.getCatalog(), at);
       case PUT -> state.puts().apply(record.getPut(), at);
       case ADOPT -> vouching.adopt(record.getAdopt(), at);
-      case CATALOG, RAISE_LEVEL, CHANGE_NOT_SET ->
+      case RAISE_LEVEL, CHANGE_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
   }

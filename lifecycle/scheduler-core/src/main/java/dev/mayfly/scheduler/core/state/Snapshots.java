@@ -11,6 +11,7 @@ import dev.mayfly.proto.SavedTask;
 import dev.mayfly.proto.SubmitTry;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,6 +37,7 @@ public final class Snapshots {
           .setJobs(state.jobs().size())
           .setMarkers(state.markers().save())
           .setStamp(state.stamp)
+          .setCatalog(state.catalog.save())
           .addAllPuts(state.puts().save())
           .addAllResults(state.lineage.save())
           .addAllClosedTries(state.closedTries.all())
@@ -66,6 +68,7 @@ public final class Snapshots {
     state.lastToken = saved.getLastToken();
     state.markers().load(saved.getMarkers());
     state.stamp = saved.getStamp();
+    state.catalog = new Catalog(saved.getCatalog());
     state.puts().load(saved.getPutsList());
 
     state.lineage.load(saved.getResultsList());
@@ -113,6 +116,9 @@ public final class Snapshots {
             .setPruned(job.pruned)
             .setBadRecords(job.badRecords)
             .setCancelledBy(job.cancelledBy)
+            .setCommit(job.commit)
+            .setRejection(job.rejection)
+            .setHoldsKey(job.holdsKey)
             .setSwept(job.swept);
     job.tries.forEach(
         (id, released) -> saved.addTries(SubmitTry.newBuilder().setId(id).setReleased(released)));
@@ -157,6 +163,9 @@ public final class Snapshots {
     job.findings.load(saved.getFindings());
     job.badRecords = saved.getBadRecords();
     job.cancelledBy = saved.getCancelledBy();
+    job.commit = saved.getCommit();
+    job.rejection = saved.getRejection();
+    job.holdsKey = saved.getHoldsKey();
     job.sources = saved.getSourcesList().stream().mapToLong(Long::longValue).toArray();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;

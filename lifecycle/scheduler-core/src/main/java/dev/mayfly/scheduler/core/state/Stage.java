@@ -106,6 +106,11 @@ public final class Stage {
     return Objects.requireNonNull(merges);
   }
 
+  /** Whether it is its job's commit stage. */
+  public boolean commits() {
+    return spec.getCommits() && taskCount == 1 && equals(job.stages.getLast());
+  }
+
   public long noteBytes() {
     return noteBytes;
   }

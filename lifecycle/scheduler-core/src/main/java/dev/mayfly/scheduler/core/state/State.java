@@ -4,9 +4,11 @@ import dev.mayfly.proto.DecisionBasis;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
+import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -32,6 +34,7 @@ public final class State {
 
   private final Puts puts = new Puts();
 
+  Catalog catalog = new Catalog(SavedCatalog.getDefaultInstance());
   long lastToken;
 
   /** The random number of the last record that doubted the log or the bucket, or gave up a loss. */
@@ -126,6 +129,11 @@ public final class State {
 
   public Markers markers() {
     return markers;
+  }
+
+  /** An accepted loss puts another in its place. */
+  public Catalog catalog() {
+    return catalog;
   }
 
   public Puts puts() {

@@ -154,6 +154,10 @@ public final class ChoreRunner implements AutoCloseable {
 
   /** The files and the path take several requests each, and a finished job waits for both. */
   private Event.Checked check(Effect.CheckOutput check) throws IOException {
+    if (check.path().isEmpty()) {
+      return new Event.Checked(
+          outputCheck.lost(check.files()), PublishedVersion.getDefaultInstance());
+    }
     Future<PublishedVersion> look =
         Lookups.start(
             () ->

@@ -85,6 +85,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     vouching = new VouchRoutes(services.driver(), services.log());
     JobRoutes jobs = new JobRoutes(services);
     PutRoutes puts = new PutRoutes(services.driver());
+    CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log());
     routes =
         List.of(
             new Route("GET " + JOB, 0, evenBeforeALook(ifSeen(jobs::status))),
@@ -96,6 +97,8 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(ifSeen(jobs::cancel))),
             new Route("POST " + JOB + "/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
+            new Route("POST /v1/catalog/read", ReserveRequest.MOST_BYTES, onLeader(catalog::read)),
+            new Route("POST /v1/catalog/key", SMALL_BODY, onLeader(catalog::key)),
             new Route("POST /v1/puts", NAMES_BODY, onLeader(puts::begin)),
             new Route("POST " + PUT + "/sending", SMALL_BODY, evenIfStale(puts::sending)),
             new Route("POST " + PUT + "/hold", SMALL_BODY, onLeader(puts::hold)),

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.server.http;
 
 import dev.mayfly.http.Exchange;
+import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Event.Caller;
 import dev.mayfly.scheduler.server.loop.RefusedException;
@@ -56,6 +57,13 @@ record Call(Exchange exchange, Access access, String job, byte[] body) {
                     "the log did not answer in "
                         + DEADLINE.toSeconds()
                         + " s; repeat the request"));
+  }
+
+  /** Returns once this member has applied all that the log held at the call, if it still leads. */
+  static void confirmLead(ReplicatedLog log) {
+    if (!await(log.readBarrier())) {
+      throw RefusedException.unavailable("this member could not confirm that it leads");
+    }
   }
 
   /** The details are for the operator, and would tell a user nothing. */

@@ -93,11 +93,13 @@ final class JobRoutes {
     String analyst = call.caller().analyst();
     AtomicReference<KeyMarks> marks = new AtomicReference<>(KeyMarks.NONE);
     PublishedVersion seen =
-        look(
-            () -> {
-              marks.set(marksOf(analyst, body));
-              return outputs.lookToWrite(body.output(), analyst, body.remove(), false);
-            });
+        body.output().isEmpty()
+            ? PublishedVersion.getDefaultInstance()
+            : look(
+                () -> {
+                  marks.set(marksOf(analyst, body));
+                  return outputs.lookToWrite(body.output(), analyst, body.remove(), false);
+                });
     long machineMs = System.currentTimeMillis();
     return await(
         driver.request(
@@ -171,7 +173,9 @@ final class JobRoutes {
             body.key(),
             Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
             body.firstTriedAt(),
-            outputPath(body.output()))
+            "".equals(body.output()) && !body.remove() && !body.retry()
+                ? ""
+                : outputPath(body.output()))
         .replace(body.replace() || body.remove())
         .readVersion(body.readVersion())
         .tryId(optional(body.tryId(), "tryId", KEY_CHARACTERS))
@@ -388,9 +392,7 @@ final class JobRoutes {
 
   /** A deposed leader that has not yet heard would otherwise answer from stale state. */
   private <T> T read(Function<SchedulerCore, T> question) {
-    if (!await(log.readBarrier())) {
-      throw RefusedException.unavailable("this member could not confirm that it leads");
-    }
+    Call.confirmLead(log);
     return await(driver.query(question));
   }
 }

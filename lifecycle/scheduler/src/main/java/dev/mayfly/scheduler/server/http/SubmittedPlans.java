@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.core.state.MergeRules;
+import dev.mayfly.scheduler.core.state.catalog.Proposal;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,8 +43,7 @@ final class SubmittedPlans {
 
   static JobSpec encode(SubmitRequest plan, JobLimits defaults) {
     List<SubmitRequest.Stage> stages = required(plan.stages(), "stages");
-    check(plan.transaction() == null, "this scheduler does not run transactions yet");
-    check(!stages.isEmpty(), "a job needs at least one stage");
+
     limit(stages.size(), Limits.JOB_STAGES, "a job", "stages");
     JobSpec.Builder spec =
         JobSpec.newBuilder()
@@ -60,6 +60,13 @@ final class SubmittedPlans {
     }
     if (plan.jar() != null) {
       spec.setJar(blob(plan.jar(), "jar"));
+    }
+    if (plan.transaction() != null) {
+      spec.setTransaction(SubmittedTransactions.encode(plan.transaction()));
+    }
+    if (stages.isEmpty()) {
+      check(Proposal.commits(spec.getTransaction()), "a job needs at least one stage");
+      spec.addStages(StageSpec.newBuilder().setName("change the catalog"));
     }
     long tasks = 0;
     for (int index = 0; index < stages.size(); index++) {
@@ -97,7 +104,8 @@ final class SubmittedPlans {
         StageSpec.newBuilder()
             .setName(text(stage.name(), field + ".name", NAME_CHARACTERS))
             .setCode(blob(required(stage.code(), field + ".code"), field + ".code"))
-            .setMinSplit(stage.minSplit());
+            .setMinSplit(stage.minSplit())
+            .setCommits(stage.commits());
     SubmitRequest.Merging merges = stage.merges();
     if (merges != null) {
       spec.setMerges(

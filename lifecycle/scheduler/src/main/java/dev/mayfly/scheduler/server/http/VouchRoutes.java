@@ -83,9 +83,7 @@ final class VouchRoutes {
   /** Vouches for all that the caller has read from the bucket so far. */
   Object look() {
     await(driver.vouch(Kind.LOOK));
-    if (!await(log.readBarrier())) {
-      throw RefusedException.unavailable("this member could not confirm that it leads");
-    }
+    Call.confirmLead(log);
     return stamped();
   }
 

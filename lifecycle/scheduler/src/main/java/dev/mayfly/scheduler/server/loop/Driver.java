@@ -9,6 +9,8 @@ import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PutStatus;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.JobFault;
@@ -177,41 +179,34 @@ public final class Driver implements AutoCloseable {
 
   /** Sends the core a request, given its number. Fails with a {@link RefusedException}. */
   public CompletableFuture<JobStatus> request(LongFunction<Event> request) {
+    return send(request, JobStatus.class);
+  }
+
+  /** Has the leader compare the log with the bucket. Fails with a {@link RefusedException}. */
+  public CompletableFuture<Boolean> vouch(Event.Vouch.Kind kind) {
+    return send(number -> new Event.Vouch(number, kind), Boolean.class);
+  }
+
+  /** Logs a step of a put. Fails with a {@link RefusedException}. */
+  public CompletableFuture<PutStatus> put(PutStep step) {
+    return send(number -> new Event.Put(number, step), PutStatus.class);
+  }
+
+  /** Asks about a key of the catalog. Fails with a {@link RefusedException}. */
+  public CompletableFuture<CommitKeyStatus> askKey(Event.Caller caller, CommitKey key) {
+    return send(number -> new Event.AskKey(number, caller, key), CommitKeyStatus.class);
+  }
+
+  private <T> CompletableFuture<T> send(LongFunction<Event> request, Class<T> type) {
     long number = lastRequest.incrementAndGet();
-    CompletableFuture<JobStatus> answer = new CompletableFuture<>();
+    CompletableFuture<Object> answer = new CompletableFuture<>();
     asLeader(
         answer,
         current -> {
           current.waiters().awaitAnswer(number, answer);
           handle(request.apply(number));
         });
-    return answer;
-  }
-
-  /** Has the leader compare the log with the bucket. Fails with a {@link RefusedException}. */
-  public CompletableFuture<Boolean> vouch(Event.Vouch.Kind kind) {
-    long number = lastRequest.incrementAndGet();
-    CompletableFuture<Boolean> answer = new CompletableFuture<>();
-    asLeader(
-        answer,
-        current -> {
-          current.waiters().awaitVouching(number, answer);
-          handle(new Event.Vouch(number, kind));
-        });
-    return answer;
-  }
-
-  /** Logs a step of a put. Fails with a {@link RefusedException}. */
-  public CompletableFuture<PutStatus> put(PutStep step) {
-    long number = lastRequest.incrementAndGet();
-    CompletableFuture<PutStatus> answer = new CompletableFuture<>();
-    asLeader(
-        answer,
-        current -> {
-          current.waiters().awaitPut(number, answer);
-          handle(new Event.Put(number, step));
-        });
-    return answer;
+    return answer.thenApply(type::cast);
   }
 
   /** Asks the leader's core something, after every entry that the log has delivered so far. */
@@ -362,7 +357,8 @@ public final class Driver implements AutoCloseable {
       case Effect.Close(var connection) -> leading().links().close(connection);
       case Effect.Answer(var request, var status) -> leading().waiters().answer(request, status);
       case Effect.PutAnswer(var request, var status) -> leading().waiters().answer(request, status);
-      case Effect.Vouched(var request) -> leading().waiters().vouched(request);
+      case Effect.Vouched(var request) -> leading().waiters().answer(request, true);
+      case Effect.KeyAnswer(var request, var status) -> leading().waiters().answer(request, status);
       case Effect.Refuse(var request, var refusal) -> leading().waiters().refuse(request, refusal);
       case Effect.Invoke invoke -> outside.invoker().accept(invoke, handlerFor(leading().term()));
       case Effect.Chore chore -> outside.chores().accept(chore, handlerFor(leading().term()));

@@ -1,61 +1,30 @@
 package dev.mayfly.scheduler.server.loop;
 
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The clients that wait in one term: for a request's answer, or for a job's end. Loop only. */
 final class Waiters {
-  private final Map<Long, CompletableFuture<JobStatus>> requests = new HashMap<>();
-  private final Map<Long, CompletableFuture<Boolean>> inquiries = new HashMap<>();
-  private final Map<Long, CompletableFuture<PutStatus>> puts = new HashMap<>();
+  private final Map<Long, CompletableFuture<Object>> requests = new HashMap<>();
   private final Map<String, List<CompletableFuture<JobStatus>>> watchers = new HashMap<>();
 
-  void awaitAnswer(long request, CompletableFuture<JobStatus> answer) {
+  void awaitAnswer(long request, CompletableFuture<Object> answer) {
     requests.put(request, answer);
   }
 
-  void answer(long request, JobStatus status) {
-    CompletableFuture<JobStatus> answer = requests.remove(request);
-    if (answer != null) {
-      answer.complete(status);
-    }
-  }
-
-  void awaitVouching(long request, CompletableFuture<Boolean> answer) {
-    inquiries.put(request, answer);
-  }
-
-  void vouched(long request) {
-    CompletableFuture<Boolean> answer = inquiries.remove(request);
-    if (answer != null) {
-      answer.complete(true);
-    }
-  }
-
-  void awaitPut(long request, CompletableFuture<PutStatus> answer) {
-    puts.put(request, answer);
-  }
-
-  void answer(long request, PutStatus status) {
-    CompletableFuture<PutStatus> answer = puts.remove(request);
-    if (answer != null) {
-      answer.complete(status);
-    }
+  void answer(long request, Object value) {
+    Optional.ofNullable(requests.remove(request)).ifPresent(answer -> answer.complete(value));
   }
 
   void refuse(long request, Refusal refusal) {
-    for (var waiting : List.of(requests, inquiries, puts)) {
-      CompletableFuture<?> answer = waiting.remove(request);
-      if (answer != null) {
-        answer.completeExceptionally(new RefusedException(refusal));
-      }
-    }
+    Optional.ofNullable(requests.remove(request))
+        .ifPresent(answer -> answer.completeExceptionally(new RefusedException(refusal)));
   }
 
   void awaitEnd(String job, CompletableFuture<JobStatus> end) {
@@ -75,8 +44,6 @@ final class Waiters {
 
   void failAll(RefusedException cause) {
     requests.values().forEach(answer -> answer.completeExceptionally(cause));
-    inquiries.values().forEach(answer -> answer.completeExceptionally(cause));
-    puts.values().forEach(answer -> answer.completeExceptionally(cause));
     watchers.values().forEach(ends -> ends.forEach(end -> end.completeExceptionally(cause)));
   }
 }

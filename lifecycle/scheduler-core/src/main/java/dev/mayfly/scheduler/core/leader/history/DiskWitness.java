@@ -38,12 +38,17 @@ final class DiskWitness {
         () -> !dismissed,
         result -> {
           if (result instanceof Event.OtherDisk) {
-            dismiss();
-            onOtherDisk.run();
+            giveUp();
           } else {
             then.accept(result);
           }
         });
+  }
+
+  /** Ends the series, since the disk is not what it was. */
+  void giveUp() {
+    dismiss();
+    onOtherDisk.run();
   }
 
   void dismiss() {

@@ -82,6 +82,7 @@ final class Restoration {
   private void survey(Contents shelved, List<String> stored) {
     // A job that this log has not seen to its last sweep may have published in the lost history.
     context.state.jobs().stream()
+        .filter(job -> !job.changesCatalog())
         .filter(job -> !job.swept() || job.seal().getVersion() > 0)
         .forEach(job -> at(job.output()).jobs.add(job));
     shelved.lost().forEach(each -> at(each.path()).receipts.add(each));
@@ -130,7 +131,10 @@ final class Restoration {
       // An acceptance that was cut short may have left a late manifest as the newest.
       site.newestWhole().ifPresent(key -> givenUp.remove(key.job()));
     }
-    Runnable accept = () -> vouching.acceptLoss(marker, () -> mend(givenUp));
+    Runnable accept =
+        () ->
+            new CatalogRecovery(context, vouching, witness)
+                .start(() -> vouching.acceptLoss(marker, () -> mend(givenUp)));
     // A result that is gone may be the only link between two that stand.
     recall(
         shelved.lost().stream()

@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Joins steps that call back. */
-final class Steps {
+public final class Steps {
   private Steps() {}
 
   /** Starts a step for each subject, and goes on when all have called back. */
-  static <T> void forAll(List<T> subjects, BiConsumer<T, Runnable> step, Runnable then) {
+  public static <T> void forAll(List<T> subjects, BiConsumer<T, Runnable> step, Runnable then) {
     int[] left = {subjects.size() + 1};
     Runnable done =
         () -> {

@@ -340,8 +340,12 @@ public final class Vouching {
 
   /** Calls back once the log has applied the step. */
   void log(Vouch.Builder step, Runnable applied) {
+    log(LogRecord.newBuilder().setVouch(step), applied);
+  }
+
+  void log(LogRecord.Builder record, Runnable applied) {
     long number = context.uniqueNumber();
     proposed.put(number, applied);
-    context.propose(LogRecord.newBuilder().setRequest(number).setVouch(step));
+    context.propose(record.setRequest(number));
   }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ public final class StageOpener {
 
   private final FairQueue queue;
   private final Chores chores;
+  private final Predicate<Stage> mayOpen;
   private final Map<Stage, Listing> listings = new HashMap<>();
 
   /** Each finished stage's list if it is short enough for a grant, where a reader has asked. */
@@ -64,7 +66,8 @@ public final class StageOpener {
   private final Set<Stage> open = new HashSet<>();
   private final Set<Job> awaitingTurn = new LinkedHashSet<>();
 
-  public StageOpener(FairQueue queue, Chores chores) {
+  public StageOpener(FairQueue queue, Chores chores, Predicate<Stage> mayOpen) {
+    this.mayOpen = mayOpen;
     this.queue = queue;
     this.chores = chores;
   }
@@ -80,7 +83,7 @@ public final class StageOpener {
       return;
     }
     for (Stage stage : job.stages()) {
-      if (open.contains(stage) || !stage.ready() || stage.finished()) {
+      if (open.contains(stage) || !stage.ready() || stage.finished() || !mayOpen.test(stage)) {
         continue;
       }
       if (stage.inputs().stream()

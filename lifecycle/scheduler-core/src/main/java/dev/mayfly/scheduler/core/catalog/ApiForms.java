@@ -1,0 +1,185 @@
+package dev.mayfly.scheduler.core.catalog;
+
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CommitSummary;
+import dev.mayfly.proto.NameSpec;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.ReadSpec;
+import dev.mayfly.proto.Rejection;
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.UploadSpec;
+import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Grant;
+import dev.mayfly.scheduler.api.catalog.Head;
+import dev.mayfly.scheduler.api.catalog.Privilege;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.api.catalog.Write;
+import dev.mayfly.scheduler.core.state.Job;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the log's messages about the catalog and the API's records. */
+public final class ApiForms {
+  private ApiForms() {}
+
+  public static CatalogEntry of(CatalogRecord entry) {
+    ObjectRef head = entry.getHead();
+    return new CatalogEntry(
+        entry.getId(),
+        of(entry.getName()),
+        EntryKind.valueOf(entry.getKind().name()),
+        entry.getOwner(),
+        entry.getVersion(),
+        entry.hasHead() ? new Head(head.getKey(), head.getSize(), head.getCrc32C()) : null,
+        entry.getGrantsList().stream()
+            .map(
+                grant ->
+                    new Grant(grant.getGrantee(), of(grant.getPrivilege()), grant.getGrantOption()))
+            .toList(),
+        entry.getViewReadsList().stream().map(ApiForms::of).toList());
+  }
+
+  public static Transaction of(TransactionSpec spec) {
+    return new Transaction(
+        spec.getReadsList().stream()
+            .map(read -> new Read(read.getId(), read.getVersion(), read.getIndirect()))
+            .toList(),
+        spec.getWritesList().stream().map(ApiForms::of).toList(),
+        spec.getKey().isEmpty() ? null : new CommitKey(spec.getKey(), spec.getStatementHash()));
+  }
+
+  public static CommitStatus of(CommitSummary commit, CommitStatus.Outcome outcome) {
+    return new CommitStatus(
+        outcome,
+        commit.getId().getJob(),
+        commit.hasRows() ? Long.valueOf(commit.getRows()) : null,
+        commit.getAtMs());
+  }
+
+  private static Write of(WriteSpec write) {
+    UploadSpec head = write.getHead();
+    return new Write(
+        Write.Action.valueOf(write.getAction().name()),
+        of(write.getName()),
+        write.getId().isEmpty() ? null : write.getId(),
+        write.getVersion(),
+        write.getAction() == WriteSpec.Action.CREATE
+            ? EntryKind.valueOf(write.getKind().name())
+            : null,
+        write.hasHead() ? new Head(head.getName(), head.getSize(), head.getCrc32C()) : null,
+        write.getStaged(),
+        write.getViewReadsList().stream().map(ApiForms::of).toList(),
+        write.hasNewName() ? of(write.getNewName()) : null,
+        write.getUser().isEmpty() ? null : write.getUser(),
+        write.getPrivilegesList().stream().map(ApiForms::of).toList(),
+        write.getGrantOption(),
+        write.hasRolledBackTo() ? Long.valueOf(write.getRolledBackTo()) : null);
+  }
+
+  private static EntryName of(NameSpec name) {
+    return new EntryName(name.getSchema(), name.getName());
+  }
+
+  private static Privilege of(Right right) {
+    return Privilege.valueOf(right.name());
+  }
+
+  /** What came of a job's transaction, if anything has yet. */
+  public static @Nullable CommitStatus outcomeOf(Job job) {
+    if (job.changesCatalog() && job.state() == JobState.SUCCEEDED) {
+      return of(
+          job.commit(),
+          job.hasOwnCommit() ? CommitStatus.Outcome.COMMITTED : CommitStatus.Outcome.REPEAT);
+    }
+    return job.rejection() == Rejection.NOT_REJECTED || job.state() != JobState.FAILED
+        ? null
+        : new CommitStatus(CommitStatus.Outcome.valueOf(job.rejection().name()), null, null, 0);
+  }
+
+  public static NameSpec logged(EntryName name) {
+    return NameSpec.newBuilder().setSchema(name.schema()).setName(name.name()).build();
+  }
+
+  public static TransactionSpec logged(Transaction transaction) {
+    TransactionSpec.Builder spec = TransactionSpec.newBuilder();
+    for (Read read : transaction.reads()) {
+      spec.addReads(
+          ReadSpec.newBuilder()
+              .setId(read.id())
+              .setVersion(read.version())
+              .setIndirect(read.indirect()));
+    }
+    transaction.writes().forEach(write -> spec.addWrites(logged(write)));
+    Optional.ofNullable(transaction.key())
+        .ifPresent(key -> spec.setKey(key.key()).setStatementHash(key.statementHash()));
+    return spec.build();
+  }
+
+  private static WriteSpec.Action logged(Write.Action action) {
+    return switch (action) {
+      case CREATE -> WriteSpec.Action.CREATE;
+      case ALTER -> WriteSpec.Action.ALTER;
+      case COMMIT -> WriteSpec.Action.COMMIT;
+      case RENAME -> WriteSpec.Action.RENAME;
+      case DROP -> WriteSpec.Action.DROP;
+      case GRANT -> WriteSpec.Action.GRANT;
+      case REVOKE -> WriteSpec.Action.REVOKE;
+      case SET_OWNER -> WriteSpec.Action.SET_OWNER;
+    };
+  }
+
+  private static Right logged(Privilege privilege) {
+    return switch (privilege) {
+      case SELECT -> Right.SELECT;
+      case INSERT -> Right.INSERT;
+      case UPDATE -> Right.UPDATE;
+      case DELETE -> Right.DELETE;
+      case CREATE -> Right.CREATE;
+      case MEMBER -> Right.MEMBER;
+    };
+  }
+
+  private static WriteSpec.Kind logged(EntryKind kind) {
+    return switch (kind) {
+      case SCHEMA -> WriteSpec.Kind.SCHEMA;
+      case TABLE -> WriteSpec.Kind.TABLE;
+      case VIEW -> WriteSpec.Kind.VIEW;
+      case EXTERNAL -> WriteSpec.Kind.EXTERNAL;
+      case ROLE -> WriteSpec.Kind.ROLE;
+    };
+  }
+
+  private static WriteSpec logged(Write write) {
+    WriteSpec.Builder spec =
+        WriteSpec.newBuilder()
+            .setAction(logged(write.action()))
+            .setName(logged(write.name()))
+            .setVersion(write.version())
+            .setStaged(write.staged())
+            .setGrantOption(write.grantOption());
+    write.viewReads().forEach(name -> spec.addViewReads(logged(name)));
+    write.privileges().forEach(privilege -> spec.addPrivileges(logged(privilege)));
+    Optional.ofNullable(write.id()).ifPresent(spec::setId);
+    Optional.ofNullable(write.kind()).ifPresent(kind -> spec.setKind(logged(kind)));
+    Optional.ofNullable(write.head())
+        .ifPresent(
+            head ->
+                spec.setHead(
+                    UploadSpec.newBuilder()
+                        .setName(head.key())
+                        .setSize(head.size())
+                        .setCrc32C(head.crc32c())));
+    Optional.ofNullable(write.newName()).ifPresent(name -> spec.setNewName(logged(name)));
+    Optional.ofNullable(write.user()).ifPresent(spec::setUser);
+    Optional.ofNullable(write.rolledBackTo()).ifPresent(spec::setRolledBackTo);
+    return spec.build();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.mayfly.scheduler.core.leader.tables;
+
+import dev.mayfly.proto.CommitSummary;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.catalog.ApiForms;
+import dev.mayfly.scheduler.core.catalog.CatalogView;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.Vouching;
+import dev.mayfly.scheduler.core.state.Job;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Tells a client that its statement is a repeat, so that it need not plan. Where that is not sure,
+ * it says nothing, and the client's job finds out while it holds the key.
+ */
+public final class KeyInquiries {
+  /** Clients repeat their requests for as long as storage is away. */
+  private static final int MOST_WAITING = 1000;
+
+  private static final CommitKeyStatus NOT_KNOWN = new CommitKeyStatus(null, null);
+
+  private final LeaderContext context;
+  private final Vouching vouching;
+  private final SpentKeys keys;
+  private int waiting;
+
+  public KeyInquiries(LeaderContext context, Chores chores, Vouching vouching) {
+    this.context = context;
+    this.vouching = vouching;
+    keys = new SpentKeys(context, chores);
+  }
+
+  public void received(Event.AskKey request) {
+    Optional<Job> holder = holderOf(request.key());
+    if (holder.isPresent()) {
+      Job job = holder.get();
+      boolean joins =
+          job.analyst().equals(request.caller().analyst())
+              && job.transaction().getStatementHash().equals(request.key().statementHash());
+      context.emit(
+          new Effect.KeyAnswer(
+              request.request(), joins ? new CommitKeyStatus(null, job.id()) : NOT_KNOWN));
+      return;
+    }
+    if (waiting == MOST_WAITING) {
+      answer(request, new SpentKeys.Unspent());
+      return;
+    }
+    waiting++;
+    BooleanSupplier unbroken = vouching.unbroken();
+    boolean trusted = vouching.trusted();
+    keys.find(
+        request.key(),
+        () -> true,
+        standing -> {
+          waiting--;
+          // The mark of a job that has begun meanwhile may be of a commit that is not yet served.
+          if (standing instanceof SpentKeys.Unspent
+              || !trusted
+              || holderOf(request.key()).isPresent()) {
+            answer(request, new SpentKeys.Unspent());
+          } else {
+            vouching.look(
+                () ->
+                    answer(request, unbroken.getAsBoolean() ? standing : new SpentKeys.Unspent()));
+          }
+        });
+  }
+
+  private Optional<Job> holderOf(CommitKey key) {
+    return context.state.activeJobs().stream()
+        .filter(job -> job.holdsKey() && job.transaction().getKey().equals(key.key()))
+        .findFirst();
+  }
+
+  private void answer(Event.AskKey request, SpentKeys.Standing standing) {
+    long number = request.request();
+    context.emit(
+        switch (standing) {
+          case SpentKeys.Repeat(CommitSummary commit) when maySee(request.caller(), commit) ->
+              new Effect.KeyAnswer(
+                  number,
+                  new CommitKeyStatus(ApiForms.of(commit, CommitStatus.Outcome.REPEAT), null));
+          case SpentKeys.Repeat _, SpentKeys.Unspent _ -> new Effect.KeyAnswer(number, NOT_KNOWN);
+          case SpentKeys.Refused(String reason) ->
+              new Effect.Refuse(number, new Refusal(Refusal.Reason.CONFLICT, reason));
+        });
+  }
+
+  /** A count of rows says something of a table. */
+  private boolean maySee(Event.Caller caller, CommitSummary commit) {
+    CatalogView view = new CatalogView(context.state.catalog().served());
+    return commit.getAnalyst().equals(caller.analyst())
+        || commit.getWrittenList().stream()
+            .flatMap(table -> Stream.ofNullable(view.byId(table.getId())))
+            .allMatch(view.rightsOf(caller)::sees);
+  }
+}

@@ -1,0 +1,283 @@
+package dev.mayfly.scheduler.core.leader.tables;
+
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CatalogStep;
+import dev.mayfly.proto.CommitSummary;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ReadSpec;
+import dev.mayfly.proto.RejectJob;
+import dev.mayfly.proto.Rejection;
+import dev.mayfly.proto.SealCommit;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.catalog.ApiForms;
+import dev.mayfly.scheduler.core.catalog.CatalogView;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.Vouching;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.catalog.Draft;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.scheduler.core.state.catalog.Obstacle;
+import dev.mayfly.scheduler.core.state.catalog.Proposal;
+import dev.mayfly.scheduler.core.state.catalog.Spans;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Decides when a job that uses the catalog may run and seal. No task starts before the job's
+ * rights, its names and its key have been looked at, and each new leader looks again.
+ */
+public final class Transactions {
+  /** One record must hold the whole catalog when a loss is accepted. */
+  private static final int MOST_ENTRIES = 50_000;
+
+  private static final long MOST_BYTES = 16 << 20;
+
+  private final LeaderContext context;
+  private final Vouching vouching;
+  private final Consumer<Job> proceed;
+  private final SpentKeys keys;
+  private final Copies copies;
+  private final CommitTurns turns = new CommitTurns();
+  private final Set<Job> admitted = new HashSet<>();
+  private final Set<Job> awaitingKey = new LinkedHashSet<>();
+
+  /** Jobs that a commit is in the way of, until it is served. */
+  private final Set<Job> awaitingRival = new LinkedHashSet<>();
+
+  /** Jobs whose seal is proposed, and whether the check of their objects still counts. */
+  private final Map<Job, BooleanSupplier> sealing = new HashMap<>();
+
+  /**
+   * @param proceed opens a job's stages, or takes it towards its seal
+   */
+  public Transactions(
+      LeaderContext context, Chores chores, Vouching vouching, Consumer<Job> proceed) {
+    this.context = context;
+    this.vouching = vouching;
+    this.proceed = job -> context.serve(job, () -> proceed.accept(job));
+    keys = new SpentKeys(context, chores);
+    copies = new Copies(context, chores, vouching);
+    copies.advance();
+  }
+
+  /** Call when a job has started, or this leader has inherited it. */
+  public void begin(Job job) {
+    if (job.state() != JobState.RUNNING || !job.spec().hasTransaction()) {
+      return;
+    }
+    vouching.whenTrusted(() -> context.serve(job, () -> admit(job)));
+  }
+
+  private void admit(Job job) {
+    if (job.state() != JobState.RUNNING || rejectIfDenied(job, catalog().served())) {
+      return;
+    }
+    if (job.transaction().getKey().isEmpty()) {
+      start(job);
+    } else if (job.holdsKey()) {
+      lookForKey(job);
+    } else {
+      awaitingKey.add(job);
+    }
+  }
+
+  /** Finding no mark counts only between a new marker and a listing that shows the same bucket. */
+  private void lookForKey(Job job) {
+    var key = new CommitKey(job.transaction().getKey(), job.transaction().getStatementHash());
+    BooleanSupplier unbroken = vouching.unbroken();
+    Consumer<SpentKeys.Standing> act =
+        standing -> {
+          switch (standing) {
+            case SpentKeys.Standing _ when !unbroken.getAsBoolean() -> begin(job);
+            case SpentKeys.Unspent _ -> start(job);
+            case SpentKeys.Repeat(CommitSummary commit) ->
+                propose(job, CatalogStep.newBuilder().setRepeat(commit));
+            case SpentKeys.Refused(String reason) -> reject(job, Rejection.KEY_SPENT, reason);
+          }
+        };
+    vouching.mark(
+        () ->
+            keys.find(
+                key,
+                () -> job.state() == JobState.RUNNING,
+                standing -> vouching.look(() -> context.serve(job, () -> act.accept(standing)))));
+  }
+
+  private void start(Job job) {
+    if (job.state() != JobState.RUNNING) {
+      return;
+    }
+    // Once it has run, what it reads is pinned, and may be dropped under it.
+    if (job.tally(Tally.GRANTS) == 0
+        && !job.transaction().getReadsList().stream().allMatch(this::stands)) {
+      reject(
+          job,
+          new Obstacle(
+              Obstacle.Kind.CONFLICT,
+              "a table or a view that it reads has been dropped, replaced or rolled back"));
+    } else if (!rejectIfOutdated(job)) {
+      admitted.add(job);
+      proceed.accept(job);
+    }
+  }
+
+  private boolean stands(ReadSpec read) {
+    CatalogRecord entry = catalog().served().byId(read.getId());
+    return entry != null
+        && read.getVersion() <= entry.getVersion()
+        && !Spans.isUndone(entry, read.getVersion());
+  }
+
+  private boolean rejectIfOutdated(Job job) {
+    Optional<Obstacle> obstacle = obstacleIn(catalog().served(), job);
+    obstacle.ifPresent(found -> reject(job, found));
+    return obstacle.isPresent();
+  }
+
+  private static Optional<Obstacle> obstacleIn(Entries entries, Job job) {
+    return Draft.obstacle(
+        entries, new Proposal(job.id(), job.analyst(), job.transaction(), null, Map.of()));
+  }
+
+  /** Judges a job's rights as of the last seal, and fails it if it lacks one. */
+  public boolean rejectIfDenied(Job job) {
+    return job.spec().hasTransaction() && rejectIfDenied(job, catalog().sealed());
+  }
+
+  private boolean rejectIfDenied(Job job, Entries entries) {
+    Optional<String> denial =
+        new CatalogView(entries)
+            .rightsOf(new Event.Caller(job.analyst(), job.byAdmin()))
+            .denial(ApiForms.of(job.transaction()));
+    denial.ifPresent(reason -> reject(job, Rejection.DENIED, reason));
+    return denial.isPresent();
+  }
+
+  /** Whether a job may run tasks and be sealed. */
+  public boolean admits(Job job) {
+    return !job.spec().hasTransaction() || admitted.contains(job);
+  }
+
+  /**
+   * Whether a stage whose inputs have finished may start. If not, its job is told when to ask
+   * again.
+   */
+  public boolean mayOpen(Stage stage) {
+    Job job = stage.job();
+    if (!admits(job) || !stage.commits()) {
+      return admits(job);
+    }
+    if (turns.join(job).isPresent()) {
+      return false;
+    }
+    boolean doomed = obstacleIn(catalog().sealed(), job).isPresent();
+    if (doomed && !rejectIfOutdated(job)) {
+      awaitingRival.add(job);
+    }
+    return !doomed;
+  }
+
+  /** Which other job this one waits for, in words. */
+  public Optional<String> waitOf(Job job) {
+    return awaitingKey.contains(job)
+        ? Optional.of("another job with its key to end")
+        : turns.ahead(job).map(other -> "its turn to commit, after job " + other.id());
+  }
+
+  /** Proposes the seal of a job whose objects have just been checked. */
+  public void seal(Job job, BooleanSupplier unbroken) {
+    if (!rejectIfDenied(job)) {
+      sealing.put(job, unbroken);
+      propose(
+          job,
+          CatalogStep.newBuilder()
+              .setSeal(
+                  SealCommit.newBuilder()
+                      .setEpoch(job.epoch())
+                      .setJudgedAfter(catalog().lastSealed().getSequence())
+                      .setMaxEntries(MOST_ENTRIES)
+                      .setMaxBytes(MOST_BYTES)));
+    }
+  }
+
+  /** The log has applied a step, and its changes have been followed. */
+  public void decided(CatalogStep step) {
+    Job job = context.state.job(step.getJob());
+    if (step.hasSeal() && job != null) {
+      context.serve(job, () -> sealDecided(job, step.getSeal()));
+    } else if (step.hasPublish()) {
+      List<Job> waiting = List.copyOf(awaitingRival);
+      awaitingRival.clear();
+      waiting.forEach(proceed);
+    }
+    copies.advance();
+  }
+
+  private void sealDecided(Job job, SealCommit seal) {
+    BooleanSupplier unbroken = sealing.remove(job);
+    if (job.state() == JobState.PUBLISHING) {
+      turns.leave(job).forEach(proceed);
+    }
+    if (!job.readyToSeal() || job.epoch() != seal.getEpoch()) {
+      return;
+    }
+    if (unbroken == null || !unbroken.getAsBoolean()) {
+      proceed.accept(job);
+    } else if (catalog().rightsChanged() > seal.getJudgedAfter()) {
+      seal(job, unbroken);
+    } else {
+      awaitingRival.add(job);
+      turns.leave(job).forEach(proceed);
+    }
+  }
+
+  /** A job that must write its files again does not hold up the others meanwhile. */
+  public void rolledBack(Job job) {
+    Stage last = job.stages().getLast();
+    if (!last.commits() || !last.ready()) {
+      turns.leave(job).forEach(proceed);
+    }
+  }
+
+  public void jobEnded(Job job) {
+    admitted.remove(job);
+    awaitingKey.remove(job);
+    awaitingRival.remove(job);
+    sealing.remove(job);
+    turns.leave(job).forEach(proceed);
+    List<Job> holders = awaitingKey.stream().filter(Job::holdsKey).toList();
+    holders.forEach(awaitingKey::remove);
+    holders.forEach(this::begin);
+  }
+
+  private Catalog catalog() {
+    return context.state.catalog();
+  }
+
+  private void reject(Job job, Obstacle obstacle) {
+    propose(job, CatalogStep.newBuilder().setReject(obstacle.rejection()));
+  }
+
+  private void reject(Job job, Rejection why, String message) {
+    propose(
+        job,
+        CatalogStep.newBuilder().setReject(RejectJob.newBuilder().setWhy(why).setMessage(message)));
+  }
+
+  private void propose(Job job, CatalogStep.Builder step) {
+    context.propose(LogRecord.newBuilder().setCatalog(step.setJob(job.id())));
+  }
+}

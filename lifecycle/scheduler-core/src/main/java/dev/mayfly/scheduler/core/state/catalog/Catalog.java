@@ -1,0 +1,111 @@
+package dev.mayfly.scheduler.core.state.catalog;
+
+import dev.mayfly.proto.CatalogCommit;
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CommitId;
+import dev.mayfly.proto.SavedCatalog;
+import dev.mayfly.proto.Span;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The catalog at two places in the log. Transactions are compared with all that is sealed, and
+ * users are shown only what the bucket has a copy of.
+ */
+public final class Catalog {
+  private final Entries served;
+  private final Entries sealed;
+  private final Deque<CatalogCommit> pending = new ArrayDeque<>();
+  private final List<Span> earlierEras;
+  private final long era;
+  private CommitId lastServed;
+  private long rightsChanged;
+
+  public Catalog(SavedCatalog saved) {
+    served = new Entries(saved.getEntriesList());
+    sealed = new Entries(saved.getEntriesList());
+    lastServed = saved.getLast();
+    earlierEras = saved.getEarlierErasList();
+    era = saved.getEra();
+    saved.getPendingList().forEach(this::seal);
+    rightsChanged = saved.getRightsChanged();
+  }
+
+  public SavedCatalog save() {
+    return SavedCatalog.newBuilder()
+        .addAllEntries(served.all())
+        .setLast(lastServed)
+        .addAllPending(pending)
+        .addAllEarlierEras(earlierEras)
+        .setEra(era)
+        .setRightsChanged(rightsChanged)
+        .build();
+  }
+
+  public Entries served() {
+    return served;
+  }
+
+  public Entries sealed() {
+    return sealed;
+  }
+
+  public CommitId lastServed() {
+    return lastServed;
+  }
+
+  public CommitId lastSealed() {
+    return pending.isEmpty() ? lastServed : pending.getLast().getSummary().getId();
+  }
+
+  /** The commits that are sealed and not yet served, in order. */
+  public List<CatalogCommit> pending() {
+    return List.copyOf(pending);
+  }
+
+  /** The number of the last commit that may have taken a right away. */
+  public long rightsChanged() {
+    return rightsChanged;
+  }
+
+  /** The number of the commit that accepted the last loss, or zero. */
+  public long era() {
+    return era;
+  }
+
+  /** The numbers of the commits that have been served and still count, the present era's last. */
+  public List<Span> eras() {
+    return Stream.concat(earlierEras.stream(), Stream.of(Spans.of(era, lastServed.getSequence())))
+        .toList();
+  }
+
+  public void seal(CatalogCommit commit) {
+    if (commit.getDroppedCount() > 0
+        || commit.getChangedList().stream().anyMatch(this::mayTakeRights)) {
+      rightsChanged = commit.getSummary().getId().getSequence();
+    }
+    pending.add(commit);
+    sealed.apply(commit);
+  }
+
+  private boolean mayTakeRights(CatalogRecord after) {
+    CatalogRecord before = sealed.byId(after.getId());
+    return before != null
+        && !(before.getName().equals(after.getName())
+            && before.getOwner().equals(after.getOwner())
+            && before.getGrantsList().equals(after.getGrantsList()));
+  }
+
+  /** Serves the next commit, and returns true, if it is this job's. */
+  public boolean serve(String job) {
+    CatalogCommit next = pending.peekFirst();
+    if (next == null || !next.getSummary().getId().getJob().equals(job)) {
+      return false;
+    }
+    served.apply(pending.removeFirst());
+    lastServed = next.getSummary().getId();
+    return true;
+  }
+}

@@ -1,0 +1,273 @@
+package dev.mayfly.scheduler.core.state.catalog;
+
+import dev.mayfly.proto.CatalogCommit;
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CommitSummary;
+import dev.mayfly.proto.EntryObjects;
+import dev.mayfly.proto.NameSpec;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.ReadSpec;
+import dev.mayfly.proto.StagedCommit;
+import dev.mayfly.proto.StagedTable;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.proto.WriteSpec.Kind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Works out the commit that a transaction makes of one state of the catalog, and changes nothing.
+ */
+public final class Draft {
+  private static final int MOST_GRANTS = 10_000;
+
+  private final Entries base;
+  private final Proposal proposal;
+  private final Iterator<StagedTable> stagedTables;
+
+  /** The names whose meaning earlier writes have changed. */
+  private final Map<NameSpec, Optional<CatalogRecord>> names = new HashMap<>();
+
+  private final Map<String, CatalogRecord> changed = new LinkedHashMap<>();
+  private final CatalogCommit.Builder commit = CatalogCommit.newBuilder();
+  private final CommitSummary.Builder summary = CommitSummary.newBuilder();
+
+  private Draft(Entries base, Proposal proposal) {
+    this.base = base;
+    this.proposal = proposal;
+    stagedTables =
+        Objects.requireNonNullElse(proposal.staged(), StagedCommit.getDefaultInstance())
+            .getTablesList()
+            .iterator();
+  }
+
+  /**
+   * Returns the commit, without its place and time. If the commit stage has no result yet, this
+   * shows only whether the names and versions still hold.
+   */
+  public static CatalogCommit of(Entries base, Proposal proposal) throws Obstacle {
+    return new Draft(base, proposal).complete();
+  }
+
+  public static Optional<Obstacle> obstacle(Entries base, Proposal proposal) {
+    try {
+      var _ = of(base, proposal);
+      return Optional.empty();
+    } catch (Obstacle obstacle) {
+      return Optional.of(obstacle);
+    }
+  }
+
+  private CatalogCommit complete() throws Obstacle {
+    TransactionSpec transaction = proposal.transaction();
+    for (int index = 0; index < transaction.getWritesCount(); index++) {
+      apply(transaction.getWrites(index), proposal.idOf(index));
+    }
+    StagedCommit staged = proposal.staged();
+    if (staged != null) {
+      require(!hasConflict(), Obstacle.Kind.CONFLICT, staged.getConflict());
+      summary.setRows(staged.getRows());
+    }
+    summary
+        .setAnalyst(proposal.analyst())
+        .setKey(transaction.getKey())
+        .setStatementHash(transaction.getStatementHash());
+    return commit.setSummary(summary).addAllChanged(changed.values()).build();
+  }
+
+  private boolean hasConflict() {
+    StagedCommit staged = proposal.staged();
+    return staged != null && !staged.getConflict().isEmpty();
+  }
+
+  private void apply(WriteSpec write, String id) throws Obstacle {
+    CatalogRecord before = named(write.getName()).orElse(CatalogRecord.getDefaultInstance());
+    require(
+        before.getId().equals(write.getId()),
+        Obstacle.Kind.CONFLICT,
+        spell(write.getName())
+            + (write.getId().isEmpty()
+                ? " already exists"
+                : " has been dropped, renamed or replaced"));
+    require(
+        !isOvertaken(write, before),
+        Obstacle.Kind.CONFLICT,
+        spell(write.getName()) + " has changed");
+    CatalogRecord.Builder after = before.toBuilder();
+    switch (write.getAction()) {
+      case CREATE -> after = create(write, id, before);
+      case ALTER, COMMIT -> giveHead(after, write);
+      case RENAME -> {
+        require(
+            named(write.getNewName()).isEmpty(),
+            Obstacle.Kind.CONFLICT,
+            spell(write.getNewName()) + " already exists");
+        requireSchemaOf(write.getNewName());
+        vacate(before);
+        after.setName(write.getNewName());
+      }
+      case DROP -> {
+        drop(before);
+        return;
+      }
+      case GRANT ->
+          after.clearGrants().addAllGrants(GrantLists.granting(before.getGrantsList(), write));
+      case REVOKE ->
+          after.clearGrants().addAllGrants(GrantLists.revoking(before.getGrantsList(), write));
+      case SET_OWNER -> after.setOwner(write.getUser());
+      case UNRECOGNIZED ->
+          throw new Obstacle(Obstacle.Kind.INVALID, "a write is of an unknown kind");
+    }
+    require(
+        after.getGrantsCount() <= MOST_GRANTS,
+        Obstacle.Kind.INVALID,
+        "an entry may have " + MOST_GRANTS + " grants; grant to a role instead");
+    CatalogRecord entry = after.build();
+    names.put(entry.getName(), Optional.of(entry));
+    changed.put(entry.getId(), entry);
+  }
+
+  /**
+   * No commit stage looks at a table that is dropped or replaced, so any change since it was read
+   * counts.
+   */
+  private boolean isOvertaken(WriteSpec write, CatalogRecord entry) {
+    return switch (write.getAction()) {
+      case ALTER -> entry.getVersion() != write.getVersion();
+      case CREATE, DROP -> {
+        long version = Objects.requireNonNullElse(base.byId(entry.getId()), entry).getVersion();
+        yield proposal.transaction().getReadsList().stream()
+            .anyMatch(read -> read.getId().equals(entry.getId()) && read.getVersion() != version);
+      }
+      default -> false;
+    };
+  }
+
+  private CatalogRecord.Builder create(WriteSpec write, String id, CatalogRecord replaced)
+      throws Obstacle {
+    requireSchemaOf(write.getName());
+    if (!replaced.getId().isEmpty()) {
+      drop(replaced);
+    }
+    CatalogRecord.Builder entry =
+        CatalogRecord.newBuilder()
+            .setId(id)
+            .setName(write.getName())
+            .setKind(write.getKind())
+            .setOwner(write.getUser().isEmpty() ? proposal.analyst() : write.getUser())
+            .addAllGrants(replaced.getGrantsList())
+            .addAllViewReads(write.getViewReadsList());
+    giveHead(entry, write);
+    return entry.setVersion(1);
+  }
+
+  private void giveHead(CatalogRecord.Builder entry, WriteSpec write) throws Obstacle {
+    ObjectRef before = entry.getHead();
+    Set<ObjectRef> added = new LinkedHashSet<>();
+    if (write.hasHead()) {
+      added.add(entry.setHead(proposal.uploadOf(write)).getHead());
+    }
+    if (write.getStaged()) {
+      require(
+          entry.getKind() == Kind.TABLE,
+          Obstacle.Kind.INVALID,
+          spell(entry.getName()) + " is not a table");
+      if (proposal.staged() != null) {
+        takeStaged(entry, added);
+      }
+    }
+    if (entry.getHead().equals(before)) {
+      return;
+    }
+    long version = entry.getVersion();
+    Spans.undo(
+        entry,
+        write.hasRolledBackTo() ? Math.min(write.getRolledBackTo(), version) : version,
+        version + 1);
+    commit.addAdded(EntryObjects.newBuilder().setId(entry.getId()).addAllObjects(added));
+    if (write.getStaged()) {
+      summary.addWritten(ReadSpec.newBuilder().setId(entry.getId()).setVersion(entry.getVersion()));
+    }
+  }
+
+  private void takeStaged(CatalogRecord.Builder entry, Set<ObjectRef> added) throws Obstacle {
+    require(
+        stagedTables.hasNext(),
+        Obstacle.Kind.INVALID,
+        "no commit stage gave a head to " + spell(entry.getName()));
+    StagedTable table = stagedTables.next();
+    // A conflict with some commit stands, however many have followed that.
+    if (hasConflict() && table.getBaseVersion() <= entry.getVersion()) {
+      return;
+    }
+    require(
+        table.getBaseVersion() == entry.getVersion(),
+        Obstacle.Kind.MOVED,
+        spell(entry.getName()) + " has moved");
+    if (!entry.hasHead() || !table.getHead().equals(entry.getHead().getKey())) {
+      added.add(entry.setHead(segment(table.getHead())).getHead());
+    }
+    for (String key : table.getAddedList()) {
+      added.add(segment(key));
+    }
+  }
+
+  /** Any other object may be dead already. */
+  private ObjectRef segment(String key) throws Obstacle {
+    ObjectRef segment = proposal.segments().get(key);
+    if (segment == null) {
+      throw new Obstacle(
+          Obstacle.Kind.INVALID,
+          "the commit stage named " + key + ", which is no segment of its job");
+    }
+    return segment.toBuilder().clearNote().clearBlockCrc32C().build();
+  }
+
+  private void drop(CatalogRecord entry) throws Obstacle {
+    vacate(entry);
+    changed.remove(entry.getId());
+    commit.addDropped(entry);
+  }
+
+  private void vacate(CatalogRecord entry) throws Obstacle {
+    names.put(entry.getName(), Optional.empty());
+    if (entry.getKind() == Kind.SCHEMA) {
+      String schema = entry.getName().getSchema();
+      boolean empty =
+          Stream.concat(base.in(schema).map(CatalogRecord::getName), names.keySet().stream())
+              .noneMatch(name -> name.getSchema().equals(schema) && named(name).isPresent());
+      require(empty, Obstacle.Kind.INVALID, "the schema " + schema + " is not empty");
+    }
+  }
+
+  private void requireSchemaOf(NameSpec name) throws Obstacle {
+    require(
+        name.getSchema().isEmpty()
+            || name.getName().isEmpty()
+            || named(Entries.schemaNamed(name.getSchema())).isPresent(),
+        Obstacle.Kind.CONFLICT,
+        "there is no schema " + name.getSchema());
+  }
+
+  private Optional<CatalogRecord> named(NameSpec name) {
+    return names.getOrDefault(name, Optional.ofNullable(base.byName(name)));
+  }
+
+  private static String spell(NameSpec name) {
+    return new EntryName(name.getSchema(), name.getName()).toString();
+  }
+
+  private static void require(boolean holds, Obstacle.Kind kind, String otherwise) throws Obstacle {
+    if (!holds) {
+      throw new Obstacle(kind, otherwise);
+    }
+  }
+}

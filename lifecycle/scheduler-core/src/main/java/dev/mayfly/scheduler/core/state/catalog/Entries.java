@@ -1,0 +1,79 @@
+package dev.mayfly.scheduler.core.state.catalog;
+
+import dev.mayfly.proto.CatalogCommit;
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.NameSpec;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's entries as of one commit. */
+public final class Entries {
+  private static final Comparator<NameSpec> ORDER =
+      Comparator.comparing(NameSpec::getSchema).thenComparing(NameSpec::getName);
+
+  private final NavigableMap<NameSpec, CatalogRecord> byName = new TreeMap<>(ORDER);
+  private final Map<String, CatalogRecord> byId = new HashMap<>();
+  private long bytes;
+
+  public Entries(Collection<CatalogRecord> entries) {
+    entries.forEach(this::add);
+  }
+
+  public @Nullable CatalogRecord byId(String id) {
+    return byId.get(id);
+  }
+
+  public @Nullable CatalogRecord byName(NameSpec name) {
+    return byName.get(name);
+  }
+
+  /** In order of name. */
+  public Collection<CatalogRecord> all() {
+    return Collections.unmodifiableCollection(byName.values());
+  }
+
+  /** What a schema holds, without the schema itself. */
+  public Stream<CatalogRecord> in(String schema) {
+    return byName.tailMap(schemaNamed(schema), false).values().stream()
+        .takeWhile(entry -> entry.getName().getSchema().equals(schema));
+  }
+
+  public static NameSpec schemaNamed(String schema) {
+    return NameSpec.newBuilder().setSchema(schema).build();
+  }
+
+  /** Of all entries, encoded. */
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Entries may swap their names, so all leave before any comes back. */
+  public void apply(CatalogCommit commit) {
+    commit.getDroppedList().forEach(entry -> remove(byId.get(entry.getId())));
+    commit.getChangedList().forEach(entry -> remove(byId.get(entry.getId())));
+    commit.getChangedList().forEach(this::add);
+  }
+
+  private void add(CatalogRecord entry) {
+    remove(byId.get(entry.getId()));
+    remove(byName.get(entry.getName()));
+    byId.put(entry.getId(), entry);
+    byName.put(entry.getName(), entry);
+    bytes += entry.getSerializedSize();
+  }
+
+  private void remove(@Nullable CatalogRecord entry) {
+    if (entry != null) {
+      byId.remove(entry.getId());
+      byName.remove(entry.getName());
+      bytes -= entry.getSerializedSize();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.mayfly.scheduler.core.state.catalog;
+
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.GrantRecord;
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.WriteSpec;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Changes of the grants on one entry. It has at most one for each grantee and privilege. */
+public final class GrantLists {
+  private GrantLists() {}
+
+  /** A grant without the option does not take away an earlier one's. */
+  static List<GrantRecord> granting(List<GrantRecord> before, WriteSpec grant) {
+    Set<GrantRecord> after = new LinkedHashSet<>(before);
+    for (Right privilege : grant.getPrivilegesList()) {
+      GrantRecord plain =
+          GrantRecord.newBuilder().setGrantee(grant.getUser()).setPrivilege(privilege).build();
+      if (!after.contains(withOption(plain, true))) {
+        after.remove(plain);
+        after.add(withOption(plain, grant.getGrantOption()));
+      }
+    }
+    return List.copyOf(after);
+  }
+
+  static List<GrantRecord> revoking(List<GrantRecord> before, WriteSpec revoke) {
+    List<GrantRecord> after = new ArrayList<>();
+    for (GrantRecord grant : before) {
+      if (!grant.getGrantee().equals(revoke.getUser())
+          || !revoke.getPrivilegesList().contains(grant.getPrivilege())) {
+        after.add(grant);
+      } else if (revoke.getGrantOption()) {
+        after.add(withOption(grant, false));
+      }
+    }
+    return after;
+  }
+
+  /**
+   * Returns an entry with no right that a later state of it lacks.
+   *
+   * @param later null if it has been dropped, when nothing shows which grants stood until then
+   */
+  public static CatalogRecord narrowed(CatalogRecord entry, @Nullable CatalogRecord later) {
+    CatalogRecord.Builder narrow = entry.toBuilder().clearGrants();
+    if (later != null) {
+      narrow.setOwner(later.getOwner());
+      Set<GrantRecord> standing = new HashSet<>(later.getGrantsList());
+      for (GrantRecord grant : entry.getGrantsList()) {
+        if (standing.contains(withOption(grant, true))) {
+          narrow.addGrants(grant);
+        } else if (standing.contains(withOption(grant, false))) {
+          narrow.addGrants(withOption(grant, false));
+        }
+      }
+    }
+    return narrow.build();
+  }
+
+  private static GrantRecord withOption(GrantRecord grant, boolean option) {
+    return grant.toBuilder().setGrantOption(option).build();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.mayfly.scheduler.core.state.catalog;
+
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.StagedCommit;
+import dev.mayfly.proto.TableBase;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.UploadSpec;
+import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.protocol.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one job brings to the catalog.
+ *
+ * @param staged the result of its commit stage, or null if it has none yet
+ * @param segments its committed segments, by key
+ */
+public record Proposal(
+    String job,
+    String analyst,
+    TransactionSpec transaction,
+    @Nullable StagedCommit staged,
+    Map<String, ObjectRef> segments) {
+
+  /** Whether a transaction ends in a commit. One that changes nothing still spends its key. */
+  public static boolean commits(TransactionSpec transaction) {
+    return transaction.getWritesCount() > 0 || !transaction.getKey().isEmpty();
+  }
+
+  /** The id of the entry that one of its writes makes or changes. */
+  public String idOf(int write) {
+    WriteSpec spec = transaction.getWrites(write);
+    return spec.getAction() == WriteSpec.Action.CREATE ? job + "-" + write : spec.getId();
+  }
+
+  /** The head that the client has stored for a write. */
+  ObjectRef uploadOf(WriteSpec write) {
+    UploadSpec upload = write.getHead();
+    return ObjectRef.newBuilder()
+        .setKey(Layout.jobFolder(job) + upload.getName())
+        .setSize(upload.getSize())
+        .setCrc32C(upload.getCrc32C())
+        .build();
+  }
+
+  /** The heads that the client has stored. No task can write them again. */
+  public Stream<ObjectRef> uploads() {
+    return transaction.getWritesList().stream().filter(WriteSpec::hasHead).map(this::uploadOf);
+  }
+
+  /** Every object that its commit would add. */
+  public List<ObjectRef> objects() {
+    Stream<ObjectRef> written =
+        Stream.ofNullable(staged)
+            .flatMap(result -> result.getTablesList().stream())
+            .flatMap(
+                table -> Stream.concat(Stream.of(table.getHead()), table.getAddedList().stream()))
+            .flatMap(key -> Stream.ofNullable(segments.get(key)));
+    return Stream.concat(uploads(), written).distinct().toList();
+  }
+
+  /** What its commit stage is to build on. A table that has gone has no head. */
+  public List<TableBase> basesIn(Entries entries) {
+    List<TableBase> bases = new ArrayList<>();
+    for (int index = 0; index < transaction.getWritesCount(); index++) {
+      WriteSpec write = transaction.getWrites(index);
+      TableBase.Builder base = TableBase.newBuilder().setId(idOf(index));
+      CatalogRecord table = entries.byId(base.getId());
+      if (table != null) {
+        base.setVersion(table.getVersion()).setHead(table.getHead());
+      } else if (write.hasHead()) {
+        base.setHead(uploadOf(write));
+      }
+      if (write.getStaged()) {
+        bases.add(base.build());
+      }
+    }
+    return bases;
+  }
+}
