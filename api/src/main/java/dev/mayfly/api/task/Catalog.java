@@ -40,6 +40,24 @@ public interface Catalog {
    */
   default void willScan(String location, Predicate<InputFile> inFolder) {}
 
+  /**
+   * The same.
+   *
+   * @deprecated the last argument has no effect
+   */
+  @Deprecated
+  default void willScan(String location, Predicate<InputFile> inFolder, RowsTaken rows) {
+    willScan(location, inFolder);
+  }
+
+  /**
+   * Which rows of a table reach a plan's result.
+   *
+   * @deprecated no retry is judged by this
+   */
+  @Deprecated
+  enum RowsTaken { NO_ROWS, UNKNOWN_ROWS, SOME_ROWS, CHANGED_ROWS, ALL_ROWS }
+
   /** Streams a range of a pinned file. */
   InputStream read(InputFile file, long offset, long length) throws IOException;
 
