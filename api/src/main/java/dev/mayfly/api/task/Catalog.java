@@ -56,7 +56,13 @@ public interface Catalog {
    * @deprecated no retry is judged by this
    */
   @Deprecated
-  enum RowsTaken { NO_ROWS, UNKNOWN_ROWS, SOME_ROWS, CHANGED_ROWS, ALL_ROWS }
+  enum RowsTaken {
+    NO_ROWS,
+    UNKNOWN_ROWS,
+    SOME_ROWS,
+    CHANGED_ROWS,
+    ALL_ROWS
+  }
 
   /** Streams a range of a pinned file. */
   InputStream read(InputFile file, long offset, long length) throws IOException;

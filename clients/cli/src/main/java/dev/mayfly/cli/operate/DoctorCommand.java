@@ -82,7 +82,7 @@ public final class DoctorCommand extends ReportingCommand {
       }
       boolean leader = check("leader", () -> fleet(client.api().cluster()));
       if (storage && leader && check("log and bucket", () -> agreement(client))) {
-        check("loops", () -> LoopText.of(client.api().loops()));
+        listLoops(client);
         TrialJob probe = new TrialJob(client);
         if (check("probe job", () -> probe.run(limit))) {
           check("worker JVM", probe::jvm);
@@ -92,6 +92,17 @@ public final class DoctorCommand extends ReportingCommand {
     }
     report(checks, List.of());
     return checks.stream().allMatch(Check::ok);
+  }
+
+  private void listLoops(MayflyClient client) {
+    List<String> lines = new ArrayList<>();
+    check(
+        "loops",
+        () -> {
+          lines.addAll(LoopText.of(client.api().loops()));
+          return lines.removeFirst();
+        });
+    lines.forEach(line -> check("loop", () -> line));
   }
 
   private boolean check(String name, Examination examination) {

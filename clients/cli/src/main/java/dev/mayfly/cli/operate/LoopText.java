@@ -4,13 +4,11 @@ import dev.mayfly.scheduler.api.Loop;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What {@code doctor} says of the loops in the history, one to a line. */
+/** What {@code doctor} says of the loops in the history: a summary, and a line for each. */
 final class LoopText {
-  private static final String NEXT_LINE = "\n      ";
-
   private LoopText() {}
 
-  static String of(Loop.Listing listing) {
+  static List<String> of(Loop.Listing listing) {
     List<String> lines = new ArrayList<>();
     lines.add(
         (listing.loops().isEmpty() ? "no output was" : "these outputs were")
@@ -27,6 +25,6 @@ final class LoopText {
                       ? "it runs with --retry"
                       : "with --retry it needs --allow-loop, since " + loop.problem()));
     }
-    return String.join(NEXT_LINE, lines);
+    return lines;
   }
 }

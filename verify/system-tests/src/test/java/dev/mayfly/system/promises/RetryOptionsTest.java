@@ -97,7 +97,8 @@ class RetryOptionsTest {
         .assertSucceeded();
 
     assertThat(Command.run(cluster.folder(), "doctor").assertSucceeded())
-        .contains("'sum' through 'shared'", "needs --allow-loop");
+        .contains("'sum' through 'shared'", "needs --allow-loop")
+        .containsPattern("(?m)^ok +loop +'sum'");
   }
 
   @Test
