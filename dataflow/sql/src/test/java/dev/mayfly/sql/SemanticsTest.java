@@ -58,7 +58,8 @@ final class SemanticsTest {
     'ΟΔΟΣ' ILIKE '%ς' => true BOOLEAN
     'a\\b' LIKE 'a\\_' => true BOOLEAN
     substring('hello', 0, 3) => he VARCHAR
-    substring('hello', -2) => hello VARCHAR
+    substring('hello', -2) => lo VARCHAR
+    substring('hello' FROM -2) => hello VARCHAR
     split_part('a.b.c', '.', -1) => c VARCHAR
     'it''s -- /* ; ' || 1 => it's -- /* ; 1 VARCHAR
     regexp_matches('123', '^[[:digit:]]+$') AND NOT regexp_matches('dig', '[[:digit:]]') => true BOOLEAN

@@ -33,7 +33,7 @@ class ManagedTablesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"part-00000-aaaa.c000.json", "part-00000-aaaa.c000.csv.gz", "A.PARQUET"})
+  @CsvSource({"part-00000-aaaa.c000.json", "part-00000-aaaa.c000.csv.gz", "A.PARQUET", "old_0001"})
   void aFolderInsideAStreamsOutputIsRefusedInAnyFormat(String name) {
     assertThatThrownBy(() -> resolve("t/d=1/", "t/_spark_metadata/0", "t/d=1/" + name))
         .hasMessageContainingAll("'t/'", "Spark stream");

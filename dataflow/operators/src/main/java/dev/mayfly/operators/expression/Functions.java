@@ -7,6 +7,7 @@ import dev.mayfly.operators.function.JsonFunctions;
 import dev.mayfly.operators.function.MathFunctions;
 import dev.mayfly.operators.function.TextFunctions;
 import dev.mayfly.operators.function.TimeFunctions;
+import dev.mayfly.operators.function.TrinoFunctions;
 import dev.mayfly.operators.function.UrlFunctions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class Functions {
     found = found != null ? found : TimeFunctions.find(name);
     found = found != null ? found : JsonFunctions.find(name);
     found = found != null ? found : UrlFunctions.find(name);
+    found = found != null || !name.startsWith("trino ") ? found : TrinoFunctions.find(name);
     return found != null ? found : MathFunctions.find(name);
   }
 
@@ -59,7 +61,7 @@ public final class Functions {
 
   /** Whether a call succeeds on any arguments, so that the planner may move it below a join. */
   public static boolean cannotFail(Expr.Call call) {
-    if (call.name().equals("substring")) {
+    if (List.of("substring", "substr", "trino substr").contains(call.name())) {
       return call.arguments().size() == 2
           || (call.arguments().getLast() instanceof Expr.Literal length
               && length.value() instanceof Number number

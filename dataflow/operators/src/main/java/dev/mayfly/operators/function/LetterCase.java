@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Words;
 import dev.mayfly.operators.expression.ScalarFunction;
 import java.util.Locale;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /** Changes the case of letters. A vector that is all ASCII is changed a word at a time. */
@@ -28,17 +29,27 @@ final class LetterCase implements ScalarFunction {
     return new LetterCase('a', text -> text.toUpperCase(Locale.ROOT));
   }
 
-  static LetterCase folded() {
-    return new LetterCase('A', LetterCase::fold);
+  static LetterCase eachLower() {
+    return ofEach('A', Character::toLowerCase);
+  }
+
+  static LetterCase eachUpper() {
+    return ofEach('a', Character::toUpperCase);
   }
 
   /** Folds each code point by itself, so that a pattern's wildcards change nothing beside them. */
-  private static String fold(String text) {
-    StringBuilder folded = new StringBuilder(text.length());
-    text.codePoints()
-        .forEach(
-            each -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(each))));
-    return folded.toString();
+  static LetterCase folded() {
+    return ofEach('A', each -> Character.toLowerCase(Character.toUpperCase(each)));
+  }
+
+  private static LetterCase ofEach(char firstChanged, IntUnaryOperator change) {
+    return new LetterCase(
+        firstChanged,
+        text -> {
+          StringBuilder changed = new StringBuilder(text.length());
+          text.codePoints().map(change).forEach(changed::appendCodePoint);
+          return changed.toString();
+        });
   }
 
   @Override

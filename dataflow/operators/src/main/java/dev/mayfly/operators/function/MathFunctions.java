@@ -37,7 +37,7 @@ public final class MathFunctions {
     };
   }
 
-  private static Definition total(DoubleUnaryOperator function) {
+  static Definition total(DoubleUnaryOperator function) {
     return Definition.of(
         DOUBLE,
         List.of(DOUBLE),

@@ -35,6 +35,8 @@ public final class TextFunctions {
     return switch (name) {
       case "lower" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.lower());
       case "upper" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.upper());
+      case "trino lower" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.eachLower());
+      case "trino upper" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.eachUpper());
       case "fold case" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.folded());
       case "reverse" -> Definition.of(VARCHAR, TEXT, TextFunctions::reverse);
       case "md5" -> digest("MD5");
@@ -50,6 +52,13 @@ public final class TextFunctions {
           Definition.of(VARCHAR, List.of(VARCHAR, BIGINT, BIGINT), TextFunctions::substring)
               .lastIsOptional()
               .failing();
+      case "substr", "trino substr" ->
+          Definition.of(
+                  VARCHAR,
+                  List.of(VARCHAR, BIGINT, BIGINT),
+                  name.equals("substr") ? TextFunctions::substr : TextFunctions::substrWithin)
+              .lastIsOptional()
+              .failing();
       case "left" ->
           Definition.of(VARCHAR, TEXT_AND_COUNT, (in, row, out) -> side(in, row, out, true));
       case "right" ->
@@ -61,8 +70,8 @@ public final class TextFunctions {
       case "rpad" -> padding(false);
       case "repeat" -> Definition.of(VARCHAR, TEXT_AND_COUNT, TextFunctions::repeat).failing();
       case "replace" -> Definition.of(VARCHAR, THREE_TEXTS, TextFunctions::replace).failing();
-      case "split_part" ->
-          Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), TextFunctions::splitPart);
+      case "split_part" -> splitting(false);
+      case "split_part or null" -> splitting(true);
       case "strpos" ->
           Definition.of(BIGINT, TWO_TEXTS, (in, row, out) -> out.appendLong(position(in, row)));
       case "contains" ->
@@ -171,7 +180,30 @@ public final class TextFunctions {
   }
 
   private static void substring(Vector[] in, int row, Vector out) {
-    long from = count(in[1], row) - 1;
+    takeFrom(in, row, count(in[1], row) - 1, out);
+  }
+
+  private static void substr(Vector[] in, int row, Vector out) {
+    takeFrom(in, row, fromEitherEnd(in, row), out);
+  }
+
+  /** The result is empty if the start is outside the text, or the length is negative. */
+  private static void substrWithin(Vector[] in, int row, Vector out) {
+    long from = fromEitherEnd(in, row);
+    if (from < 0 || (in.length == 3 && in[2].getLong(row) < 0)) {
+      out.appendEmpty(1);
+    } else {
+      takeFrom(in, row, from, out);
+    }
+  }
+
+  /** A negative start counts from the end. */
+  private static long fromEitherEnd(Vector[] in, int row) {
+    long start = count(in[1], row);
+    return start < 0 ? length(in[0], row) + start : start - 1;
+  }
+
+  private static void takeFrom(Vector[] in, int row, long from, Vector out) {
     if (in.length == 3 && in[2].getLong(row) < 0) {
       throw new ArithmeticException("The length of a SUBSTRING is " + in[2].getLong(row));
     }
@@ -276,8 +308,15 @@ public final class TextFunctions {
     extend(out, in[0].bytes(), from, end(in[0], row));
   }
 
+  private static Definition splitting(boolean orNull) {
+    return Definition.of(
+        VARCHAR,
+        List.of(VARCHAR, VARCHAR, BIGINT),
+        (in, row, out) -> splitPart(in, row, orNull, out));
+  }
+
   /** A negative number counts from the end. */
-  private static void splitPart(Vector[] in, int row, Vector out) {
+  private static void splitPart(Vector[] in, int row, boolean orNull, Vector out) {
     int step = CodePoints.size(in[1], row);
     int from = start(in[0], row);
     long wanted = in[2].getLong(row);
@@ -296,7 +335,11 @@ public final class TextFunctions {
       from = to + step;
       to = CodePoints.find(bytes, from, end, separator, start, step);
     }
-    out.appendUtf8(bytes, from, wanted != 1 ? 0 : (to < 0 ? end : to) - from);
+    if (wanted != 1 && orNull) {
+      out.appendNull();
+    } else {
+      out.appendUtf8(bytes, from, wanted != 1 ? 0 : (to < 0 ? end : to) - from);
+    }
   }
 
   private static int position(Vector[] in, int row) {

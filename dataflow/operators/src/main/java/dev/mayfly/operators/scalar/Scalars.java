@@ -22,17 +22,20 @@ public final class Scalars {
    */
   public static Expr apply(String name, List<Expr> operands) {
     Rule overload = NestedRules.overload(name, operands);
-    Rule rule = Objects.requireNonNull(overload != null ? overload : find(name), name);
+    return build(Objects.requireNonNull(overload != null ? overload : find(name), name), operands);
+  }
+
+  public static Expr apply(String name, Expr... operands) {
+    return apply(name, List.of(operands));
+  }
+
+  static Expr build(Rule rule, List<Expr> operands) {
     if (operands.size() < rule.fewest() || operands.size() > rule.most()) {
       throw new IllegalArgumentException("It cannot take " + operands.size() + " arguments");
     }
     Expr call = rule.build().apply(operands);
     // A cast may yet ask for more of a quotient's digits than a double has.
     return Exprs.isDecimalQuotient(call) ? call : Coercion.fold(call);
-  }
-
-  public static Expr apply(String name, Expr... operands) {
-    return apply(name, List.of(operands));
   }
 
   private static @Nullable Rule find(String name) {
@@ -42,6 +45,8 @@ public final class Scalars {
     rule = rule != null ? rule : TimeRules.find(name);
     rule = rule != null ? rule : NestedRules.find(name);
     rule = rule != null ? rule : JsonRules.find(name);
-    return rule != null ? rule : Rule.ofEngine(name);
+    rule = rule != null ? rule : Rule.ofEngine(name);
+    // A name that only Trino has keeps its meaning.
+    return rule != null ? rule : TrinoRules.find(name);
   }
 }

@@ -41,7 +41,6 @@ final class TextRules {
                       name, in.get(0), in.get(1), in.size() == 3 ? in.get(2) : Exprs.literal(" ")));
       case "position" -> Rule.binary((part, whole) -> Rule.call("strpos", whole, part));
       case "instr" -> Rule.ofEngine("strpos");
-      case "substr" -> Rule.ofEngine("substring");
       case "char_length", "character_length", "len" -> Rule.ofEngine("length");
       case "regexp_like" -> find("regexp_matches");
       case "regexp_matches", "regexp_extract", "regexp_replace" ->

@@ -59,6 +59,7 @@ final class TimeRules {
       case "microseconds in" ->
           Rule.binary((count, unit) -> length(count, TimeUnits.parse(Rule.word(unit))));
       case "epoch of difference" -> Rule.binary(TimeRules::epochOfDifference);
+      case "from_unixtime" -> Rule.ofEngine("to_timestamp");
       case "dayofmonth" -> Rule.ofEngine("day");
       case "dayofweek" -> Rule.ofEngine("dow");
       case "dayofyear" -> Rule.ofEngine("doy");

@@ -28,7 +28,7 @@ public final class Aggregates {
   /** A measure, and how the function's value follows from its result. */
   public record Call(SqlAggregate measure, UnaryOperator<Expr> finish) {}
 
-  private record Rule(int fewest, int most, BiFunction<List<Expr>, List<Ordering>, Call> build) {}
+  record Rule(int fewest, int most, BiFunction<List<Expr>, List<Ordering>, Call> build) {}
 
   private static final Expr HALF = Exprs.literal(new BigDecimal("0.5"));
 
@@ -66,7 +66,7 @@ public final class Aggregates {
     return distinct ? new Call(new SqlAggregate.Distinct(measure), call.finish()) : call;
   }
 
-  private static @Nullable Rule find(String name) {
+  static @Nullable Rule find(String name) {
     return switch (name) {
       case "count" -> plain(COUNT, value -> value);
       case "count_if", "countif" ->
@@ -99,7 +99,7 @@ public final class Aggregates {
       case "array_agg" -> collection(result -> result);
       case "map_agg" -> collection(entries -> Scalars.apply("map of first entries", entries));
       case "string_agg" -> new Rule(1, 2, Aggregates::concatenation);
-      default -> null;
+      default -> TrinoAggregates.find(name);
     };
   }
 

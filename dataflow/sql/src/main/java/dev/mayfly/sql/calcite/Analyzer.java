@@ -1,6 +1,7 @@
 package dev.mayfly.sql.calcite;
 
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
@@ -115,6 +116,9 @@ public final class Analyzer {
   public Analyzer(QueryText text, Set<String> declared, SqlSettings settings) {
     this.settings = settings;
     this.parsed = parse(text.text());
+    if (settings.dialect() == Dialect.TRINO) {
+      TrinoSyntax.settle(parsed);
+    }
     this.references = StoredNames.rename(parsed, text, declared, settings);
   }
 

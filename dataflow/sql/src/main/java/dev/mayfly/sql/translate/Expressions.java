@@ -6,8 +6,11 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.operators.scalar.Scalars;
+import dev.mayfly.operators.scalar.TrinoRules;
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.Bound;
 import dev.mayfly.sql.aggregate.Ordering;
+import dev.mayfly.sql.aggregate.TrinoAggregates;
 import dev.mayfly.sql.aggregate.WindowFunctions;
 import dev.mayfly.sql.aggregate.Windows;
 import dev.mayfly.sql.calcite.Meaning;
@@ -36,6 +39,7 @@ final class Expressions {
   private final List<Expr> columns;
   private final List<Expr> arguments;
   private final Subqueries subqueries;
+  private final Dialect dialect;
   private final Function<List<Expr>, Translator> inside;
 
   /** Only a projection has windows. */
@@ -55,7 +59,12 @@ final class Expressions {
    * @param arguments the outer values of the query that the expressions are in
    * @param inside gives the translator of a subquery, from its outer values
    */
-  Expressions(Subqueries input, List<Expr> arguments, Function<List<Expr>, Translator> inside) {
+  Expressions(
+      Subqueries input,
+      List<Expr> arguments,
+      Function<List<Expr>, Translator> inside,
+      Dialect dialect) {
+    this.dialect = dialect;
     this.inside = inside;
     this.columns = Relations.columns(input.plan());
     this.arguments = arguments;
@@ -100,7 +109,7 @@ final class Expressions {
     List<RexNode> calls = nodes.stream().flatMap(node -> windowsIn(node).stream()).toList();
     List<Expr> results = calls.stream().map(this::translate).toList();
     Plan wide = found.project(subqueries.plan(), Relations.concat(columns, results));
-    Expressions after = new Expressions(subqueries.over(wide), arguments, inside);
+    Expressions after = new Expressions(subqueries.over(wide), arguments, inside, dialect);
     for (int call = 0; call < calls.size(); call++) {
       after.computed.put(calls.get(call), after.columns.get(columns.size() + call));
     }
@@ -211,6 +220,10 @@ final class Expressions {
             throw new IllegalArgumentException(
                 "The subquery has " + plan.schema().size() + " columns instead of " + wanted);
           }
+          if (dialect == Dialect.TRINO && subquery.form() == Meaning.Form.ANY) {
+            Relations.concat(operands.subList(0, subquery.compared()), Relations.columns(plan))
+                .forEach(TrinoRules::requireNoDouble);
+          }
           return use.apply(operands.subList(0, subquery.compared()), plan);
         });
   }
@@ -237,13 +250,15 @@ final class Expressions {
     if (Lambdas.areTakenBy(name)) {
       return withLambdas(name, nodes);
     }
-    return Scalars.apply(
-        name,
+    List<Expr> operands =
         switch (name) {
           case "case", "if" -> choices(nodes);
           case "coalesce", "ifnull", "nvl" -> defaults(nodes);
           default -> nodes.stream().map(this::translate).toList();
-        });
+        };
+    return dialect == Dialect.TRINO
+        ? TrinoRules.apply(name, operands)
+        : Scalars.apply(name, operands);
   }
 
   private Expr withLambdas(String name, List<RexNode> nodes) {
@@ -327,7 +342,12 @@ final class Expressions {
             new Bound(window.end(), operands.get(bounds + 2), operands.get(bounds + 3)));
     return new WindowFunctions(windows, over)
         .apply(
-            window.function(), operands.subList(0, keys), window.distinct(), window.ignoreNulls());
+            dialect == Dialect.TRINO
+                ? TrinoAggregates.meaningOf(window.function())
+                : window.function(),
+            operands.subList(0, keys),
+            window.distinct(),
+            window.ignoreNulls());
   }
 
   private Expr opaque(RexCall call, Opaque operator) {

@@ -5,11 +5,13 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.scalar.Scalars;
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.Aggregates;
 import dev.mayfly.sql.aggregate.GroupingPlan;
 import dev.mayfly.sql.aggregate.GroupingSets;
 import dev.mayfly.sql.aggregate.Ordering;
 import dev.mayfly.sql.aggregate.SqlAggregate;
+import dev.mayfly.sql.aggregate.TrinoAggregates;
 import dev.mayfly.sql.calcite.Grouped;
 import dev.mayfly.sql.calcite.OpaqueAggregate;
 import dev.mayfly.sql.calcite.Refusals;
@@ -29,7 +31,7 @@ final class Groupings {
 
   private Groupings() {}
 
-  static Plan translate(Aggregate node, Plan projected) {
+  static Plan translate(Aggregate node, Plan projected, Dialect dialect) {
     Plan input = Relations.source(projected);
     List<Expr> columns = Relations.row(projected);
     List<Integer> keyColumns = node.getGroupSet().asList();
@@ -37,7 +39,7 @@ final class Groupings {
     List<Aggregates.Call> calls =
         node.getAggCallList().stream()
             .filter(call -> !isGrouping(call))
-            .map(call -> aggregate(call, columns))
+            .map(call -> aggregate(call, columns, dialect))
             .toList();
     List<SqlAggregate> measures = calls.stream().map(Aggregates.Call::measure).toList();
     List<Set<Integer>> sets =
@@ -86,7 +88,8 @@ final class Groupings {
     return bits;
   }
 
-  private static Aggregates.Call aggregate(AggregateCall call, List<Expr> columns) {
+  private static Aggregates.Call aggregate(
+      AggregateCall call, List<Expr> columns, Dialect dialect) {
     OpaqueAggregate function = (OpaqueAggregate) call.getAggregation();
     List<Expr> operands = call.getArgList().stream().map(columns::get).toList();
     if (operands.stream().anyMatch(OuterColumns::anyIn) && Exprs.columns(operands).isEmpty()) {
@@ -100,7 +103,9 @@ final class Groupings {
         "In " + function.function().toUpperCase(Locale.ROOT) + ": ",
         () ->
             Aggregates.apply(
-                function.function(),
+                dialect == Dialect.TRINO
+                    ? TrinoAggregates.meaningOf(function.function())
+                    : function.function(),
                 operands.subList(0, count),
                 Ordering.of(operands.subList(count, operands.size()), function.order()),
                 call.isDistinct()));

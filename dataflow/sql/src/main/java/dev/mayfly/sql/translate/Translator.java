@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.Ordering;
 import dev.mayfly.sql.calcite.Analyzer;
 import dev.mayfly.sql.calcite.Meaning;
@@ -48,9 +49,15 @@ public final class Translator {
   private final IdentityHashMap<RelNode, Plan> named;
 
   private final Allowance allowance;
+  private final Dialect dialect;
 
   private Translator(
-      List<Expr> arguments, int depth, IdentityHashMap<RelNode, Plan> named, Allowance allowance) {
+      List<Expr> arguments,
+      int depth,
+      IdentityHashMap<RelNode, Plan> named,
+      Allowance allowance,
+      Dialect dialect) {
+    this.dialect = dialect;
     this.allowance = allowance;
     this.named = named;
     this.arguments = arguments;
@@ -61,7 +68,8 @@ public final class Translator {
   public static Plan translate(Analyzer.Analysis query, Allowance allowance) {
     RelRoot root = query.root();
     Plan plan =
-        new Translator(List.of(), 0, new IdentityHashMap<>(), allowance).translate(root.rel);
+        new Translator(List.of(), 0, new IdentityHashMap<>(), allowance, query.settings().dialect())
+            .translate(root.rel);
     List<Expr> columns = Relations.columns(plan);
     return new Plan.Project(
         plan,
@@ -71,7 +79,7 @@ public final class Translator {
 
   /** The translator of a subquery that reads these outer values. */
   Translator inside(List<Expr> outerValues) {
-    return new Translator(outerValues, depth + 1, named, allowance);
+    return new Translator(outerValues, depth + 1, named, allowance, dialect);
   }
 
   private Plan named(RelNode query) {
@@ -113,7 +121,7 @@ public final class Translator {
               "In " + members.function() + ": ",
               () -> members(join, members, inputs.getFirst()));
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
-      case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst());
+      case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst(), dialect);
       case SetOp set -> SetOperations.translate(set, inputs);
       case Sort sort -> Orderings.translate(sort, inputs.getFirst());
       default -> throw new IllegalArgumentException(node.getRelTypeName() + " is not supported");
@@ -129,7 +137,10 @@ public final class Translator {
 
   private Expressions over(Plan input) {
     return new Expressions(
-        new Subqueries(input, new OuterColumns(depth), allowance), arguments, this::inside);
+        new Subqueries(input, new OuterColumns(depth), allowance),
+        arguments,
+        this::inside,
+        dialect);
   }
 
   /** Yields the left columns, and then those of each member. */

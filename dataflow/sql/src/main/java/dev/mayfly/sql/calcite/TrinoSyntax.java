@@ -1,0 +1,43 @@
+package dev.mayfly.sql.calcite;
+
+import org.apache.calcite.sql.SqlBasicCall;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSpecialOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the differences in Trino's syntax that would be lost before names are bound. */
+final class TrinoSyntax {
+  private TrinoSyntax() {}
+
+  /** Changes a parsed query in place. */
+  static void settle(@Nullable SqlNode node) {
+    if (node instanceof SqlNodeList list) {
+      list.forEach(TrinoSyntax::settle);
+    } else if (node instanceof SqlDataTypeSpec type) {
+      Refusals.refuseIf(
+          type.toString().matches("(?is).*\\b(REAL|FLOAT4?)\\b.*"),
+          type,
+          "REAL in Trino's dialect");
+    } else if (node instanceof SqlCall call) {
+      call.getOperandList().forEach(TrinoSyntax::settle);
+      if (call instanceof SqlBasicCall cast
+          && cast.operandCount() == 2
+          && cast.operand(1) instanceof SqlDataTypeSpec type
+          && type.toString().matches("(?i)\\W?TIMESTAMP\\W?")) {
+        // With no precision, it has milliseconds.
+        cast.setOperator(
+            new SqlSpecialOperator(
+                cast.getOperator().getName() + " to milliseconds", SqlKind.OTHER));
+      } else if (call instanceof SqlBasicCall trim
+          && trim.getKind() == SqlKind.TRIM
+          && trim.operand(1).getParserPosition().equals(trim.getParserPosition())) {
+        // No characters were named, and Calcite has filled in a space.
+        trim.setOperator(new SqlSpecialOperator("trim white space", SqlKind.OTHER));
+      }
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.mayfly.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.testkit.JobTester;
+import dev.mayfly.testkit.TaskFailedException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Compares Trino's dialect with answers that {@code verify/trino/record.py} took from a real Trino.
+ * The property {@code mayfly.trino} names another such file.
+ */
+class TrinoDialectTest {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+
+  private static Plan plan(String query, Dialect dialect) throws IOException {
+    return Sql.plans(query, SqlSettings.DEFAULT.inDialect(dialect), (_, _) -> Optional.empty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static JsonNode values(Plan plan) throws IOException {
+    var values = JSON.createArrayNode();
+    new JobTester()
+        .run(new Output(plan, "jsonl"))
+        .lines()
+        .forEach(line -> values.addAll(JSON.readTree(line).values()));
+    return values;
+  }
+
+  @Test
+  void eachRecordedQueryHasTrinosAnswerAndTypeOrFailsAsThere() throws IOException {
+    Path recorded =
+        Path.of(System.getProperty("mayfly.trino", "src/test/resources/trino-434.jsonl"));
+    List<String> cases = Files.readAllLines(recorded);
+
+    assertThat(cases).hasSizeGreaterThan(3000);
+    assertThat(
+            cases.parallelStream()
+                .flatMap(
+                    line ->
+                        difference(JSON.readTree(line)).map(ours -> line + " but " + ours).stream())
+                .collect(Collectors.joining("\n")))
+        .isEmpty();
+  }
+
+  private static Optional<String> difference(JsonNode recorded) {
+    try {
+      Plan plan = plan(recorded.get(0).asString(), Dialect.TRINO);
+      Type type = plan.schema().type(0);
+      JsonNode values = values(plan);
+      boolean same =
+          recorded.size() > 1
+              && type.equals(
+                  Type.parse(
+                      recorded.get(1).asString().replaceAll("(varchar|timestamp)\\(\\d+\\)", "$1")))
+              && same(recorded.get(2), values, Type.array(type));
+      return same ? Optional.empty() : Optional.of(type + " " + values);
+    } catch (IOException | IllegalArgumentException | TaskFailedException e) {
+      // Trino does not look at a bad argument if another one is null.
+      boolean alike =
+          recorded.size() == 1
+              || (recorded.get(2).toString().equals("[null]")
+                  && e.toString().matches(".*(must be at least|has no) .*"));
+      return alike ? Optional.empty() : Optional.of(e.toString());
+    }
+  }
+
+  private static boolean same(JsonNode theirs, JsonNode ours, Type type) {
+    if (theirs.isNull() || ours.isNull()) {
+      return theirs.equals(ours);
+    }
+    return switch (type.kind()) {
+      case ARRAY ->
+          theirs.size() == ours.size()
+              && IntStream.range(0, ours.size())
+                  .allMatch(at -> same(theirs.get(at), ours.get(at), type.field(0)));
+      case DECIMAL -> new BigDecimal(theirs.asString()).compareTo(ours.decimalValue()) == 0;
+      // Trino's logarithms and powers may differ in their last bit from one processor to another.
+      case DOUBLE -> Math.abs(bits(theirs) - bits(ours)) <= 1;
+      case TIMESTAMP -> time(theirs).equals(time(ours));
+      default -> theirs.asString().equals(ours.asString());
+    };
+  }
+
+  private static long bits(JsonNode number) {
+    return Double.doubleToLongBits(Double.parseDouble(number.asString()) + 0.0) >> 1;
+  }
+
+  private static LocalDateTime time(JsonNode text) {
+    return LocalDateTime.parse(text.asString().replace(' ', 'T'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "md5('a')",
+        "json_extract('{}', '$')",
+        "from_unixtime(0)",
+        "CAST(1 AS REAL)",
+        "median(1)",
+        "CAST(TIMESTAMP '2027-01-04 00:00:00' AS VARCHAR)",
+        "1e0 IN (SELECT nan())"
+      })
+  void whatWouldHaveAnotherMeaningIsRefusedByName(String expression) {
+    assertThatThrownBy(() -> plan("SELECT " + expression, Dialect.TRINO))
+        .hasMessageContainingAll("line 1", "Trino's dialect");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          substr('5500123412349876', -4)                   | 9876
+          substring('5500123412349876', -4, 2)             | 98
+          substr('abc', -5, 3)                             | a
+          substring('abc' FROM -1 FOR 3)                   | a
+          date_format(from_unixtime(1799107200), '%Y-%m')  | 2027-01
+          json_extract_scalar('{"plan":"pro"}', '$.plan')  | pro
+          concat('a', NULL)                                | a
+          """)
+  void theDefaultDialectTakesOnlyTheMeaningsThatDoNotClash(String expression, String value)
+      throws IOException {
+    assertThat(values(plan("SELECT " + expression, Dialect.MAYFLY)).get(0).asString())
+        .isEqualTo(value);
+  }
+}
