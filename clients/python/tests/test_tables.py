@@ -11,7 +11,7 @@ import pytest
 import mayfly
 from mayfly import _tables
 
-COLUMNS = {
+COLUMNS: dict[str, tuple[str, pa.DataType, list[Any]]] = {
     "b": ("BOOLEAN", pa.bool_(), [True, False, None, None]),
     "i": ("INTEGER", pa.int32(), [-(2**31), 0, None, 1]),
     "l": ("BIGINT", pa.int64(), [2**63 - 1, 2**53 + 1, None, 1]),
@@ -23,6 +23,23 @@ COLUMNS = {
         "TIMESTAMP",
         pa.timestamp("us"),
         [datetime.datetime.max, datetime.datetime(1969, 1, 1), None, None],
+    ),
+}
+COLUMNS |= {
+    "rows": (
+        f"ARRAY(ROW({', '.join(f'{name} {sql}' for name, (sql, _, _) in COLUMNS.items())}))",
+        pa.list_(pa.struct([(name, kind) for name, (_, kind, _) in COLUMNS.items()])),
+        [
+            [{name: each[2][row] for name, each in COLUMNS.items()} for row in range(4)],
+            [],
+            None,
+            [None],
+        ],
+    ),
+    "maps": (
+        'ROW("a, ""b" MAP(INTEGER, ARRAY(BOOLEAN)))',
+        pa.struct([('a, "b', pa.map_(pa.int32(), pa.list_(pa.bool_())))]),
+        [{'a, "b': [(9, [True]), (10, None)]}, {'a, "b': []}, None, {'a, "b': None}],
     ),
 }
 EVERY_TYPE = pa.table({name: pa.array(rows, kind) for name, (_, kind, rows) in COLUMNS.items()})

@@ -141,6 +141,13 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
     return !fields.isEmpty();
   }
 
+  /**
+   * Whether its values can take any number of bytes, as those of VARCHAR and of nested types do.
+   */
+  public boolean variesInSize() {
+    return kind == Kind.VARCHAR || isNested();
+  }
+
   /** The type of one of the {@link #fields}. */
   public Type field(int index) {
     return fields.get(index).type();

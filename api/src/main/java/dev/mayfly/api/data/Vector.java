@@ -50,7 +50,7 @@ public final class Vector {
 
   public Vector(Type type) {
     this.type = type;
-    this.text = type.kind() == Type.Kind.VARCHAR || type.isNested();
+    this.text = type.variesInSize();
     this.bytes = new byte[text ? PADDING : 0];
   }
 

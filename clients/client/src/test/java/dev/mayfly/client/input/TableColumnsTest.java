@@ -93,6 +93,28 @@ class TableColumnsTest {
   }
 
   @Test
+  void nestedColumnsHaveTheFieldsOfAllFilesOrAreTextIfThoseDisagree() throws IOException {
+    parquet(
+        "t/a.parquet",
+        "grown ARRAY(ROW(a INTEGER)), kind MAP(DATE, INTEGER), spelling ROW(id DATE), text VARCHAR",
+        List.of(),
+        Map.of(),
+        null,
+        "[]");
+    parquet(
+        "t/b.parquet",
+        "grown ARRAY(ROW(b ARRAY(DATE), a BIGINT)), kind MAP(DATE, DOUBLE), spelling ROW(ID DATE),"
+            + " text ARRAY(DATE)",
+        List.of(),
+        Map.of(),
+        null,
+        List.of());
+    assertColumns(
+        "t",
+        "grown ARRAY(ROW(a BIGINT, b ARRAY(DATE))), kind VARCHAR, spelling VARCHAR, text VARCHAR");
+  }
+
+  @Test
   void aColumnOfOnlyNullsGivesNoTypeEvenWithNoStatistics() throws IOException {
     parquetWithNoStatistics("t/a.parquet", "id DOUBLE", null);
     parquetWithNoStatistics("t/b.parquet", "id BIGINT", 1L);

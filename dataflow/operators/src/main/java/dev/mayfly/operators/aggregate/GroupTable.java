@@ -46,7 +46,11 @@ final class GroupTable {
       fixed += accumulator.usedBytes(1);
     }
     fixedBytesPerGroup = fixed;
-    even = !grouping.stateTypes().contains(Type.VARCHAR);
+    boolean varies = false;
+    for (Type type : grouping.stateTypes()) {
+      varies |= type.variesInSize();
+    }
+    even = !varies;
   }
 
   int size() {

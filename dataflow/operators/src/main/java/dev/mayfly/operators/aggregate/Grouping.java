@@ -34,7 +34,7 @@ public record Grouping(List<Type> keyTypes, List<Aggregation> aggregations, bool
   boolean growsWhenFull() {
     for (Aggregation aggregation : aggregations) {
       // The least or greatest text can be any longer than the one that it replaces.
-      if (aggregation.type().equals(Type.VARCHAR)) {
+      if (aggregation.type().variesInSize()) {
         return true;
       }
     }

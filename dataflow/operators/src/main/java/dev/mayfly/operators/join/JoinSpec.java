@@ -34,7 +34,7 @@ public record JoinSpec(
   public static long tableBytes(Side right, long rows, long heapBytes) {
     long keyBytes = 0;
     for (int key : right.keys()) {
-      keyBytes += right.types().get(key).equals(Type.VARCHAR) ? heapBytes : Long.BYTES * rows;
+      keyBytes += right.types().get(key).variesInSize() ? heapBytes : Long.BYTES * rows;
     }
     return heapBytes + Math.min(keyBytes, heapBytes) + JoinTable.BYTES_PER_ROW * rows;
   }

@@ -245,7 +245,7 @@ final class Exchanges {
     List<Type> types = grouping == null ? flow.types() : grouping.stateTypes();
     int[] groupKeys = grouping == null ? new int[0] : grouping.keyColumns();
     // Only an exchange that is worth measuring has this many buckets.
-    boolean neverRepeats = groupKeys.length == 1 && types.get(groupKeys[0]).equals(Type.VARCHAR);
+    boolean neverRepeats = groupKeys.length == 1 && types.get(groupKeys[0]).variesInSize();
     int[] sortKeys = buckets >= BUCKETS && !neverRepeats ? groupKeys : new int[0];
     Sink.Spec writer =
         new ExchangeWriter.Spec(

@@ -1,7 +1,6 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -39,16 +38,12 @@ final class Extracts {
 
   private static boolean readsOnlyText(Expr expr) {
     return expr instanceof Expr.Column
-        ? mayBeLarge(expr)
+        ? expr.type().variesInSize()
         : Exprs.children(expr).stream().allMatch(Extracts::readsOnlyText);
   }
 
-  private static boolean mayBeLarge(Expr expr) {
-    return expr.type().equals(Type.VARCHAR) || expr.type().isNested();
-  }
-
   private static boolean isSmall(Expr expr) {
-    return !mayBeLarge(expr)
+    return !expr.type().variesInSize()
         || isPart(expr)
         || (!(expr instanceof Expr.Column)
             && Exprs.children(expr).stream().allMatch(Extracts::isSmall));

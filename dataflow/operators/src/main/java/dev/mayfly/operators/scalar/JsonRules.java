@@ -44,7 +44,10 @@ final class JsonRules {
         && literal.value() instanceof String path) {
       Expr field = fieldAt(value, JsonPath.parse(path));
       if (field != null && !field.type().isNested()) {
-        return field.type().equals(Type.VARCHAR) ? field : Rule.call(name, text(field), WHOLE);
+        // An integer has one spelling, and no quotes to take off.
+        return field.type().equals(Type.VARCHAR)
+            ? field
+            : field.type().isIntegral() ? text(field) : Rule.call(name, text(field), WHOLE);
       }
     }
     List<Expr> converted = new ArrayList<>(arguments);
