@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-tables</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-worker</artifactId>
       <version>${project.version}</version>
     </dependency>

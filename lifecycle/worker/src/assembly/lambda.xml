@@ -11,5 +11,15 @@
       <outputDirectory>lib</outputDirectory>
       <scope>runtime</scope>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <scope>provided</scope>
+      <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>com.amazonaws:*</exclude>
+        <exclude>org.jspecify:*</exclude>
+        <exclude>commons-io:*</exclude>
+      </excludes>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -89,7 +89,8 @@ def check_table(head: str, expected_file: str) -> None:
     assert table.metadata.format_version == 2
     expected = pq.read_table(expected_file)
     found = table.scan().to_arrow()
-    assert sorted(map(repr, found.to_pylist())) == sorted(map(repr, expected.to_pylist()))
+    ours, theirs = (sorted(map(repr, rows.to_pylist())) for rows in (expected, found))
+    assert ours == theirs, (ours[:10], theirs[:10])
     files = [task.file for task in table.scan().plan_files()]
     for file in files:
         check_file(table, file)

@@ -2,12 +2,16 @@ package dev.mayfly.sql.tables;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -77,6 +81,47 @@ final class EdgeRows {
 
   private static List<?> parsed(Function<String, ?> parser, String values) {
     return Stream.of(values.split(" ")).map(parser).toList();
+  }
+
+  /** Nested columns, with a null and an empty value at each level, between two plain ones. */
+  static Plan.Values nested() {
+    Type device =
+        Type.parse("ROW(os VARCHAR, \"seen on\" ARRAY(DATE), apps MAP(VARCHAR, INTEGER))");
+    Schema columns =
+        Schema.of(
+            new Schema.Column("id", Type.INTEGER),
+            new Schema.Column("prices", Type.array(Type.decimal(25, 4))),
+            new Schema.Column("devices", Type.map(Type.VARCHAR, device)),
+            new Schema.Column("device", device),
+            new Schema.Column("a name", Type.VARCHAR));
+    Row phone = Row.of("android", Arrays.asList(LocalDate.EPOCH, null), Map.of("mail", 1));
+    return new Plan.Values(
+        columns,
+        List.of(
+            Row.of(
+                1, Arrays.asList(new BigDecimal("-1.5"), null), Map.of("phone", phone), phone, "a"),
+            Row.of(
+                2,
+                List.of(),
+                Collections.singletonMap("none", null),
+                Row.of(null, null, null),
+                "b"),
+            Row.of(3, null, Map.of(), Row.of("", List.of(), Map.of()), "b"),
+            // pyiceberg 0.11 would turn a null map of rows into an empty one.
+            Row.of(4, null, Map.of(), null, null)));
+  }
+
+  /** As few rows as hold every value of each column, and a null. */
+  static Plan.Values eachValue() {
+    List<Row> rows = new ArrayList<>();
+    for (int id = 0; id <= VALUES.stream().mapToInt(List::size).max().orElseThrow(); id++) {
+      List<Object> row = new ArrayList<>(List.of(id));
+      for (List<?> choices : VALUES) {
+        row.add(id < choices.size() ? choices.get(id) : null);
+      }
+      rows.add(Row.of(row.toArray()));
+    }
+    return new Plan.Values(COLUMNS, rows);
   }
 
   static Plan.Values random(long seed, int count) {

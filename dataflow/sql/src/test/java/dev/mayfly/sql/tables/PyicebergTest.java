@@ -37,11 +37,13 @@ class PyicebergTest {
   void pyicebergAgreesWithEveryFile() throws Exception {
     assumeTrue(Files.exists(PYTHON) || Boolean.getBoolean("mayfly.ci"), "run scripts/get-checks");
     lake.tester = lake.tester.withFaults(1);
-    Plan rows = EdgeRows.random(3, 24);
+    Plan rows = EdgeRows.eachValue();
     for (List<String> partitioning : EdgeRows.PARTITIONINGS) {
       lake.createAs("t", rows, partitioning.toArray(String[]::new));
       expect(rows);
     }
+    lake.createAs("t", EdgeRows.nested(), "\"a name\"");
+    expect(EdgeRows.nested());
     writeAHistory();
 
     for (var object : lake.store.list("")) {

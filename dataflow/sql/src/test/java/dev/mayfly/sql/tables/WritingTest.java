@@ -8,9 +8,11 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.testkit.JobOutput;
@@ -34,6 +36,29 @@ class WritingTest {
       assertThat(lake.table("t").definition().partitioning()).isEqualTo(partitioning);
       assertThat(lake.rows(lake.table("t").metadataTable("files").orElseThrow()))
           .hasSameSizeAs(lake.rows(lake.table("t").metadataTable("partitions").orElseThrow()));
+    }
+  }
+
+  @Test
+  void nestedColumnsSurviveARenameAndARewrite() throws IOException {
+    Plan rows = EdgeRows.nested();
+    lake.createAs("t", rows, "\"a name\"");
+    assertThat(lake.table("t").schema()).isEqualTo(rows.schema());
+    assertThat(lake.rows("SELECT id FROM t WHERE \"a name\" = 'b'")).containsExactly("2", "3");
+    lake.alter("t", new TableChange.RenameColumn("device", "gadget"));
+    lake.alter(
+        "t",
+        new TableChange.AddColumn(new TableColumn("device", rows.schema().type(3), false, null)));
+    assertThat(lake.commit("t", lake.deleting("t", "id > 2"))).isEqualTo(2);
+    assertThat(
+            lake.rows("SELECT id, prices, devices, gadget, \"a name\" FROM t WHERE device IS NULL"))
+        .isEqualTo(lake.rows(rows).subList(0, 2));
+    assertThat(lake.rows("SELECT id FROM t WHERE t.gadget.os = 'android'")).containsExactly("1");
+    for (TableChange change :
+        List.of(
+            new TableChange.SetPartitioning(List.of("prices")),
+            new TableChange.SetSortedBy(List.of("prices")))) {
+      assertThatThrownBy(() -> lake.alter("t", change)).isInstanceOf(BadInputException.class);
     }
   }
 

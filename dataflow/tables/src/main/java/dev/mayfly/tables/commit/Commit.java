@@ -3,7 +3,6 @@ package dev.mayfly.tables.commit;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.scan.Wanted;
-import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -51,7 +50,10 @@ public record Commit(
   public record Deleted(Wanted rows) implements Removal {}
 
   @Override
-  public Result commit(TaskContext context, List<Base> bases) throws IOException {
+  public Result commit(TaskContext context, List<Base> bases) throws Exception {
+    if (!LibraryLoader.isLoaded()) {
+      return LibraryLoader.run(this, context, bases);
+    }
     try {
       return new Committer(this, context, bases.getFirst()).run();
     } catch (UncheckedIOException e) {

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.types.Types;
@@ -24,9 +25,27 @@ public final class IcebergTypes {
       case VARCHAR -> Types.StringType.get();
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withoutZone();
-      case ARRAY, MAP, ROW ->
-          throw new BadInputException("A table can't have a column of type " + type + " yet.");
+      case ARRAY -> Types.ListType.ofOptional(ids.incrementAndGet(), toIceberg(type.field(0), ids));
+      case MAP ->
+          Types.MapType.ofOptional(
+              ids.incrementAndGet(),
+              ids.incrementAndGet(),
+              toIceberg(type.field(0), ids),
+              toIceberg(type.field(1), ids));
+      case ROW -> structOf(type, ids);
     };
+  }
+
+  private static Types.StructType structOf(Type row, AtomicInteger ids) {
+    List<NestedField> fields = new ArrayList<>();
+    for (Schema.Column field : row.fields()) {
+      if (field.name().isEmpty()) {
+        throw new IllegalArgumentException("every field of " + row + " needs a name");
+      }
+      fields.add(
+          NestedField.optional(ids.incrementAndGet(), field.name(), toIceberg(field.type(), ids)));
+    }
+    return Types.StructType.of(fields);
   }
 
   public static Type toMayfly(org.apache.iceberg.types.Type type) {
