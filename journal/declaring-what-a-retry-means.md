@@ -63,6 +63,17 @@ An input whose sources the log has dropped may have been made from anything, so 
 log. Two facts prevent it, and neither is a guess. Nothing older than a path's first version can be made from that path. And a source that an earlier trace found free of a path stays free, so the
 leader logs that finding and the next trace stops there. What is left is an old output that never changes and is read by a job that replaces an old path, and a job that replaces a path from over 4,096 outputs. They need `--allow-loop`.
 
+## How it was checked
+
+`RetryModelTest` runs nine shapes of workflow in random orders, while inputs change, jobs fail, and logs, disks and old results are lost. It knows only rows. It runs 250 seeds of 90 steps, and 3,000 seeds passed once.
+Each of ten checks of the policy was switched off in turn, and the model caught all ten. Four keyed tasks of 0.4.0 returned their jobs after an upgrade, and in another run from their receipts alone.
+
+## Wrong guesses
+
+- **A job replaces nothing if its path was removed.** At seed 407, `rm total` let a late copy publish another day's staged rows with exit 0. A tombstone now counts as the newest version for a job with `--replace`.
+- **`keep` never needs a plan.** For a lost result, its refusal then said that the job could not run again. The client now plans in that case, and the refusal names `rerun`.
+- **A declared rerun can't stage a row twice.** It can once the total has gone through files, which hides that it holds the key's rows. The model accepts that for staged rows, and still forbids it in the total, where the copy is refused.
+
 ## Beyond reach
 
 - A step that reads a shared path with only new rows closes no loop. If it runs late it takes another day's rows, and its request equals that of a job which reads a daily lookup.

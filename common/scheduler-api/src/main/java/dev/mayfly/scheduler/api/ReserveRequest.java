@@ -56,45 +56,6 @@ public record ReserveRequest(
   /** The most characters of {@code unplanned}. */
   public static final int MOST_REASON = 500;
 
-  /** Only the simulator still uses this. */
-  public ReserveRequest(
-      String key,
-      String requestHash,
-      long firstTriedAt,
-      String output,
-      boolean replace,
-      @Nullable Long readVersion,
-      @Nullable String tryId,
-      boolean retry,
-      @Nullable String inputHash,
-      boolean remove) {
-    this(
-        key,
-        requestHash,
-        firstTriedAt,
-        output,
-        replace,
-        readVersion,
-        tryId,
-        retry,
-        inputHash,
-        remove,
-        0,
-        null,
-        false,
-        null,
-        null,
-        null,
-        false,
-        null);
-  }
-
-  /** The same. */
-  public ReserveRequest(
-      String key, String requestHash, long firstTriedAt, String output, boolean replace) {
-    this(key, requestHash, firstTriedAt, output, replace, null, null, false, null, false);
-  }
-
   /** Starts a request that has only these components. */
   public static Builder of(String key, String requestHash, long firstTriedAt, String output) {
     return new Builder(key, requestHash, firstTriedAt, output);

@@ -99,6 +99,15 @@ class RetriedAppendTest {
   }
 
   @Test
+  void removingTheTotalLetsNoLateCopyThrough() {
+    flow.run("add/1", "total", "staged", 1);
+    flow.run("add/2", "total", "staged", 2);
+    flow.remove("total");
+
+    assertThat(flow.run("copy/1", "staged", "total")).contains("--allow-loop");
+  }
+
+  @Test
   void soDoesOneWhoseTotalBeganAtThatPath() {
     flow.run("add/1", null, "staged", 1);
     flow.run("copy/1", "staged", "sum");

@@ -321,7 +321,7 @@ class RetryModelTest {
       if (successes.containsKey(task.key())) {
         assertThat(lastWriters).as("%s", this).containsEntry(task.to(), task.key());
       }
-      if (task.to().equals("total") && !before.isEmpty()) {
+      if (task.to().equals("total")) {
         assertThat(flow.days("total"))
             .as("%s", this)
             .isEqualTo(Stream.concat(before.stream(), Stream.of(rowOf(shape, day))).toList());

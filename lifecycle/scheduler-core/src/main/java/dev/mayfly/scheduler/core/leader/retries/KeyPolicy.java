@@ -179,7 +179,8 @@ public final class KeyPolicy {
   }
 
   private ReserveJob.Builder run(List<Result> inputs, boolean again) {
-    long newest = readable(state.newestAt(request));
+    // A tombstone is a version too, and no input can have been made from it.
+    long newest = state.newestAt(request).getVersion();
     Loops loops = new Loops(state.lineage(), request.getOutput(), inputs);
     Optional<String> problem =
         newest > 0 && request.getReplace() && !asked.allowLoop()
@@ -193,7 +194,7 @@ public final class KeyPolicy {
     }
     ReserveJob.Builder record = decided(KeyDecision.newBuilder());
     // No input can have been made from a path that never had a version.
-    record.setNoLoop(loops.areNone() || state.newestAt(request).getVersion() == 0);
+    record.setNoLoop(loops.areNone() || newest == 0);
     if (again || !loops.areNone()) {
       record.setJudgedVersion(newest);
     }
