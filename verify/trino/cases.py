@@ -66,6 +66,7 @@ POOLS = {
     "type": ["BOOLEAN", "INTEGER", "BIGINT", "DOUBLE", "DECIMAL(9,2)", "VARCHAR"],
 }
 POOLS["number"] = POOLS["int"] + POOLS["long"] + POOLS["decimal"] + POOLS["double"]
+POOLS["step"] = POOLS["unit"][:-1]
 POOLS["when"] = POOLS["date"] + POOLS["time"]
 
 
@@ -116,7 +117,7 @@ EXPRESSIONS = [
     *calls("year quarter month week day day_of_week doy yow last_day_of_month", "{when}"),
     *calls("hour minute second", "{time}"),
     *("extract(DOW FROM {when})", "extract(WEEK FROM {when})", "date_trunc({unit}, {when})"),
-    *("date_add({unit}, {small}, {when})", "date_diff({unit}, {time}, {time})"),
+    *("date_add({step}, {small}, {when})", "date_diff({unit}, {time}, {time})"),
     *(f"date_diff('{unit}', {{when}}, {{when}})" for unit in ("year", "month", "week")),
     *(
         "date_diff('year', DATE '2024-02-29', {date})",

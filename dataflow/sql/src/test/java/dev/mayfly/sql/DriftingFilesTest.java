@@ -349,6 +349,15 @@ final class DriftingFilesTest {
   }
 
   @Test
+  void aTableMayDeclareThatNoValueHasALineBreak() throws IOException {
+    tester.put("t/a.csv", "c,query\na,\"red, shoes\n" + "b,socks\n".repeat(9) + "d,tv 55\"\n");
+    String table = "CREATE EXTERNAL TABLE t (c VARCHAR) LOCATION 't' OPTIONS (max_quoted_size 0);";
+
+    assertThatThrownBy(() -> run(table + "SELECT c FROM t"))
+        .hasMessageContainingAll("line 2", "several lines");
+  }
+
+  @Test
   void aFractionAmongWholeNumbersIsKept() throws Exception {
     put(2, "{'n': 9007199254740993}", "{'n': 5.5::DOUBLE}");
     assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("5.5", "9007199254740993");

@@ -6,6 +6,7 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.function.TimeUnits;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +57,7 @@ final class TrinoTimes {
       case "extract" -> Rule.binary(TrinoTimes::extract);
       case "date_trunc" ->
           Rule.binary((unit, time) -> keepingDates(unit, time, Scalars.apply(name, unit, time)));
-      case "date_add" ->
-          new Rule(3, 3, in -> keepingDates(in.get(0), in.get(2), Scalars.apply(name, in)));
+      case "date_add" -> new Rule(3, 3, TrinoTimes::add);
       case "date_diff" ->
           new Rule(
               3, 3, in -> difference(TimeUnits.parse(Rule.word(in.get(0))), in.get(1), in.get(2)));
@@ -76,6 +76,14 @@ final class TrinoTimes {
       throw TrinoRules.unsupported("The field " + name);
     }
     return TrinoRules.apply(name, time);
+  }
+
+  /** Trino rounds the sum to the timestamp's declared precision, which the engine does not keep. */
+  private static Expr add(List<Expr> in) {
+    if (TimeUnits.parse(Rule.word(in.get(0))).compareTo(TimeUnits.SECOND) > 0) {
+      throw TrinoRules.unsupported("A unit below a second");
+    }
+    return keepingDates(in.get(0), in.get(2), Scalars.apply("date_add", in));
   }
 
   private static Expr keepingDates(Expr unit, Expr time, Expr result) {
