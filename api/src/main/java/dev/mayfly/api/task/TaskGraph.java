@@ -23,6 +23,8 @@ public record TaskGraph(List<Stage> stages, String format, List<OutputColumn> co
    * @param minSplit the narrowest range that a split may leave, or zero to forbid splits. A split
    *     cuts a task's unread range at any position and gives the rest to a task with no state.
    * @param merges present if the stage only merges the segments of the one before it
+   * @param memoryMb its tasks start on the smallest workers with this much memory, or else on the
+   *     largest. Zero means the cluster's usual size
    */
   public record Stage(
       String name,
@@ -30,16 +32,36 @@ public record TaskGraph(List<Stage> stages, String format, List<OutputColumn> co
       List<Integer> inputs,
       List<Task> tasks,
       long minSplit,
-      @Nullable Merging merges) {
+      @Nullable Merging merges,
+      int memoryMb) {
     public Stage {
       inputs = List.copyOf(inputs);
       tasks = List.copyOf(tasks);
+      if (memoryMb < 0) {
+        throw new IllegalArgumentException("a stage's memory can't be negative");
+      }
+    }
+
+    /** A stage for workers of the usual size. */
+    public Stage(
+        String name,
+        ResumableTask code,
+        List<Integer> inputs,
+        List<Task> tasks,
+        long minSplit,
+        @Nullable Merging merges) {
+      this(name, code, inputs, tasks, minSplit, merges, 0);
     }
 
     /** A stage that does not merge. */
     public Stage(
         String name, ResumableTask code, List<Integer> inputs, List<Task> tasks, long minSplit) {
       this(name, code, inputs, tasks, minSplit, null);
+    }
+
+    /** The same stage, for workers with at least this much memory. So 1 asks for the smallest. */
+    public Stage withMemoryMb(int leastMb) {
+      return new Stage(name, code, inputs, tasks, minSplit, merges, leastMb);
     }
 
     /**

@@ -17,6 +17,7 @@ import dev.mayfly.cli.operate.CreateBucketCommand;
 import dev.mayfly.cli.operate.DoctorCommand;
 import dev.mayfly.cli.operate.DownCommand;
 import dev.mayfly.cli.operate.InitCommand;
+import dev.mayfly.cli.operate.LevelCommand;
 import dev.mayfly.cli.operate.MemberCommand;
 import dev.mayfly.cli.operate.NodesCommand;
 import dev.mayfly.cli.operate.PrepareCommand;
@@ -54,7 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  demo     Run the main job under faults, and check it.",
       "  bench    Run a benchmark.",
       "  chaos    Inject faults under load, and check the promises.",
-      "  scheduler, platform, host, storage",
+      "  scheduler, gateway, platform, host, storage",
       "           Run one role in the foreground."
     })
 public final class Main {
@@ -160,6 +161,7 @@ public final class Main {
     commands.put("web", WebCommand.class);
     commands.put("user", UserCommand.class);
     commands.put("member", MemberCommand.class);
+    commands.put("level", LevelCommand.class);
     commands.put("accept-loss", AcceptLossCommand.class);
     commands.put("init", InitCommand.class);
     commands.put("create-bucket", CreateBucketCommand.class);

@@ -2,14 +2,17 @@ package dev.mayfly.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.mayfly.http.Durations;
+import dev.mayfly.scheduler.api.MemorySizes;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -222,6 +225,24 @@ public record ClusterSpec(
       require(cap.isPositive(), "a worker's lifetime must be more than zero");
       String text = Durations.format(cap);
       return platformOption("lifetime", text).schedulerOption("lifetime", text);
+    }
+
+    /** Deploys a function for each of these sizes, in megabytes. */
+    public Builder workerSizes(Collection<Integer> sizesMb) {
+      require(!sizesMb.isEmpty(), "a cluster needs at least one size of worker");
+      List<String> functions =
+          sizesMb.stream()
+              .distinct()
+              .sorted()
+              .map(
+                  size ->
+                      "mayfly-worker-"
+                          + MemorySizes.format(size).toLowerCase(Locale.ROOT)
+                          + "="
+                          + size)
+              .toList();
+      return platformOption("function-memory-mb", String.join(",", functions))
+          .schedulerOption("function", String.join("MB,", functions) + "MB");
     }
 
     /** Sets the share of invocations that go wrong, such as {@code 5%}. */

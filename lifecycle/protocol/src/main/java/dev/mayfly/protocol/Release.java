@@ -56,6 +56,13 @@ public record Release(String version, int oldestLevel, int level) {
                     : "upgrade the cluster, and raise its level to " + oldestLevel));
   }
 
+  /** For a scheduler, which would come to a wrong state if it went on. */
+  public void requireSupportOf(int logLevel) {
+    if (!supports(logLevel)) {
+      throw new IllegalStateException(problemAt(logLevel, "this scheduler").orElseThrow());
+    }
+  }
+
   @Override
   public String toString() {
     return version + " levels " + oldestLevel + "-" + level;

@@ -67,6 +67,7 @@ public final class DoctorCommand extends ReportingCommand {
       for (URI url : profile.schedulers()) {
         check("api " + url.getAuthority(), () -> member(settled(client, url)));
       }
+      check("clocks", () -> ClockCheck.of(client.api(), profile.schedulers()));
       StorageSettings bucket = StorageSettings.fromEnvironment(profile.environment());
       StoreTrial.costlyKind(bucket).ifPresent(terminal()::note);
       List<String> silent = StorageNodes.silent(bucket);

@@ -11,6 +11,7 @@ import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.cluster.Role;
 import dev.mayfly.http.Durations;
+import dev.mayfly.scheduler.api.MemorySizes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,6 +53,14 @@ public final class UpCommand extends ReportingCommand {
       description =
           "The most workers that run tasks at once (default: one a core, as memory allows).")
   private @Nullable Integer workers;
+
+  @Option(
+      names = "--worker-sizes",
+      split = ",",
+      paramLabel = "SIZE",
+      description =
+          "Their memory, such as 1GB,2GB,8GB. A task that runs out moves up (default: 2GB).")
+  private @Nullable List<String> workerSizes;
 
   @Option(names = "--lifetime", paramLabel = "TIME", description = "Of a worker (default: 10m).")
   private @Nullable String lifetime;
@@ -160,6 +169,9 @@ public final class UpCommand extends ReportingCommand {
     external.store().ifPresent(spec::externalStore);
     Optional.ofNullable(workers).ifPresent(spec::workers);
     spec.roomForLostWorkers();
+    if (workerSizes != null) {
+      spec.workerSizes(workerSizes.stream().map(MemorySizes::parse).toList());
+    }
     Optional.ofNullable(lifetime).map(Durations::parse).ifPresent(spec::lifetime);
     Optional.ofNullable(faults).ifPresent(spec::faults);
     Optional.ofNullable(seed).ifPresent(spec::seed);

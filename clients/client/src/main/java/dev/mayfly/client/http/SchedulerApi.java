@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
+import dev.mayfly.scheduler.api.LevelStatus;
 import dev.mayfly.scheduler.api.Loop;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
@@ -201,7 +202,7 @@ public final class SchedulerApi implements LeaderChecks {
 
   private static String stampIn(Reply reply) throws IOException {
     String stamp = reply.as(Vouched.class).stamp();
-    if (stamp == null) {
+    if (stamp == null || reply.beforeLevels()) {
       throw earlierCluster();
     }
     return stamp;
@@ -209,7 +210,7 @@ public final class SchedulerApi implements LeaderChecks {
 
   private static IOException earlierCluster() {
     return new IOException(
-        "the cluster runs Mayfly 0.3.0 or earlier; upgrade it, or use its own version");
+        "the cluster runs Mayfly 0.4.0 or earlier; upgrade it, or use its own version");
   }
 
   @Override
@@ -257,6 +258,18 @@ public final class SchedulerApi implements LeaderChecks {
         notices.accept(e.refusal().message());
       }
     }
+  }
+
+  /** Describes the level of the cluster's formats. */
+  public LevelStatus level() throws IOException {
+    return get("/v1/level", LevelStatus.class);
+  }
+
+  /** Raises it, which can't be undone. For administrators. */
+  public LevelStatus raiseLevel(int level) throws IOException {
+    return leader
+        .call(Request.write("POST", "/v1/level", new LevelStatus.Raise(level)))
+        .as(LevelStatus.class);
   }
 
   /** Finds the API of the member that leads. */

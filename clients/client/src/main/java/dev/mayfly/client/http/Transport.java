@@ -64,8 +64,13 @@ final class Transport {
     }
   }
 
-  /** A member's whole answer. */
-  record Reply(URI member, int status, @Nullable String location, byte[] body) {
+  /**
+   * A member's whole answer.
+   *
+   * @param beforeLevels whether it is from a scheduler that states no release
+   */
+  record Reply(
+      URI member, int status, @Nullable String location, boolean beforeLevels, byte[] body) {
     boolean succeeded() {
       return status / 100 == 2;
     }
@@ -115,7 +120,10 @@ final class Transport {
       if (answer.length < connection.getContentLengthLong()) {
         throw new IOException("the answer was cut off");
       }
-      return new Reply(member, status, connection.getHeaderField("Location"), answer);
+      boolean beforeLevels =
+          connection.getHeaderField("Mayfly-Time") != null
+              && connection.getHeaderField(Release.HEADER) == null;
+      return new Reply(member, status, connection.getHeaderField("Location"), beforeLevels, answer);
     }
   }
 }

@@ -143,7 +143,8 @@ final class EncodedJob {
               merges == null
                   ? null
                   : new SubmitRequest.Merging(merges.mostParts(), merges.shrinks()),
-              stage.code() instanceof CommitTask));
+              stage.code() instanceof CommitTask,
+              stage.memoryMb()));
     }
     List<SubmitRequest.Column> columns =
         graph.columns().stream().map(c -> new SubmitRequest.Column(c.name(), c.type())).toList();

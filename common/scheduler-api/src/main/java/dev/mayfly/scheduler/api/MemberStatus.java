@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader whether it leads and is ready for requests
  * @param leaderUrl the API of the member that it takes for the leader
  * @param waitingFor why it takes no part in the log yet, if it does not
+ * @param machineMs the time on its machine, in Unix milliseconds
  */
 public record MemberStatus(
     String name,
@@ -15,4 +16,5 @@ public record MemberStatus(
     @Nullable String leaderUrl,
     long term,
     long appliedIndex,
-    @Nullable String waitingFor) {}
+    @Nullable String waitingFor,
+    @Nullable Long machineMs) {}

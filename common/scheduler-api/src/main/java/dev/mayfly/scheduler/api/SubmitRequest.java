@@ -43,10 +43,11 @@ public record SubmitRequest(
       List<Task> tasks,
       long minSplit,
       @Nullable Merging merges,
-      boolean commits) {
+      boolean commits,
+      int memoryMb) {
     /** A stage that neither merges nor commits. */
     public Stage(String name, Part code, List<Integer> inputs, List<Task> tasks, long minSplit) {
-      this(name, code, inputs, tasks, minSplit, null, false);
+      this(name, code, inputs, tasks, minSplit, null, false, 0);
     }
   }
 

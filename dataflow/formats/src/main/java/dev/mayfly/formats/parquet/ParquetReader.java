@@ -170,8 +170,9 @@ public final class ParquetReader implements RowReader {
       int all = leaves.size();
       leaves.clear();
       columns.clear();
-      throw error(
-          "is too wide for a worker's memory. A page and a dictionary of each column are held at once, and the %d that the job reads take over %d MB. Read fewer columns, or write the file with smaller row groups."
+      // A larger worker may hold it, so it is no fault of the input.
+      throw new OutOfMemoryError(
+          "the file is too wide for a worker's memory. A page and a dictionary of each column are held at once, and the %d that the job reads take over %d MB. Read fewer columns, write the file with smaller row groups, or add a larger size of worker"
               .formatted(all, held >> 20));
     }
   }

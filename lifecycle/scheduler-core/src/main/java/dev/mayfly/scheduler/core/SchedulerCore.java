@@ -9,7 +9,6 @@ import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.WorkerStatus;
-import dev.mayfly.scheduler.core.leader.EarlierJobs;
 import dev.mayfly.scheduler.core.leader.Leader;
 import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
@@ -47,18 +46,17 @@ public final class SchedulerCore {
   /** The level of this build's plans and checkpoints. */
   public static final int PLAN_FORMAT = Release.CURRENT.level();
 
-  private static final int JOBS_NAMED = 5;
-
   private final Settings settings;
   private final StragglerPolicy policy;
   private final String cluster;
+  private final Release release;
   private final RandomGenerator random;
   private final Consumer<Effect> effects;
   private final List<Change> changes = new ArrayList<>();
 
-  private State state = new State();
-  private Rules rules = new Rules(state, changes::add);
-  private Timeline timeline = new Timeline();
+  private State state;
+  private Rules rules;
+  private Timeline timeline;
   private @Nullable Leader leader;
   private long lastRecordAtMs;
 
@@ -82,11 +80,24 @@ public final class SchedulerCore {
       String cluster,
       RandomGenerator random,
       Consumer<Effect> effects) {
+    this(settings, policy, Release.CURRENT, cluster, random, effects);
+  }
+
+  /** As above, for a release that supports other levels. */
+  public SchedulerCore(
+      Settings settings,
+      StragglerPolicy policy,
+      Release release,
+      String cluster,
+      RandomGenerator random,
+      Consumer<Effect> effects) {
+    this.release = release;
     this.policy = policy;
     this.cluster = cluster;
     this.settings = settings;
     this.random = random;
     this.effects = effects;
+    replace(new State(release.oldestLevel()));
   }
 
   /**
@@ -95,18 +106,15 @@ public final class SchedulerCore {
    * @throws JobFault once the whole entry is applied, if that reaction failed
    */
   public void apply(LogEntry entry, Instant now) {
-    if (!Release.CURRENT.supports(entry.getFormatVersion())) {
-      throw new IllegalStateException(
-          "the log has an entry of format "
-              + entry.getFormatVersion()
-              + ", from a newer Mayfly; upgrade");
-    }
+    release.requireSupportOf(entry.getFormatVersion());
+    rules.enter(entry.getFormatVersion());
 
     JobFault fault = null;
     for (LogRecord record : entry.getRecordsList()) {
       changes.clear();
       lastRecordAtMs = record.getAtMs();
       Verdict verdict = rules.apply(record);
+      release.requireSupportOf(state.level());
       boolean granted = record.hasGrant() && verdict.outcome() == Outcome.DONE;
       effects.accept(
           new Effect.Applied(record, verdict.outcome(), granted ? state.lastToken() : 0));
@@ -130,24 +138,6 @@ public final class SchedulerCore {
     if (leader != null) {
       leader.entryApplied();
     }
-  }
-
-  /**
-   * Why this build must not lead, if a job of another version still needs its plan, and that
-   * version can finish it.
-   */
-  public Optional<String> upgradeProblem() {
-    List<String> jobs =
-        state.activeJobs().stream().filter(EarlierJobs::includes).map(Job::id).toList();
-    if (jobs.isEmpty() || EarlierJobs.areStranded(state, settings)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        ("this version cannot run jobs that another version of Mayfly accepted, and %s (%s)."
-                + " Start that version again, let its jobs end or cancel them, and then upgrade")
-            .formatted(
-                jobs.size() == 1 ? "one is unfinished" : jobs.size() + " are unfinished",
-                String.join(", ", jobs.subList(0, Math.min(JOBS_NAMED, jobs.size())))));
   }
 
   /** Starts to lead. Every entry of earlier terms must have been applied. */
@@ -201,8 +191,8 @@ public final class SchedulerCore {
   /** As {@link #restore(byte[])}. The old state goes first, since the heap may not hold both. */
   public void restore(InputStream snapshot) {
     follow();
-    replace(new State());
-    replace(Snapshots.read(snapshot));
+    replace(new State(release.oldestLevel()));
+    replace(Snapshots.read(snapshot, release));
   }
 
   private void replace(State next) {

@@ -53,6 +53,7 @@ final class Rig {
   final Set<String> markers = new TreeSet<>();
   final List<Effect.WriteManifest> manifests = new ArrayList<>();
   final List<Long> invocations = new ArrayList<>();
+  final Map<Long, String> functionOf = new HashMap<>();
   final List<Long> watched = new ArrayList<>();
   final List<String> uploads = new ArrayList<>();
   final List<Effect.Applied> applied = new ArrayList<>();
@@ -82,7 +83,18 @@ final class Rig {
   }
 
   Rig(int slots, Duration stuckAfter, long maxHeldBytes) {
-    Settings base = Settings.DEFAULTS;
+    this(slots, stuckAfter, maxHeldBytes, Settings.DEFAULTS);
+  }
+
+  Rig(int slots, List<String> functions) {
+    this(
+        slots,
+        Settings.DEFAULTS.stuckAfter(),
+        Settings.DEFAULTS.maxHeldBytes(),
+        Settings.DEFAULTS.withFunctions(functions));
+  }
+
+  private Rig(int slots, Duration stuckAfter, long maxHeldBytes, Settings base) {
     settings =
         new Settings(
             slots,
@@ -308,7 +320,8 @@ final class Rig {
       case Effect.Send send ->
           on(send.connection()).forEach(worker -> worker.receive(send.message()));
       case Effect.Close close -> on(close.connection()).forEach(worker -> worker.connection = 0);
-      case Effect.Invoke(long invocation, _, boolean isWatched) -> {
+      case Effect.Invoke(long invocation, String function, boolean isWatched) -> {
+        functionOf.put(invocation, function);
         invocations.add(invocation);
         if (isWatched) {
           watched.add(invocation);

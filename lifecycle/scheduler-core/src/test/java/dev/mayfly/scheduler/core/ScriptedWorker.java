@@ -20,6 +20,7 @@ import java.util.List;
 final class ScriptedWorker {
   final String id;
   final long invocation;
+  final int memoryMb;
   final List<ToWorker> inbox = new ArrayList<>();
   long connection;
   Grant grant;
@@ -58,13 +59,20 @@ final class ScriptedWorker {
     this.rig = rig;
     this.host = host;
     this.invocation = invocation;
+    memoryMb =
+        rig.settings.functionSpecs().stream()
+            .filter(spec -> spec.name().equals(rig.functionOf.get(invocation)))
+            .map(FunctionSpec::workerClass)
+            .findFirst()
+            .orElse(WorkerClass.USUAL)
+            .memoryMb();
     id = "worker" + rig.nextNumber();
   }
 
   void dial(boolean ticketExpired) {
     connection = rig.nextNumber();
     Hello.Builder hello =
-        Hello.newBuilder().setHost(host).setMemoryMb(2048).setTimeLeftMs(timeLeftMs);
+        Hello.newBuilder().setHost(host).setMemoryMb(memoryMb).setTimeLeftMs(timeLeftMs);
     hello.setStartedAtMs(startedAtMs);
     if (grant != null && OwnCode.isIn(grant.getJar())) {
       hello.setDedicatedTo(grant.getLease().getJob());

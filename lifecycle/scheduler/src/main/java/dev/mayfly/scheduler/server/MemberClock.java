@@ -7,8 +7,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * The machine's clock, but for one case. A step forward waits while this member runs jobs, since it
- * would count against their deadlines and their cost. Thread-safe.
+ * The machine's clock, but for two cases that would count against jobs' deadlines and their cost. A
+ * step forward waits while this member runs jobs, and a member that takes over keeps its
+ * predecessor's {@linkplain LeadersTime time}. Thread-safe.
  */
 final class MemberClock implements InstantSource {
   private static final Duration STEP = Duration.ofSeconds(1);
@@ -18,6 +19,7 @@ final class MemberClock implements InstantSource {
   private final BooleanSupplier runsJobs;
   private Instant last;
   private long lastNanos;
+  private Duration offset = Duration.ZERO;
 
   MemberClock(InstantSource wall, LongSupplier nanos, BooleanSupplier runsJobs) {
     this.wall = wall;
@@ -29,11 +31,22 @@ final class MemberClock implements InstantSource {
 
   @Override
   public synchronized Instant instant() {
-    Instant now = wall.instant();
+    Instant now = wall.instant().plus(offset);
     long nowNanos = nanos.getAsLong();
     Instant steady = last.plusNanos(nowNanos - lastNanos);
     last = now.isAfter(steady.plus(STEP)) && runsJobs.getAsBoolean() ? steady : now;
     lastNanos = nowNanos;
     return last;
+  }
+
+  /** Goes on from the time that another member shows now, unless the machine's agrees with it. */
+  synchronized void alignWith(Instant other) {
+    Duration difference = Duration.between(wall.instant(), other);
+    offset = difference.abs().compareTo(STEP) > 0 ? difference : Duration.ZERO;
+    var _ = instant();
+  }
+
+  synchronized void alignWithMachine() {
+    offset = Duration.ZERO;
   }
 }

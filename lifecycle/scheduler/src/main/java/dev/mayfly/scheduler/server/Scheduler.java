@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.Outside;
 import dev.mayfly.scheduler.server.members.Directory;
 import dev.mayfly.scheduler.server.members.MemberAddress;
+import dev.mayfly.scheduler.server.members.Peers;
 import dev.mayfly.scheduler.server.metrics.MeteredStore;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import dev.mayfly.scheduler.server.upgrade.Upgrade;
@@ -60,7 +61,7 @@ final class Scheduler implements AutoCloseable {
   private final Credentials platformKeys;
   private final Directory directory;
   private final CompletableFuture<Driver> running = new CompletableFuture<>();
-  private final InstantSource clock =
+  private final MemberClock clock =
       new MemberClock(
           InstantSource.system(),
           System::nanoTime,
@@ -149,11 +150,16 @@ final class Scheduler implements AutoCloseable {
     own(
         WorkerPort.open(
             workerPort(), new WorkerPort.Services(driver, tickets, directory, clock, metrics)));
+    Peers peers = own(new Peers(tls));
+    if (options.members.size() > 1) {
+      own(new LeadersTime(clock, directory, peers, driver::leadsNoJob));
+    }
     Api.Services services =
         new Api.Services(
             driver,
             log,
             directory,
+            peers,
             outputs,
             own(new TimelineArchive(driver, store)),
             options.limits(),
@@ -163,7 +169,7 @@ final class Scheduler implements AutoCloseable {
         HttpServer.start(
             HttpServer.Options.of("api", options.bind, options.self().httpPort())
                 .withTls(tls.serverContext()),
-            own(new Api(services, users, tls))));
+            own(new Api(services, users))));
     driver.start(log);
   }
 

@@ -30,4 +30,18 @@ class MemberClockTest {
     runsJobs = false;
     assertThat(clock.instant()).isEqualTo(wall);
   }
+
+  @Test
+  void aMemberWhoseMachineIsAheadTakesOverAtItsPredecessorsTime() {
+    wall = START.plus(Duration.ofMinutes(10));
+    clock.alignWith(START);
+    runsJobs = true;
+    nanos = Duration.ofSeconds(5).toNanos();
+    wall = wall.plusSeconds(5);
+    assertThat(clock.instant()).isEqualTo(START.plusSeconds(5));
+
+    runsJobs = false;
+    clock.alignWithMachine();
+    assertThat(clock.instant()).isEqualTo(wall);
+  }
 }

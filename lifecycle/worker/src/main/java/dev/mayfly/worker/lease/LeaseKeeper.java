@@ -13,6 +13,7 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.WantNext;
 import dev.mayfly.protocol.Frames;
 import dev.mayfly.protocol.OwnCode;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.worker.lease.Action.How;
 import dev.mayfly.worker.lease.Action.Reason;
 import java.time.Duration;
@@ -83,6 +84,7 @@ public final class LeaseKeeper {
       Hello.Builder hello =
           Hello.newBuilder()
               .setProtocolVersion(Frames.PROTOCOL_VERSION)
+              .setRelease(Release.CURRENT.toString())
               .setTicket(identity.invocation().ticket())
               .setSecret(identity.secret())
               .setHost(identity.host())

@@ -18,7 +18,8 @@ public final class StageSpecs {
             .setCode(code)
             .setCommits(stage.code() instanceof CommitTask)
             .addAllInputs(stage.inputs())
-            .setMinSplit(stage.minSplit());
+            .setMinSplit(stage.minSplit())
+            .setMemoryMb(stage.memoryMb());
     TaskGraph.Merging merges = stage.merges();
     if (merges != null) {
       spec.setMerges(

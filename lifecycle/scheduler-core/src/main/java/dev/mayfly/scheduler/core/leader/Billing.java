@@ -35,6 +35,10 @@ final class Billing {
     long billedUntilMs;
 
     int unbilledInvocations;
+
+    /** Its function's, until its worker says. */
+    int memoryMb;
+
     boolean dialled;
     boolean leased;
     boolean connected;
@@ -58,9 +62,6 @@ final class Billing {
   private final Map<Long, Run> byConnection = new HashMap<>();
   private final Map<String, BillJob.Builder> unlogged = new LinkedHashMap<>();
   private @Nullable String latestJob;
-
-  /** Every copy of the function has the same, and this is Mayfly's usual until a worker says. */
-  private int memoryMb = 2048;
 
   private long loggedAtMs;
 
@@ -96,13 +97,15 @@ final class Billing {
     latestJob = reserved.id();
   }
 
-  void invoked(long invocation) {
-    byInvocation.put(invocation, new ArrayList<>(List.of(new Run(context.wallMs(), latestJob, 1))));
+  void invoked(long invocation, String function) {
+    Run run = new Run(context.wallMs(), latestJob, 1);
+    run.memoryMb = context.classes.ofFunction(function).memoryMb();
+    byInvocation.put(invocation, new ArrayList<>(List.of(run)));
   }
 
   private void dialled(Event.Dialled dial) {
-    memoryMb = dial.hello().getMemoryMb();
     Run run = byWorker.computeIfAbsent(dial.worker(), _ -> runThatDialled(dial));
+    run.memoryMb = dial.hello().getMemoryMb();
     run.connected = true;
     run.ended = false;
     run.leased = context.state.leaseOf(dial.worker()) != null;
@@ -180,7 +183,7 @@ final class Billing {
     BillJob.Builder bill =
         unlogged.computeIfAbsent(run.payer, job -> BillJob.newBuilder().setJob(job));
     bill.setMillis(bill.getMillis() + millis)
-        .setMegabyteMillis(bill.getMegabyteMillis() + millis * memoryMb)
+        .setMegabyteMillis(bill.getMegabyteMillis() + millis * run.memoryMb)
         .setInvocations(bill.getInvocations() + run.unbilledInvocations);
     run.unbilledInvocations = 0;
   }

@@ -130,9 +130,7 @@ public final class Leader {
     puts = new PutRequests(context);
     vouching.start();
     for (Job job : state.activeJobs()) {
-      if (EarlierJobs.includes(job)) {
-        EarlierJobs.end(context, job);
-      } else if (job.state() != JobState.RESERVED) {
+      if (job.state() != JobState.RESERVED) {
         context.serve(job, () -> begin(job));
       }
     }
@@ -148,8 +146,8 @@ public final class Leader {
   }
 
   private void emitted(Effect effect) {
-    if (effect instanceof Effect.Invoke(long invocation, _, _)) {
-      billing.invoked(invocation);
+    if (effect instanceof Effect.Invoke(long invocation, String function, _)) {
+      billing.invoked(invocation, function);
     }
   }
 
@@ -254,6 +252,7 @@ public final class Leader {
       case Change.Promoted(Lease lease) -> attempts.promoted(lease);
       case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());
       case Change.LeaseEnded end -> attempts.ended(end);
+      case Change.StageOutgrown(Stage stage) -> queue.reclassify(stage.job());
       case Change.TaskAdded(Task task) -> placement.requeue(task);
       case Change.StageFinished(Stage stage) -> advance(stage.job());
       case Change.RolledBack(Job job, List<Stage> changed) -> {

@@ -42,6 +42,14 @@ public sealed interface Change {
     }
   }
 
+  /** A stage's tasks need larger workers from now on. */
+  record StageOutgrown(Stage stage) implements Change {
+    @Override
+    public Job job() {
+      return stage.job();
+    }
+  }
+
   /** A split made a task. */
   record TaskAdded(Task task) implements Change {
     @Override

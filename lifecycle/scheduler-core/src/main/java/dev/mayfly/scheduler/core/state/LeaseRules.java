@@ -89,6 +89,7 @@ final class LeaseRules {
     }
     lease.savedAtMs = at;
     endings.endBackup(task, at);
+    task.headMemoryMb = lease.memoryMb();
     task.advance(commit.getCheckpoint(), commit.getKind());
     task.cut(commit.getCheckpoint().getCutsList())
         .forEach(child -> changes.accept(new Change.TaskAdded(child)));
@@ -127,6 +128,9 @@ final class LeaseRules {
     }
     endings.replaceLease(lease, record.getEnding(), failure.getMessage(), at);
 
+    if (record.getNeedsMemoryMb() > 0) {
+      moveUp(task, record);
+    }
     task.charge += record.getCharge();
     if (task.charge >= WHOLE_BUDGET && task.merge != null) {
       merges.giveWay(task.merge, SavedMerge.State.FAILED, at);
@@ -144,6 +148,16 @@ final class LeaseRules {
           at);
     }
     return Verdict.DONE;
+  }
+
+  /** Its failures on a smaller worker say nothing about a larger one. */
+  private void moveUp(Task task, EndLease record) {
+    task.needsMemoryMb = Math.max(task.needsMemoryMb, record.getNeedsMemoryMb());
+    task.charge = 0;
+    if (record.getStageNeedsIt() && record.getNeedsMemoryMb() > task.stage().needsMemoryMb) {
+      task.stage().needsMemoryMb = record.getNeedsMemoryMb();
+      changes.accept(new Change.StageOutgrown(task.stage()));
+    }
   }
 
   Verdict bill(BillJob bill) {

@@ -14,6 +14,7 @@ public final class Rules {
   private final OutputRules output;
   private final VouchingRules vouching;
   private final WaitRules waits;
+  private final LevelRules levels;
   private final CommitRules commits;
 
   /** Every change that a record makes is passed to {@code changes}, which must only collect it. */
@@ -27,14 +28,22 @@ public final class Rules {
     vouching = new VouchingRules(state, endings);
     output = new OutputRules(state, changes, endings);
     waits = new WaitRules(state);
+    levels = new LevelRules(state);
     commits = new CommitRules(state, changes, endings);
+  }
+
+  /** Begins an entry. A later release may have founded the cluster at its own oldest level. */
+  public void enter(int level) {
+    state.level = Math.max(state.level, level);
   }
 
   /** Applies one record, whole or not at all. */
   public Verdict apply(LogRecord record) {
     long at = record.getAtMs();
     return switch (record.getChangeCase()) {
-      case RESERVE -> admission.reserve(record.getReserve(), at);
+      case RAISE_LEVEL -> levels.raise(record.getRaiseLevel());
+      case RESERVE ->
+          levels.reserve(record.getReserve(), request -> admission.reserve(request, at));
       case SUBMIT -> admission.submit(record.getSubmit(), at);
       case CANCEL -> admission.cancel(record.getCancel(), at);
       case RELEASE -> admission.release(record.getRelease(), at);
@@ -65,7 +74,7 @@ public final class Rules {
       case CATALOG -> commits.apply(record.getCatalog(), at);
       case PUT -> state.puts().apply(record.getPut(), at);
       case ADOPT -> vouching.adopt(record.getAdopt(), at);
-      case RAISE_LEVEL, CHANGE_NOT_SET ->
+      case CHANGE_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
   }

@@ -21,7 +21,6 @@ import java.util.List;
 
 /** The state as bytes, laid out as snapshot.proto says. Equal states give equal bytes. */
 public final class Snapshots {
-  private static final int FORMAT = Release.CURRENT.level();
 
   private Snapshots() {}
 
@@ -31,7 +30,7 @@ public final class Snapshots {
       state
           .spentKeys()
           .save(SavedState.newBuilder())
-          .setFormatVersion(FORMAT)
+          .setFormatVersion(state.level)
           .setLastToken(state.lastToken)
           .setForgottenUntilMs(state.forgottenUntilMs)
           .setJobs(state.jobs().size())
@@ -57,14 +56,11 @@ public final class Snapshots {
   }
 
   /** Decodes what {@link #write} wrote. */
-  public static State read(InputStream bytes) {
+  public static State read(InputStream bytes, Release reader) {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     SavedState saved = next(in, SavedState.parser());
-    if (saved.getFormatVersion() != FORMAT) {
-      throw new IllegalStateException(
-          "the snapshot has format " + saved.getFormatVersion() + ", from a newer Mayfly; upgrade");
-    }
-    State state = new State();
+    reader.requireSupportOf(saved.getFormatVersion());
+    State state = new State(saved.getFormatVersion());
     state.lastToken = saved.getLastToken();
     state.markers().load(saved.getMarkers());
     state.stamp = saved.getStamp();
@@ -143,7 +139,8 @@ public final class Snapshots {
               .setStartedAtMs(stage.startedAtMs)
               .setLastEndedAtMs(stage.lastEndedAtMs)
               .addAllMerges(stage.spec.hasMerges() ? stage.requireMerges().save() : List.of())
-              .setPlannedTheRest(stage.plannedTheRest));
+              .setPlannedTheRest(stage.plannedTheRest)
+              .setNeedsMemoryMb(stage.needsMemoryMb));
     }
     return saved.build();
   }
@@ -179,6 +176,7 @@ public final class Snapshots {
       stage.startedAtMs = savedStage.getStartedAtMs();
       stage.lastEndedAtMs = savedStage.getLastEndedAtMs();
       load(savedStage.getTalliesList(), stage.tallies);
+      stage.needsMemoryMb = savedStage.getNeedsMemoryMb();
       stage.plannedTheRest = savedStage.getPlannedTheRest();
       job.addStage(stage);
     }
@@ -202,6 +200,8 @@ public final class Snapshots {
             .setFinished(task.finished)
             .addAllMarks(task.marks)
             .setCharge(task.charge)
+            .setNeedsMemoryMb(task.needsMemoryMb)
+            .setHeadMemoryMb(task.headMemoryMb)
             .setRollbacks(task.rollbacks)
             .setStalledMs(task.stalledMs);
     if (task.head != null) {
@@ -242,6 +242,8 @@ public final class Snapshots {
     task.finished = saved.getFinished();
     saved.getMarksList().forEach(task::mark);
     task.charge = saved.getCharge();
+    task.needsMemoryMb = saved.getNeedsMemoryMb();
+    task.headMemoryMb = saved.getHeadMemoryMb();
     task.rollbacks = saved.getRollbacks();
     task.stalledMs = saved.getStalledMs();
     if (saved.hasLease()) {

@@ -43,6 +43,7 @@ public final class Stage {
   long startedAtMs;
   long lastEndedAtMs;
   boolean plannedTheRest;
+  int needsMemoryMb;
 
   /** A merging stage and the stage that it merges share this. */
   @Nullable Merges merges;
@@ -61,6 +62,11 @@ public final class Stage {
 
   public Job job() {
     return job;
+  }
+
+  /** The memory that its tasks have turned out to need, or zero. */
+  public int needsMemoryMb() {
+    return needsMemoryMb;
   }
 
   public int index() {

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +43,23 @@ public final class State {
 
   /** A submit that was first tried at or before this time may belong to a forgotten job. */
   long forgottenUntilMs;
+
+  int level;
+
+  /** An empty state. */
+  public State(int level) {
+    this.level = level;
+  }
+
+  /** The level of the cluster's formats: see {@link dev.mayfly.protocol.Release}. */
+  public int level() {
+    return level;
+  }
+
+  /** The ids of the jobs that were planned below a level, and have not ended. */
+  public List<String> jobsBelow(int wanted) {
+    return active.stream().filter(job -> job.planFormat() < wanted).map(Job::id).toList();
+  }
 
   /** Every job that is remembered, oldest first. */
   public Collection<Job> jobs() {

@@ -34,6 +34,8 @@ public final class Task {
   int charge;
   int rollbacks;
   long stalledMs;
+  int needsMemoryMb;
+  int headMemoryMb;
 
   Task(Stage stage, int index, int origin, long start, long end, double weight, Blob payload) {
     this.stage = stage;
@@ -96,6 +98,16 @@ public final class Task {
   public boolean canBeCut() {
     return stage.spec.getMinSplit() > 0
         && !allowedCuts(position(), List.of(position() + (end - position()) / 2)).isEmpty();
+  }
+
+  /** The memory that it has turned out to need, or zero. */
+  public int needsMemoryMb() {
+    return needsMemoryMb;
+  }
+
+  /** The memory of the worker that wrote its head, whose state may fill as much. Or zero. */
+  public int headMemoryMb() {
+    return head == null ? 0 : headMemoryMb;
   }
 
   /** How often storage has lost what it wrote. */
@@ -208,6 +220,7 @@ public final class Task {
       long from = cuts.get(i);
       long to = i + 1 < cuts.size() ? cuts.get(i + 1) : end;
       children.add(stage.add(origin(), from, to, weightOf(to - from), payload()));
+      children.getLast().needsMemoryMb = needsMemoryMb;
     }
     if (!cuts.isEmpty()) {
       weight = weightOf(cuts.getFirst() - start());

@@ -4,6 +4,7 @@ import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.Response;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
@@ -14,8 +15,8 @@ import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
+import dev.mayfly.scheduler.server.members.Peers;
 import dev.mayfly.scheduler.server.metrics.Metrics;
-import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class Api implements RequestHandler, AutoCloseable {
       Driver driver,
       ReplicatedLog log,
       Directory directory,
+      Peers peers,
       StoredOutputs outputs,
       TimelineArchive timelines,
       LimitPolicy limits,
@@ -69,6 +71,7 @@ public final class Api implements RequestHandler, AutoCloseable {
   private final Services services;
   private final Users users;
   private final Follower follower;
+  private final Releases releases = new Releases(Release.CURRENT, System::nanoTime);
   private final MemberRoutes member;
   private final VouchRoutes vouching;
   private final List<Route> routes;
@@ -77,13 +80,14 @@ public final class Api implements RequestHandler, AutoCloseable {
   private final Semaphore budget = new Semaphore(BUDGET_BYTES);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  public Api(Services services, Users users, Tls tls) throws IOException {
+  public Api(Services services, Users users) throws IOException {
     this.services = services;
     this.users = users;
-    follower = new Follower(services.directory(), tls);
+    follower = new Follower(services.directory(), services.peers());
     member = new MemberRoutes(services.driver(), services.log(), services.directory());
     vouching = new VouchRoutes(services.driver(), services.log());
     JobRoutes jobs = new JobRoutes(services);
+    LevelRoutes level = new LevelRoutes(services, releases);
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log());
     routes =
@@ -123,6 +127,8 @@ public final class Api implements RequestHandler, AutoCloseable {
                 "POST /v1/member/override-wait",
                 SMALL_BODY,
                 call -> Json.ok(member.overrideWait(call))),
+            new Route("GET /v1/level", 0, onLeader(_ -> level.status())),
+            new Route("POST /v1/level", SMALL_BODY, onLeader(level::raise)),
             new Route("GET /v1/me", 0, call -> Json.ok(member.signedIn(call))),
             new Route("GET /metrics", 0, _ -> scrape()));
     threads.execute(() -> WarmUp.run(services.outputs()));
@@ -226,7 +232,13 @@ public final class Api implements RequestHandler, AutoCloseable {
       Access access = authenticate(exchange);
       String request = exchange.method() + " " + exchange.path();
       access.require(request);
-      Releases.admit(exchange);
+      if (services.driver().leads()) {
+        releases.admit(
+            Releases.statedIn(exchange),
+            access.caller().analyst(),
+            request,
+            services.driver().level());
+      }
       for (Route route : routes) {
         Matcher matcher = route.request().matcher(request);
         if (matcher.matches()) {
@@ -296,8 +308,9 @@ public final class Api implements RequestHandler, AutoCloseable {
         response
             // The page calls the other members when its own stops. Tokens are never sent unasked.
             .withHeader("Access-Control-Allow-Origin", "*")
-            .withHeader("Access-Control-Expose-Headers", "Mayfly-Time")
-            .withHeader("Mayfly-Time", Long.toString(services.driver().now().toEpochMilli()))
+            .withHeader("Access-Control-Expose-Headers", Peers.TIME_HEADER)
+            .withHeader(Release.HEADER, Release.CURRENT.toString())
+            .withHeader(Peers.TIME_HEADER, Long.toString(services.driver().now().toEpochMilli()))
             .withHeader("Cache-Control", "no-store")
             .withHeader("X-Content-Type-Options", "nosniff"));
   }
@@ -305,6 +318,5 @@ public final class Api implements RequestHandler, AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
-    follower.close();
   }
 }

@@ -4,10 +4,9 @@ import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Response;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
-import dev.mayfly.storage.http.Tls;
+import dev.mayfly.scheduler.server.members.Peers;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -18,17 +17,16 @@ import org.jspecify.annotations.Nullable;
  * by asking the leader itself. A browser would not carry its token to another origin, and a page
  * that stays with its member outlives the leader.
  */
-final class Follower implements AutoCloseable {
+final class Follower {
   private static final String RELAY_HEADER = "Mayfly-Relay";
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(10);
 
   private final Directory directory;
-  private final Tls tls;
-  private @Nullable HttpClient client;
+  private final Peers peers;
 
-  Follower(Directory directory, Tls tls) {
+  Follower(Directory directory, Peers peers) {
     this.directory = directory;
-    this.tls = tls;
+    this.peers = peers;
   }
 
   Response answer(Exchange exchange) {
@@ -54,7 +52,7 @@ final class Follower implements AutoCloseable {
               .method(method, HttpRequest.BodyPublishers.noBody())
               .timeout(RELAY_TIMEOUT)
               .build();
-      HttpResponse<byte[]> answer = client().send(request, HttpResponse.BodyHandlers.ofByteArray());
+      HttpResponse<byte[]> answer = peers.send(request);
       if (answer.statusCode() == 307) {
         throw RefusedException.unavailable("the leader is changing");
       }
@@ -66,26 +64,6 @@ final class Follower implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw RefusedException.unavailable("the scheduler is stopping");
-    }
-  }
-
-  private synchronized HttpClient client() throws IOException {
-    if (client == null) {
-      client =
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .proxy(HttpClient.Builder.NO_PROXY)
-              .connectTimeout(RELAY_TIMEOUT)
-              .sslContext(tls.clientContext())
-              .build();
-    }
-    return client;
-  }
-
-  @Override
-  public synchronized void close() {
-    if (client != null) {
-      client.shutdownNow();
     }
   }
 }

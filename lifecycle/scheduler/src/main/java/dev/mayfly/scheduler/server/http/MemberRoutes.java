@@ -39,7 +39,8 @@ final class MemberRoutes {
         leads ? directory.ownUrl() : directory.otherLeaderUrl().orElse(null),
         status.term(),
         status.appliedIndex(),
-        status.gatedBecause());
+        status.gatedBecause(),
+        System.currentTimeMillis());
   }
 
   SignedIn signedIn(Call call) {

@@ -3,29 +3,83 @@ package dev.mayfly.scheduler.server.http;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.server.upgrade.UnstatedReleases;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
-/** Turns away the clients and gateways whose release does not support the cluster's level. */
+/**
+ * Turns away the clients and gateways whose release does not support the cluster's level, and
+ * remembers those that would not support a higher one. Thread-safe.
+ */
 final class Releases {
-  private Releases() {}
+  /** A gateway calls the leader several times in this. */
+  static final Duration WINDOW = Duration.ofSeconds(20);
 
-  /** A request that states no release is taken to be written for this one. */
-  static void admit(Exchange request) {
-    Optional<String> problem =
-        statedIn(request)
-            .flatMap(release -> release.problemAt(Release.CURRENT.level(), "this client"));
+  private record Sighting(Release release, String user, long atNanos) {}
+
+  private final Release own;
+  private final LongSupplier nanos;
+
+  /** By the caller's level, which is below this member's own. */
+  private final Map<Integer, Sighting> older = new HashMap<>();
+
+  private long watchedTerm;
+  private long watchedSinceNanos;
+
+  Releases(Release own, LongSupplier nanos) {
+    this.own = own;
+    this.nanos = nanos;
+  }
+
+  /** A request that states none is taken to be written for this release. */
+  static Release statedIn(Exchange request) {
+    String header = request.header(Release.HEADER);
+    return header == null
+        ? UnstatedReleases.of(request).orElse(Release.CURRENT)
+        : Release.parse(header)
+            .orElseThrow(
+                () -> Json.invalid(Release.HEADER + " must be like '" + Release.CURRENT + "'"));
+  }
+
+  synchronized void admit(Release stated, String user, String request, int level) {
+    Optional<String> problem = stated.problemAt(level, "this client");
     if (problem.isPresent()) {
       throw Json.invalid(problem.get());
     }
+    if (stated.level() < own.level()) {
+      older.put(stated.level(), new Sighting(stated, user, nanos.getAsLong()));
+    }
+    if (stated.level() != own.level() && request.equals("POST /v1/jobs")) {
+      throw Json.invalid(
+          "the cluster's workers are from Mayfly %s, and can't run a job that %s plans"
+              .formatted(own.version(), stated.version()));
+    }
   }
 
-  private static Optional<Release> statedIn(Exchange request) {
-    String header = request.header(Release.HEADER);
-    if (header == null) {
-      return UnstatedReleases.of(request);
+  /**
+   * How much longer a leader must listen before it knows who calls it. The first call starts that.
+   */
+  synchronized Duration stillToWatch(long term) {
+    if (term != watchedTerm) {
+      watchedTerm = term;
+      watchedSinceNanos = nanos.getAsLong();
     }
-    Optional<Release> release = Release.parse(header);
-    Json.check(release.isPresent(), Release.HEADER + " must be like '" + Release.CURRENT + "'");
-    return release;
+    return WINDOW.minusNanos(nanos.getAsLong() - watchedSinceNanos);
+  }
+
+  /** Names the recent callers that do not support a level. */
+  synchronized List<String> obstaclesTo(int level) {
+    return older.values().stream()
+        .filter(seen -> nanos.getAsLong() - seen.atNanos() < WINDOW.toNanos())
+        .flatMap(
+            seen ->
+                seen
+                    .release()
+                    .problemAt(level, "a client or gateway that calls as " + seen.user())
+                    .stream())
+        .toList();
   }
 }

@@ -99,12 +99,14 @@ final class SubmittedPlans {
   }
 
   private static StageSpec stage(SubmitRequest.Stage stage, int index, String field) {
+    check(stage.memoryMb() >= 0, field + ".memoryMb is negative");
     check(stage.minSplit() >= 0, field + ".minSplit is negative");
     StageSpec.Builder spec =
         StageSpec.newBuilder()
             .setName(text(stage.name(), field + ".name", NAME_CHARACTERS))
             .setCode(blob(required(stage.code(), field + ".code"), field + ".code"))
             .setMinSplit(stage.minSplit())
+            .setMemoryMb(stage.memoryMb())
             .setCommits(stage.commits());
     SubmitRequest.Merging merges = stage.merges();
     if (merges != null) {

@@ -29,7 +29,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -82,6 +81,8 @@ public final class Driver implements AutoCloseable {
   private @Nullable Leading leading;
   private long ticks;
   private volatile boolean runsJobs;
+  private volatile boolean leadsNoJob;
+  private volatile int level = SchedulerCore.LOG_FORMAT;
   private volatile boolean vouchedFor;
 
   /**
@@ -127,6 +128,16 @@ public final class Driver implements AutoCloseable {
   /** Whether this member leads, and has jobs that have not ended. */
   public boolean runsJobs() {
     return runsJobs;
+  }
+
+  /** Whether this member leads, and every job has ended. */
+  public boolean leadsNoJob() {
+    return leadsNoJob;
+  }
+
+  /** The cluster's level, as far as this member has applied the log. */
+  public int level() {
+    return level;
   }
 
   boolean isVouchedFor() {
@@ -266,12 +277,7 @@ public final class Driver implements AutoCloseable {
 
   void lead(long term) {
     follow();
-    // The check at the start misses a job that a member of another version has accepted since.
-    Optional<String> problem = core.upgradeProblem();
-    if (problem.isPresent()) {
-      feed.failed(problem.get());
-      return;
-    }
+
     leading = new Leading(term, new Proposals(), new Links(), new Waiters());
     guarded(() -> core.lead(clock.instant()));
   }
@@ -324,7 +330,7 @@ public final class Driver implements AutoCloseable {
       follow();
       Proposals last = new Proposals();
       last.add(core.setAside(fault, clock.instant()));
-      byte[] entry = last.next().toByteArray();
+      byte[] entry = last.next(core.state().level()).toByteArray();
       var _ =
           opened
               .thenCompose(openLog -> openLog.append(term, entry))
@@ -387,6 +393,8 @@ public final class Driver implements AutoCloseable {
     flushAudit();
     vouchedFor = core.hasLooked() && core.loss().isEmpty();
     runsJobs = leading != null && !core.state().activeJobs().isEmpty();
+    leadsNoJob = leading != null && !runsJobs;
+    level = core.state().level();
     Leading current = leading;
     ReplicatedLog openLog = opened.getNow(null);
     if (current != null) {
@@ -409,7 +417,7 @@ public final class Driver implements AutoCloseable {
   }
 
   private void append(ReplicatedLog openLog, Leading current) {
-    LogEntry entry = current.proposals().next();
+    LogEntry entry = current.proposals().next(core.state().level());
     long started = System.nanoTime();
     var _ =
         openLog

@@ -2,7 +2,6 @@ package dev.mayfly.scheduler.server.loop;
 
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
-import dev.mayfly.scheduler.core.SchedulerCore;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -41,8 +40,8 @@ final class Proposals {
   }
 
   /** Takes the oldest records. The entry is in flight until {@link #appended}. */
-  LogEntry next() {
-    LogEntry.Builder entry = LogEntry.newBuilder().setFormatVersion(SchedulerCore.LOG_FORMAT);
+  LogEntry next(int level) {
+    LogEntry.Builder entry = LogEntry.newBuilder().setFormatVersion(level);
     long bytes = 0;
     do {
       LogRecord record = waiting.remove();

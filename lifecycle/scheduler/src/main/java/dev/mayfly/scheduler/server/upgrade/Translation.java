@@ -55,7 +55,11 @@ final class Translation {
       throw DeclinedException.needsSnapshot("it has recovered from a loss since its last snapshot");
     }
     switch (record.getChangeCase()) {
-      case RESERVE -> reserve(record, record.getReserve());
+      case RESERVE ->
+          reserve(
+              record.toBuilder()
+                  .setReserve(record.getReserve().toBuilder().setPlanFormat(LEVEL))
+                  .build());
       case SEAL -> seal(record, record.getSeal());
       case PUBLISH -> {
         String id = record.getPublish().getJob();
@@ -68,7 +72,8 @@ final class Translation {
   }
 
   /** One that has no sequel led to no job that ran, and matters only if it shared a reservation. */
-  private void reserve(LogRecord record, ReserveJob request) throws DeclinedException {
+  private void reserve(LogRecord record) throws DeclinedException {
+    ReserveJob request = record.getReserve();
     if (sequels.showReserved(request.getJob())) {
       requireKnown(replay(record) == Outcome.DONE, request.getJob());
       if (!request.getRetry()) {

@@ -8,6 +8,7 @@ import dev.mayfly.proto.Redirect;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Writing;
 import dev.mayfly.protocol.Frames;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.protocol.Tickets;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.scheduler.core.Event;
@@ -109,8 +110,13 @@ final class WorkerConnection extends SimpleChannelInboundHandler<FromWorker> imp
     Optional<Tickets.Ticket> ticket = services.tickets().verify(hello.getTicket());
     if (hello.getProtocolVersion() != Frames.PROTOCOL_VERSION) {
       refuse(
-          "the worker speaks protocol %d and the scheduler %d; deploy the same version of both"
-              .formatted(hello.getProtocolVersion(), Frames.PROTOCOL_VERSION));
+          "the worker, from Mayfly %s, speaks protocol %d and the scheduler %d; deploy the same version of both"
+              .formatted(
+                  Release.parse(hello.getRelease())
+                      .map(Release::version)
+                      .orElse("0.4.0 or earlier"),
+                  hello.getProtocolVersion(),
+                  Frames.PROTOCOL_VERSION));
     } else if (ticket.isEmpty()) {
       refuse("the ticket was not signed by this cluster");
     } else if (hello.getSecret().size() != WorkerIds.SECRET_BYTES) {

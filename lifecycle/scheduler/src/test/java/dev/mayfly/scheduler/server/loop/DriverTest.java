@@ -39,7 +39,7 @@ class DriverTest {
   void anEntryThatTheCoreCannotApplyIsFatalAndNoSnapshotFollowsIt() {
     driver.listener().apply(1, LogEntry.newBuilder().setFormatVersion(99).build().toByteArray());
 
-    assertThat(fatal.join()).hasMessageContaining("format 99");
+    assertThat(fatal.join()).hasMessageContaining("level 99");
     assertThatThrownBy(() -> driver.listener().takeSnapshot(OutputStream.nullOutputStream()))
         .hasMessageContaining("stopped");
   }

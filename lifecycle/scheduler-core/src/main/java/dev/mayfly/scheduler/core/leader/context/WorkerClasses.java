@@ -4,7 +4,9 @@ import dev.mayfly.scheduler.core.FunctionSpec;
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,9 +16,15 @@ import java.util.TreeSet;
 /** The classes of worker that the functions give, and the one on which each task runs. */
 public final class WorkerClasses {
   private final NavigableSet<WorkerClass> all = new TreeSet<>();
+  private final Map<String, WorkerClass> byFunction = new HashMap<>();
 
   WorkerClasses(List<FunctionSpec> functions) {
-    functions.forEach(function -> all.add(function.workerClass()));
+    functions.forEach(function -> byFunction.put(function.name(), function.workerClass()));
+    all.addAll(byFunction.values());
+  }
+
+  public WorkerClass ofFunction(String name) {
+    return Objects.requireNonNull(byFunction.get(name));
   }
 
   /** The largest first. */
@@ -41,8 +49,14 @@ public final class WorkerClasses {
   /** No function gives it if another release planned the task's job. */
   public WorkerClass of(Task task) {
     int askedMb = task.stage().spec().getMemoryMb();
-    WorkerClass size = askedMb == 0 ? usual() : withAtLeast(askedMb);
-    return new WorkerClass(task.job().planFormat(), size.memoryMb());
+    int leastMb =
+        Collections.max(
+            List.of(
+                askedMb == 0 ? usual().memoryMb() : askedMb,
+                task.needsMemoryMb(),
+                task.stage().needsMemoryMb(),
+                ofWorker(task.headMemoryMb()).memoryMb()));
+    return new WorkerClass(task.job().planFormat(), withAtLeast(leastMb).memoryMb());
   }
 
   /** The smallest with so much memory, or else the largest. */

@@ -384,18 +384,20 @@ public final class ExecutorProxy implements Executor {
 
   /** Asks the log to end the lease without a checkpoint. */
   public void revoke(Ending ending, Failure failure, int charge) {
+    revoke(EndLease.newBuilder().setEnding(ending).setCharge(charge), failure);
+  }
+
+  /** The same, with what else the record is to say. */
+  public void revoke(EndLease.Builder end, Failure failure) {
     if (attempt == null || !attempt.enter(LiveAttempt.State.REVOKED, context.nowMs())) {
       return;
     }
     context.propose(
         LogRecord.newBuilder()
             .setEndLease(
-                EndLease.newBuilder()
-                    .setLease(attempt.lease.ref())
+                end.setLease(attempt.lease.ref())
                     .setWorker(id)
-                    .setEnding(ending)
                     .setFailure(failure.toBuilder().clearLease())
-                    .setCharge(charge)
                     .setUnbilledMs(presumedGoneMs())));
   }
 

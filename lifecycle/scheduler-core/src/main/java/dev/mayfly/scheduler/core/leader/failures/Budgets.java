@@ -38,6 +38,7 @@ public final class Budgets {
   private final LeaderContext context;
   private final Hosts hosts;
   private final Setbacks setbacks;
+  private final Outgrowing outgrowing;
 
   /** For each task, the whole lives that it has spent since a checkpoint last advanced it. */
   private final Map<Task, Long> wastedMs = new HashMap<>();
@@ -46,6 +47,7 @@ public final class Budgets {
     this.context = context;
     this.setbacks = setbacks;
     this.hosts = hosts;
+    outgrowing = new Outgrowing(context.classes);
   }
 
   /** A worker has dialled in from this host, which may be blamed from now on. */
@@ -56,6 +58,10 @@ public final class Budgets {
   /** Ends an attempt whose worker reported a failure. */
   public void reported(ExecutorProxy proxy, LiveAttempt attempt, Failure failure) {
     Lease lease = attempt.lease;
+    if (failure.getCause() == Failure.Cause.OUT_OF_MEMORY
+        && outgrowing.moveUp(proxy, lease.task(), Ending.FAILED, failure)) {
+      return;
+    }
     int charge =
         switch (failure.getCause()) {
           case RETURNED -> 0;
@@ -115,6 +121,10 @@ public final class Budgets {
     }
     Failure failure =
         Failure.newBuilder().setMessage(message).setPosition(attempt.headway.position()).build();
+    if (wasKilledForMemory(proxy, ending)
+        && outgrowing.moveUp(proxy, attempt.lease.task(), ending, failure)) {
+      return;
+    }
     int charge =
         switch (ending) {
           case INVALID -> tries(3);
@@ -127,7 +137,7 @@ public final class Budgets {
   /** A task can kill its worker, but so can a host, so a loss counts as far as it is explained. */
   private int lost(ExecutorProxy proxy, LiveAttempt attempt, Ending ending, Failure failure) {
     String report = ending == Ending.DIED ? String.valueOf(proxy.reportedEnd()) : "";
-    if (report.contains(KILLED_FOR_MEMORY)) {
+    if (wasKilledForMemory(proxy, ending)) {
       return tries(3);
     }
     if (OWN_END.matcher(report).find()) {
@@ -140,6 +150,10 @@ public final class Budgets {
             && hosts.othersThrive(attempt.lease)
             && !setbacks.soundTasksLoseWorkersLike(attempt.lease.task());
     return suspect ? tries(20) : 0;
+  }
+
+  private static boolean wasKilledForMemory(ExecutorProxy proxy, Ending ending) {
+    return ending == Ending.DIED && String.valueOf(proxy.reportedEnd()).contains(KILLED_FOR_MEMORY);
   }
 
   private int blame(Lease lease, int charge) {

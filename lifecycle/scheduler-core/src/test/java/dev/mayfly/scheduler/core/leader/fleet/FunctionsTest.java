@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.InvocationResult;
+import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -38,7 +39,7 @@ class FunctionsTest {
   private final Map<String, Integer> started = new HashMap<>();
   private final LeaderContext context =
       new LeaderContext(
-          new State(),
+          new State(SchedulerCore.LOG_FORMAT),
           Settings.DEFAULTS.withFunctions(List.of("a", "b", "c")),
           new Random(1),
           effect -> {

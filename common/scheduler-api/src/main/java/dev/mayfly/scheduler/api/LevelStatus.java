@@ -1,0 +1,17 @@
+package dev.mayfly.scheduler.api;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The level of the cluster's formats.
+ *
+ * @param highest the highest that the leader's release supports
+ * @param members each member's release by its URL, or "no answer"
+ * @param obstacles why the level can't be raised to {@code highest} now
+ */
+public record LevelStatus(
+    int level, int highest, Map<String, String> members, List<String> obstacles) {
+  /** Asks for a higher level. */
+  public record Raise(int level) {}
+}
