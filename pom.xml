@@ -33,6 +33,7 @@
     <module>dataflow/tables</module>
     <module>clients/client</module>
     <module>clients/statements</module>
+    <module>clients/gateway</module>
     <module>clients/cli</module>
     <module>clients/cluster</module>
     <module>clients/testkit</module>

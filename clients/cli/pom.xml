@@ -59,6 +59,19 @@
     </dependency>
     <dependency>
       <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-gateway</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-storage-server</artifactId>
       <version>${project.version}</version>
       <type>pom</type>

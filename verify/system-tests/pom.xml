@@ -69,6 +69,19 @@
     </dependency>
     <dependency>
       <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-gateway</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-storage-server</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
@@ -128,6 +141,19 @@
       <artifactId>mayfly-test-ports</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
+    </dependency>
+    <!-- Its JAR holds all that it needs. -->
+    <dependency>
+      <groupId>io.trino</groupId>
+      <artifactId>trino-jdbc</artifactId>
+      <version>484</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 </project>

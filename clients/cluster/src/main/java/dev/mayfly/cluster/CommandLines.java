@@ -1,5 +1,7 @@
 package dev.mayfly.cluster;
 
+import java.util.stream.Collectors;
+import java.net.URI;
 import dev.mayfly.cluster.Topology.Node;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
@@ -50,11 +52,14 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
   private Map<String, String> ownOptions(Node node) {
     String platform = topology.urls(Role.PLATFORM).getFirst().toString();
     Map<String, String> options = new LinkedHashMap<>();
-    options.put("dir", folder.resolve(node.name()).toString());
+    if (node.role() != Role.GATEWAY) {
+      options.put("dir", folder.resolve(node.name()).toString());
+    }
     options.putAll(
         switch (node.role()) {
           case STORAGE, PLATFORM -> Map.of("port", node.ports().getFirst().toString());
           case HOST -> Map.of("name", node.name(), "platform", platform);
+          case GATEWAY -> Map.of("port", node.ports().getFirst().toString(), "schedulers", topology.urls(Role.SCHEDULER).stream().map(URI::toString).collect(Collectors.joining(",")));
           case SCHEDULER ->
               Map.of(
                   "id", node.name(),

@@ -89,6 +89,11 @@ public record Ports(int base) {
     return base + 6 + scheduler;
   }
 
+  /** They count down from the block's end, towards the storage nodes'. */
+  int gateway(int number) {
+    return base + BLOCK - 1 - number;
+  }
+
   int storage(int node) {
     return base + 9 + node;
   }

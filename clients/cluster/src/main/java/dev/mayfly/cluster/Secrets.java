@@ -1,5 +1,7 @@
 package dev.mayfly.cluster;
 
+import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.protocol.Tickets;
 import dev.mayfly.client.PrivateFiles;
 import dev.mayfly.client.Profile;
 import dev.mayfly.storage.Credentials;
@@ -28,6 +30,7 @@ public final class Secrets {
   /** As long as one of AWS's. */
   private static final int ACCESS_KEY_LENGTH = 20;
 
+  private static final String CLUSTER_SECRET = "MAYFLY_CLUSTER_SECRET";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private Secrets() {}
@@ -51,7 +54,7 @@ public final class Secrets {
       secrets.put(Tls.KEYSTORE, Certificates.KEYSTORE);
     }
     secrets.putAll(client);
-    secrets.put("MAYFLY_CLUSTER_SECRET", random());
+    secrets.put(CLUSTER_SECRET, random());
     secrets.put("MAYFLY_PLATFORM_ACCESS_KEY", "mayfly");
     secrets.put("MAYFLY_PLATFORM_SECRET_KEY", random());
     Files.deleteIfExists(folder.resolve(Users.FILE));
@@ -101,7 +104,12 @@ public final class Secrets {
 
   /** Reads them, as environment variables. */
   public static Map<String, String> read(Path folder) throws IOException {
-    return PrivateFiles.readSettings(folder.resolve(FILE));
+    Map<String, String> secrets = PrivateFiles.readSettings(folder.resolve(FILE));
+    String cluster = secrets.get(CLUSTER_SECRET);
+    if (cluster != null && !cluster.isEmpty()) {
+      secrets.put(SignedIn.GATEWAY_VARIABLE, new Tickets(cluster).gatewaySecret());
+    }
+    return secrets;
   }
 
   /** 160 random bits, which is as long as MinIO lets a secret key be. */

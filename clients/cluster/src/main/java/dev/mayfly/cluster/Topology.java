@@ -66,7 +66,7 @@ record Topology(int format, Ports ports, boolean oneMinio, ClusterSpec spec) {
 
   List<Node> nodes() {
     List<Node> nodes = new ArrayList<>();
-    for (Role role : List.of(Role.SCHEDULER, Role.PLATFORM, Role.HOST, Role.STORAGE)) {
+    for (Role role : List.of(Role.SCHEDULER, Role.PLATFORM, Role.HOST, Role.STORAGE, Role.GATEWAY)) {
       nodes.addAll(nodes(role));
     }
     return nodes;
@@ -77,6 +77,7 @@ record Topology(int format, Ports ports, boolean oneMinio, ClusterSpec spec) {
         switch (role) {
           case SCHEDULER -> spec.schedulers();
           case PLATFORM -> 1;
+          case GATEWAY -> spec.gateways();
           case HOST -> spec.hosts();
           case STORAGE -> oneMinio ? 1 : spec.storageNodes();
         };
@@ -111,6 +112,7 @@ record Topology(int format, Ports ports, boolean oneMinio, ClusterSpec spec) {
           case SCHEDULER -> List.of(ports.api(number), ports.workers(number), ports.raft(number));
           case PLATFORM -> List.of(ports.platform());
           case HOST -> List.of();
+          case GATEWAY -> List.of(ports.gateway(number));
           case STORAGE -> List.of(ports.storage(number));
         };
     String host =

@@ -1,5 +1,6 @@
 package dev.mayfly.cli.operate;
 
+import dev.mayfly.client.Profile;
 import dev.mayfly.cli.Subcommand;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.Role;
@@ -37,6 +38,9 @@ public final class RoleCommand extends Subcommand {
     Path users = folder().resolve(Users.FILE);
     if (role == Role.SCHEDULER && !given("--users") && Files.exists(users)) {
       command.add("--users=" + users);
+    }
+    if (role == Role.GATEWAY && !given("--schedulers") && Files.exists(folder().resolve(Profile.FILE))) {
+      Profile.read(folder()).schedulers().forEach(url -> command.add("--schedulers=" + url));
     }
     command.addAll(options);
     if (role == Role.HOST && !given("--") && !given("--help")) {

@@ -56,6 +56,7 @@ final class Modules {
               "protocol",
               "scheduler-api",
               "manifest"),
+          module("gateway", "api", "client", "statements", "sql", "formats", "operators", "protocol", "scheduler-api", "manifest", "storage", "http"),
           module("cluster", "client", "protocol", "scheduler-api", "storage", "http"),
           module(
               "cli",

@@ -1,0 +1,36 @@
+package dev.mayfly.gateway;
+
+import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.MayflyClient;
+import java.util.Map;
+import java.util.List;
+import java.net.URI;
+import java.io.IOException;
+/**
+ * How a gateway and its planners reach the cluster.
+ *
+ * @param own a client with the gateways' secret alone, which is good only for housekeeping
+ */
+record Cluster(MayflyClient own, String secret) {
+  static Cluster connect(List<URI> schedulers, Map<String, String> environment) throws IOException {
+    String secret = environment.getOrDefault(SignedIn.GATEWAY_VARIABLE, "");
+    if (secret.isEmpty()) {
+      throw new IllegalArgumentException("the environment variable " + SignedIn.GATEWAY_VARIABLE + " is not set");
+    }
+    return new Cluster(MayflyClient.connect(new Profile(schedulers, secret, environment), WaitLimits.BRIEF, _ -> {}), secret);
+  }
+
+  MayflyClient actingFor(String token) {
+    MayflyClient client = own.actingFor(token, secret);
+    client.api().expectRestart();
+    return client;
+  }
+
+  /** Leaves out the secret. */
+  @Override
+  public String toString() {
+    return "Cluster";
+  }
+}

@@ -1,0 +1,172 @@
+package dev.mayfly.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.gateway.flow.User;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.http.BodySink;
+import dev.mayfly.http.RequestHandler;
+import dev.mayfly.http.Response;
+import dev.mayfly.http.Exchange;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.MayflyClient;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.Base64;
+import java.util.Map;
+import java.nio.ByteBuffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+/** Admits requests within a budget, finds out whose they are, and runs each on a virtual thread. */
+final class Reception implements RequestHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(Reception.class);
+
+  /** No more UTF-8 than this can be a statement that is within the limit. */
+  private static final int BODY_BYTES = 3 * ClientStatement.MOST_CHARACTERS;
+
+  private static final int BUDGET_BYTES = 128 << 20;
+  private static final int USER_BUDGET_BYTES = BUDGET_BYTES / 8;
+  private static final int REQUEST_BYTES = 32 << 10;
+  private static final Pattern CREDENTIALS = Pattern.compile("(?i)(Bearer|Basic) +(\\S+) *");
+
+  private final Cluster cluster;
+  private final Routes routes;
+  private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+  private final Map<String, Semaphore> userBudgets = new ConcurrentHashMap<>();
+
+  Reception(Cluster cluster, Routes routes) {
+    this.cluster = cluster;
+    this.routes = routes;
+  }
+
+  @Override
+  public BodySink begin(Exchange exchange) {
+    return new Arrival(exchange);
+  }
+
+  @Override
+  public void handle(Exchange exchange) {
+    throw new IllegalStateException("every request has a sink");
+  }
+
+  /** A body past the limit is read and dropped, since a client that is cut off would send it again. */
+  private final class Arrival implements BodySink {
+    private final Exchange exchange;
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private long length;
+    private int held;
+    private boolean overloaded;
+
+    Arrival(Exchange exchange) {
+      this.exchange = exchange;
+      hold(REQUEST_BYTES + exchange.headerNames().stream().flatMap(name -> exchange.headers(name).stream()).mapToInt(String::length).sum());
+    }
+
+    private void hold(int bytes) {
+      overloaded = overloaded || !budget.tryAcquire(bytes);
+      held += overloaded ? 0 : bytes;
+    }
+
+    @Override
+    public void write(ByteBuffer part) {
+      length += part.remaining();
+      if (length <= BODY_BYTES) {
+        byte[] bytes = new byte[part.remaining()];
+        part.get(bytes);
+        hold(bytes.length);
+        body.write(bytes, 0, overloaded ? 0 : bytes.length);
+      }
+    }
+
+    @Override
+    public void finish() {
+      Thread.startVirtualThread(() -> {
+            try {
+              exchange.respond(answer().withHeader("Cache-Control", "no-store").withHeader("X-Content-Type-Options", "nosniff"));
+            } finally {
+              abort();
+            }
+          });
+    }
+
+    @Override
+    public void abort() {
+      budget.release(held);
+    }
+
+    private Response answer() {
+      try {
+        if (overloaded) {
+          return unavailable("the gateway has too many requests open");
+        } else if (exchange.path().equals("/v1/info")) {
+          return Routes.info();
+        }
+        Optional<User> user = signIn(exchange);
+        return user.isPresent()
+            ? answer(user.get())
+            : Response.text(401, "Send a user's token, as the password or as 'Authorization: Bearer TOKEN'").withHeader("WWW-Authenticate", "Basic realm=\"Mayfly\"");
+      } catch (UnavailableException | RefusedException e) {
+        return unavailable(String.valueOf(e.getMessage()));
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        LOG.warn("a request failed", e);
+        return unavailable("the gateway failed at this request; its log says why");
+      }
+    }
+
+    private Response answer(User user) throws IOException, InterruptedException {
+      Semaphore own = userBudgets.computeIfAbsent(user.name(), _ -> new Semaphore(USER_BUDGET_BYTES));
+      if (!own.tryAcquire(held)) {
+        return unavailable(user.name() + " has too many requests open");
+      }
+      try {
+        return routes.answer(user, exchange, length > BODY_BYTES ? null : body.toByteArray());
+      } finally {
+        own.release(held);
+      }
+    }
+  }
+
+  /** A scheduler is asked each time, so that a removed user loses access at once. */
+  private Optional<User> signIn(Exchange exchange) throws IOException {
+    String token = token(Objects.requireNonNullElse(exchange.header("Authorization"), ""));
+    if (!token.matches("[!-~]{1,1000}")) {
+      return Optional.empty();
+    }
+    MayflyClient client = cluster.actingFor(token);
+    try {
+      return Optional.of(new User(token, client.api().me(), client.api()));
+    } catch (RefusedException e) {
+      if (e.refusal().reason() == Refusal.Reason.UNAUTHENTICATED) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private static String token(String authorization) {
+    Matcher credentials = CREDENTIALS.matcher(authorization);
+    if (!credentials.matches()) {
+      return "";
+    } else if (credentials.group(1).equalsIgnoreCase("Bearer")) {
+      return credentials.group(2);
+    }
+    try {
+      String pair = new String(Base64.getDecoder().decode(credentials.group(2)), UTF_8);
+      return pair.substring(pair.indexOf(':') + 1);
+    } catch (IllegalArgumentException notBase64) {
+      return "";
+    }
+  }
+
+  /** Clients repeat the request. It says nothing of the statement's outcome. */
+  private static Response unavailable(String problem) {
+    return Response.text(503, problem).withHeader("Retry-After", "1");
+  }
+}

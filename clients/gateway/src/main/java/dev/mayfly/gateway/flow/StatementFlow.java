@@ -1,0 +1,132 @@
+package dev.mayfly.gateway.flow;
+
+import dev.mayfly.gateway.protocol.StatementError;
+import dev.mayfly.gateway.protocol.ErrorName;
+import dev.mayfly.gateway.protocol.QueryResults;
+import dev.mayfly.gateway.protocol.StatementException;
+import dev.mayfly.gateway.protocol.Content;
+import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.gateway.planning.PlanAnswer;
+import dev.mayfly.gateway.planning.PlanRequest;
+import dev.mayfly.gateway.planning.Planners;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.RefusedException;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Objects;
+import java.time.Duration;
+import java.io.IOException;
+/**
+ * Takes a statement one step on from its cursor. Any step may be repeated, at any gateway and at
+ * several at once. An {@link IOException} leaves the outcome open, and the client asks again.
+ */
+public record StatementFlow(Cursors cursors, Planners planners, ResultPages pages) {
+  private static final Duration POLL = Duration.ofSeconds(1);
+  private static final int MOST_ROUNDS = 10;
+
+  /** Fills in a response, and returns the next cursor unless the statement has ended. */
+  public Optional<Cursor> advance(User user, Cursor cursor, QueryResults results) throws IOException, InterruptedException {
+    return switch (cursor) {
+      case Cursor.Planning planning -> plan(user, planning, results);
+      case Cursor.Running running -> follow(user, running, results);
+      case Cursor.Reading reading -> {
+        ResultPages.Page page = pages.read(reading);
+        results.content(page.content());
+        yield Optional.ofNullable(page.next());
+      }
+    };
+  }
+
+  /** Stops a statement, wherever it is being planned, unless it has been sealed. */
+  public void cancel(User user, Cursor cursor) throws IOException {
+    Optional<String> job =
+        switch (cursor) {
+          case Cursor.Planning planning -> SubmitKeys.close(user.api(), planning).map(JobStatus::id);
+          case Cursor.Running running -> Optional.of(running.job());
+          case Cursor.Reading _ -> Optional.empty();
+        };
+    if (job.isPresent()) {
+      SubmitKeys.cancelUnlessTooLate(user.api(), job.get());
+    }
+  }
+
+  private Optional<Cursor> plan(User user, Cursor.Planning cursor, QueryResults results) throws IOException, InterruptedException {
+    Optional<PlanAnswer> answer = planners.answer(user.name(), cursor.submitKey(),
+            () -> new PlanRequest(user.token(), user.signedIn(), cursors.statementOf(cursor), cursor.submitKey(), cursor.receivedAt(), cursor.output()));
+    if (answer.isEmpty()) {
+      return Optional.of(cursor);
+    }
+    return switch (answer.get()) {
+      case PlanAnswer.Done(Content content) -> {
+        results.content(content);
+        yield Optional.empty();
+      }
+      case PlanAnswer.Started started -> Optional.of(new Cursor.Running(cursor, started.job(), started.updateType()));
+      case PlanAnswer.Failed(StatementError error) -> Optional.of(failUnlessStarted(user, cursor, error));
+      case PlanAnswer.Queued _ -> {
+        Thread.sleep(POLL);
+        yield Optional.of(cursor);
+      }
+      case PlanAnswer.Unavailable(String problem) -> throw new UnavailableException(problem);
+    };
+  }
+
+  /** A planner may have submitted just before it died, and another gateway's may be about to. */
+  private Cursor failUnlessStarted(User user, Cursor.Planning cursor, StatementError error) throws IOException {
+    ClientStatement statement = cursors.statementOf(cursor);
+    if (error.name() == ErrorName.SYNTAX_ERROR || !statement.mayWrite()) {
+      throw new StatementException(error);
+    }
+    JobStatus job = SubmitKeys.close(user.api(), cursor).orElseThrow(() -> new StatementException(error));
+    return new Cursor.Running(cursor, job.id(), job.output().equals(cursor.output()) ? null : statement.firstWord());
+  }
+
+  private Optional<Cursor> follow(User user, Cursor.Running cursor, QueryResults results) throws IOException, InterruptedException {
+    JobStatus job = status(user, cursor.job());
+    CommitStatus commit = job.commit();
+    CommitStatus.Outcome outcome = commit == null ? null : commit.outcome();
+    results.progress(job);
+    if (!job.state().ended()) {
+      return Optional.of(cursor);
+    } else if (outcome == CommitStatus.Outcome.CONFLICT && cursor.origin().round() < MOST_ROUNDS) {
+      return Optional.of(cursor.origin().after(job));
+    } else if (job.state() != JobState.SUCCEEDED) {
+      throw failureOf(job, outcome);
+    } else if (cursor.updateType() == null) {
+      return advance(user, new Cursor.Reading(cursor.id(), Objects.requireNonNull(job.manifest()), 0, 0), results);
+    }
+    results.content(Content.ofChange(cursor.updateType(), commit == null ? null : commit.rows(), outcome == CommitStatus.Outcome.REPEAT));
+    return Optional.empty();
+  }
+
+  private static JobStatus status(User user, String job) throws IOException {
+    try {
+      return user.api().status(job, POLL);
+    } catch (RefusedException e) {
+      if (e.refusal().reason() == Refusal.Reason.NOT_FOUND) {
+        throw SubmitKeys.forgotten();
+      }
+      throw e;
+    }
+  }
+
+  private static StatementException failureOf(JobStatus job, CommitStatus.@Nullable Outcome outcome) {
+    JobStatus.Failure failure = job.failure();
+    if (failure == null) {
+      return ErrorName.USER_CANCELED.because("Query was canceled by " + job.cancelledBy());
+    }
+    ErrorName name =
+        switch (outcome) {
+          case CONFLICT -> ErrorName.TRANSACTION_CONFLICT;
+          case DENIED -> ErrorName.PERMISSION_DENIED;
+          case KEY_SPENT -> ErrorName.ALREADY_EXISTS;
+          case null, default -> ErrorName.GENERIC_USER_ERROR;
+        };
+    return name.because(failure.message());
+  }
+}

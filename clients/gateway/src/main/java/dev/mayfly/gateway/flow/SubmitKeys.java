@@ -1,0 +1,66 @@
+package dev.mayfly.gateway.flow;
+
+import dev.mayfly.gateway.protocol.ErrorName;
+import dev.mayfly.gateway.protocol.StatementException;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.RefusedException;
+import java.util.Optional;
+import java.io.IOException;
+/** Settles through the log whether a statement has a job. */
+final class SubmitKeys {
+  private static final int MOST_LOOKS = 10;
+
+  private SubmitKeys() {}
+
+  /**
+   * Returns the job that was submitted under a cursor's key. If there is none, there never will be:
+   * the key then stands for a reservation that was cancelled.
+   */
+  static Optional<JobStatus> close(SchedulerApi api, Cursor.Planning cursor) throws IOException {
+    for (int look = 0; look < MOST_LOOKS; look++) {
+      JobStatus job = api.key(cursor.submitKey()).job();
+      if (job == null || job.state() == JobState.ABANDONED) {
+        reserve(api, cursor);
+      } else if (job.state() == JobState.RESERVED) {
+        cancelUnlessTooLate(api, job.id());
+      } else {
+        return job.submittedAt() == 0 ? Optional.empty() : Optional.of(job);
+      }
+    }
+    throw new UnavailableException("it is not yet known whether the statement has started");
+  }
+
+  private static void reserve(SchedulerApi api, Cursor.Planning cursor) throws IOException {
+    try {
+      var _ = api.reserve(new ReserveRequest(cursor.submitKey(), "refused", cursor.receivedAt(), cursor.output(), false));
+    } catch (RefusedException e) {
+      if (e.refusal().reason() == Refusal.Reason.EXPIRED) {
+        throw forgotten();
+      }
+      ignoreConflict(e);
+    }
+  }
+
+  static void cancelUnlessTooLate(SchedulerApi api, String job) throws IOException {
+    try {
+      var _ = api.cancel(job);
+    } catch (RefusedException e) {
+      ignoreConflict(e);
+    }
+  }
+
+  private static void ignoreConflict(RefusedException refused) throws RefusedException {
+    if (refused.refusal().reason() != Refusal.Reason.CONFLICT) {
+      throw refused;
+    }
+  }
+
+  static StatementException forgotten() {
+    return ErrorName.ABANDONED_QUERY.because("The statement is older than the history of jobs, so it is not known whether it took effect");
+  }
+}

@@ -1,0 +1,2 @@
+/** A statement's steps from its first request to its last page. */
+package dev.mayfly.gateway.flow;

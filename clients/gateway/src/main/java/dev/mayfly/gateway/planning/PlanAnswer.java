@@ -1,0 +1,25 @@
+package dev.mayfly.gateway.planning;
+
+import dev.mayfly.gateway.protocol.StatementError;
+import dev.mayfly.gateway.protocol.Content;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** What came of giving a statement to a planner. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface PlanAnswer {
+  /** It needed no job. */
+  record Done(Content content) implements PlanAnswer {}
+
+  /** Its job is durable. A query has no update type. */
+  record Started(String job, @Nullable String updateType) implements PlanAnswer {}
+
+  /** This planner has given it up, which does not show that no job was started. */
+  record Failed(StatementError error) implements PlanAnswer {}
+
+  /** The cluster has no room for it yet. */
+  record Queued() implements PlanAnswer {}
+
+  /** No leader answered. */
+  record Unavailable(String problem) implements PlanAnswer {}
+}

@@ -1,0 +1,18 @@
+package dev.mayfly.gateway.planning;
+
+import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.scheduler.api.SignedIn;
+/**
+ * One try of a statement, as a planner is given it.
+ *
+ * @param submitKey the same at every gateway, so that the try starts at most one job
+ * @param receivedAt when the statement was first sent
+ * @param output where a query publishes its rows
+ */
+public record PlanRequest(String token, SignedIn user, ClientStatement statement, String submitKey, long receivedAt, String output) {
+  /** Leaves out the token. */
+  @Override
+  public String toString() {
+    return submitKey;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.mayfly.gateway.planning;
+
+import dev.mayfly.client.Parallel;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.Optional;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.List;
+import java.time.Duration;
+import java.io.IOException;
+/**
+ * A gateway's planners. One user gets at most half of them at once. It keeps no queue: a statement
+ * that finds none free waits with its client, which asks again. Thread-safe.
+ */
+public final class Planners {
+  private static final Duration WAIT = Duration.ofSeconds(1);
+  private static final Duration KEEP_ANSWER = Duration.ofSeconds(30);
+
+  private final List<String> command;
+  private final int count;
+  private final Duration limit;
+  private final Semaphore free;
+  private final Map<String, Semaphore> shares = new ConcurrentHashMap<>();
+
+  /** By submit key. It only saves work, since planning a try twice starts one job. */
+  private final Map<String, CompletableFuture<PlanAnswer>> underWay = new ConcurrentHashMap<>();
+
+  /** The last one used comes first, since its code is the best compiled. */
+  private final Deque<PlannerProcess> idle = new ArrayDeque<>();
+
+  private int busy;
+
+  /** Starts no process until the first statement comes. */
+  public Planners(List<String> command, int count, Duration limit) {
+    this.command = List.copyOf(command);
+    this.count = count;
+    this.limit = limit;
+    free = new Semaphore(count, true);
+  }
+
+  /** Begins a try unless it is under way here, and waits a moment for its answer. */
+  public Optional<PlanAnswer> answer(String user, String submitKey, Parallel.Call<PlanRequest> request) throws IOException, InterruptedException {
+    CompletableFuture<PlanAnswer> answer = underWay.get(submitKey);
+    if (answer == null) {
+      Semaphore share = shares.computeIfAbsent(user, _ -> new Semaphore(Math.max(1, count / 2), true));
+      if (!share.tryAcquire(WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
+        return Optional.empty();
+      }
+      if (!free.tryAcquire(WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
+        share.release();
+        return Optional.empty();
+      }
+      answer = begin(submitKey, request, share);
+    }
+    try {
+      return Optional.of(answer.get(WAIT.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (TimeoutException e) {
+      answer = null;
+      return Optional.empty();
+    } catch (ExecutionException e) {
+      throw Parallel.rethrown(e);
+    } finally {
+      underWay.remove(submitKey, answer);
+    }
+  }
+
+  private CompletableFuture<PlanAnswer> begin(String submitKey, Parallel.Call<PlanRequest> request, Semaphore share) {
+    var answer = new CompletableFuture<PlanAnswer>();
+    underWay.put(submitKey, answer);
+    Thread.startVirtualThread(() -> {
+          try {
+            answer.complete(plan(request.run()));
+          } catch (IOException | RuntimeException e) {
+            answer.completeExceptionally(e);
+          } finally {
+            free.release();
+            share.release();
+            CompletableFuture.delayedExecutor(KEEP_ANSWER.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> underWay.computeIfPresent(submitKey, (_, kept) -> kept.isDone() ? null : kept));
+          }
+        });
+    return answer;
+  }
+
+  private PlanAnswer plan(PlanRequest request) throws IOException {
+    PlannerProcess planner = take();
+    try {
+      return planner.plan(request, limit);
+    } finally {
+      giveBack(planner);
+    }
+  }
+
+  /** Also starts a spare, so that the next user finds one that has warmed up. */
+  private synchronized PlannerProcess take() throws IOException {
+    idle.removeIf(planner -> !planner.isAlive());
+    while (idle.size() < Math.min(2, count - busy)) {
+      idle.addLast(new PlannerProcess(command));
+    }
+    busy++;
+    return idle.removeFirst();
+  }
+
+  private synchronized void giveBack(PlannerProcess planner) {
+    busy--;
+    idle.addFirst(planner);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.mayfly.gateway.protocol;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.List;
+/**
+ * What a statement gives its client in one response.
+ *
+ * @param rows as {@link TrinoRows} writes them
+ * @param updateType the kind of a statement that is no query, such as {@code INSERT}
+ * @param headers the changes that the client is to make to its session
+ */
+public record Content(List<ResultColumn> columns, @Nullable String rows, @Nullable String updateType, @Nullable Long updateCount, Map<String, String> headers, List<String> warnings) {
+
+  public static Content ofRows(List<ResultColumn> columns, String rows) {
+    return new Content(columns, rows, null, null, Map.of(), List.of());
+  }
+
+  /** Of a change, with its count of rows unless it changed only definitions. */
+  public static Content ofChange(String type, @Nullable Long count, boolean repeat) {
+    Content content = count == null
+        ? ofSession(type, Map.of())
+        : new Content(List.of(new ResultColumn("rows", "BIGINT")), "[[" + count + "]]", type, count, Map.of(), List.of());
+    return repeat ? content.warning("This statement had already committed under its key, so nothing was changed now") : content;
+  }
+
+  public static Content ofSession(String type, Map<String, String> headers) {
+    return new Content(List.of(), null, type, null, headers, List.of());
+  }
+
+  /** The same, with a warning. */
+  public Content warning(String text) {
+    return new Content(columns, rows, updateType, updateCount, headers, List.of(text));
+  }
+}

@@ -1,0 +1,88 @@
+package dev.mayfly.gateway.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import java.util.List;
+import java.io.ByteArrayOutputStream;
+/** Collects a page of rows: turns the engine's JSON Lines into the arrays that Trino's clients read. */
+public final class TrinoRows {
+  private final List<Type> types;
+  private final ByteArrayOutputStream page = new ByteArrayOutputStream();
+  private final JsonGenerator out = Json.MAPPER.createGenerator(page);
+
+  public TrinoRows(List<ResultColumn> columns) {
+    types = columns.stream().map(column -> Type.parse(column.type())).toList();
+    out.writeStartArray();
+  }
+
+  /** Adds whole lines, each of which has every column, in order. */
+  public TrinoRows add(byte[] lines, int from, int to) {
+    try (JsonParser in = Json.MAPPER.createParser(lines, from, to - from)) {
+      while (in.nextToken() != null) {
+        copyFields(in, types);
+      }
+    }
+    return this;
+  }
+
+  /** Returns the page as JSON. */
+  public String finish() {
+    out.writeEndArray();
+    out.close();
+    return page.toString(UTF_8);
+  }
+
+  private static String withFraction(String time) {
+    return time.contains(".") ? time : time + "." + "0".repeat(TrinoTypes.TIMESTAMP_DIGITS);
+  }
+
+  private void copyFields(JsonParser in, List<Type> fields) {
+    out.writeStartArray();
+    for (Type field : fields) {
+      in.nextValue();
+      copy(in, field);
+    }
+    in.nextToken();
+    out.writeEndArray();
+  }
+
+  private void copy(JsonParser in, Type type) {
+    JsonToken token = in.currentToken();
+    if (token == JsonToken.VALUE_NULL) {
+      out.writeNull();
+      return;
+    }
+    switch (type.kind()) {
+      case ROW -> copyFields(in, type.fields().stream().map(Schema.Column::type).toList());
+      case ARRAY -> {
+        out.writeStartArray();
+        while (in.nextToken() != JsonToken.END_ARRAY) {
+          copy(in, type.field(0));
+        }
+        out.writeEndArray();
+      }
+      case MAP -> {
+        out.writeStartObject();
+        while (in.nextToken() != JsonToken.END_OBJECT) {
+          out.writeName(type.field(0).equals(Type.TIMESTAMP) ? withFraction(in.currentName()) : in.currentName());
+          in.nextToken();
+          copy(in, type.field(1));
+        }
+        out.writeEndObject();
+      }
+      case DECIMAL -> out.writeString(in.getString());
+      case TIMESTAMP -> out.writeString(withFraction(in.getString()));
+      default -> {
+        if (token.isNumeric()) {
+          out.writeNumber(in.getStringCharacters(), in.getStringOffset(), in.getStringLength());
+        } else {
+          out.copyCurrentEvent(in);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.mayfly.gateway.session;
+
+import dev.mayfly.gateway.protocol.ErrorName;
+import dev.mayfly.sql.script.Tokens.Token;
+import dev.mayfly.sql.script.Tokens;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.List;
+/**
+ * Puts values in the places of a statement's question marks. Both are read as tokens, so a value
+ * can't end a quote or start a comment, and a question mark inside either is left alone.
+ */
+final class Parameters {
+  /** The words of a constant, apart from a type's name before a quote or after {@code AS}. */
+  private static final Pattern CONSTANT_WORD = Pattern.compile("(?i)NULL|TRUE|FALSE|ARRAY|MAP|ROW|CAST|NAN|INFINITY|YEAR|MONTH|DAY|HOUR|MINUTE|SECOND|TO");
+
+  private static final Pattern BEFORE_COUNT = Pattern.compile("(?i)LIMIT|OFFSET|FIRST|NEXT");
+  private static final Pattern COUNT = Pattern.compile("(?i)\\((?:(?:BIG|SMALL|TINY)INT|INTEGER) '(\\d+)'\\)");
+
+  private Parameters() {}
+
+  /** Reads the values after {@code USING}, if that comes next. */
+  static List<String> read(Tokens tokens, String text) {
+    return tokens.skip("USING") ? tokens.list(() -> constant(tokens, text)) : List.of();
+  }
+
+  private static String constant(Tokens tokens, String text) {
+    Token first = tokens.peek();
+    int depth = 0;
+    int typeDepth = Integer.MAX_VALUE;
+    while (depth > 0 || !(tokens.atEnd() || tokens.peek().is(",") || tokens.peek().is(";"))) {
+      Token token = tokens.peek();
+      depth += token.is("(") || token.is("[") ? 1 : token.is(")") || token.is("]") ? -1 : 0;
+      typeDepth = token.is("AS") && depth > 0 ? depth : depth < typeDepth ? Integer.MAX_VALUE : typeDepth;
+      if (tokens.atEnd() || depth < 0 || token.is("?") || token.is(";")) {
+        throw tokens.expected("a value");
+      } else if (token.isName() && depth < typeDepth && !tokens.peek(1).isString() && !CONSTANT_WORD.matcher(token.text()).matches()) {
+        throw ErrorName.EXPRESSION_NOT_CONSTANT.because("A parameter must be a literal, unlike " + token.text());
+      }
+      tokens.take();
+    }
+    if (tokens.peek().equals(first)) {
+      throw tokens.expected("a value");
+    }
+    String value = text.substring(first.offset(), tokens.peek(-1).end());
+    return tokens.peek(-1).equals(first) ? value : "(" + value + ")";
+  }
+
+  static int count(String statement) {
+    int count = 0;
+    for (var tokens = new Tokens(statement, Map.of()); !tokens.atEnd(); ) {
+      count += tokens.take().is("?") ? 1 : 0;
+    }
+    return count;
+  }
+
+  static String bind(String statement, List<String> values) {
+    if (count(statement) != values.size()) {
+      throw ErrorName.INVALID_PARAMETER_USAGE.because("Incorrect number of parameters: expected %s but found %s".formatted(count(statement), values.size()));
+    }
+    var remaining = values.iterator();
+    return replace(statement, isCount -> isCount ? asCount(remaining.next()) : remaining.next());
+  }
+
+  /** The statement with values that serve to find its columns. */
+  static String bindUnknown(String statement) {
+    return replace(statement, isCount -> isCount ? "1" : "NULL");
+  }
+
+  private static String replace(String statement, Function<Boolean, String> nextValue) {
+    var bound = new StringBuilder();
+    int copied = 0;
+    for (var tokens = new Tokens(statement, Map.of()); !tokens.atEnd(); tokens.take()) {
+      if (tokens.peek().is("?")) {
+        bound.append(statement, copied, tokens.peek().offset()).append(' ');
+        bound.append(nextValue.apply(BEFORE_COUNT.matcher(tokens.peek(-1).text()).matches())).append(' ');
+        copied = tokens.peek().end();
+      }
+    }
+    return bound.append(statement, copied, statement.length()).toString();
+  }
+
+  /** A count of rows is written in digits, and JDBC sends each number with its type. */
+  private static String asCount(String value) {
+    Matcher typed = COUNT.matcher(value);
+    return typed.matches() ? typed.group(1) : value;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.mayfly.gateway.flow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.mayfly.gateway.protocol.Json;
+import dev.mayfly.protocol.Hashes;
+import dev.mayfly.manifest.Manifest;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Random;
+import dev.mayfly.storage.MemoryStore;
+
+class ResultPagesTest {
+  private static final int BLOCK = 1 << 20;
+
+  private final MemoryStore store = new MemoryStore();
+  private final List<Manifest.DataFile> files = new ArrayList<>();
+  private final List<String> written = new ArrayList<>();
+
+  private byte[] addFile(IntStream lengths) throws IOException {
+    var text = new StringBuilder();
+    lengths.forEach(length -> {
+      written.add(written.size() + "x".repeat(length));
+      text.append("{\"0:s\":\"").append(written.getLast()).append("\"}\n");
+    });
+    byte[] bytes = text.toString().getBytes(UTF_8);
+    List<Long> blocks = IntStream.range(0, Math.ceilDiv(bytes.length, BLOCK))
+        .mapToObj(at -> Hashes.crc32c(Arrays.copyOfRange(bytes, at * BLOCK, Math.min(bytes.length, (at + 1) * BLOCK)))).toList();
+    store.put("file-" + files.size(), bytes);
+    files.add(new Manifest.DataFile("file-" + files.size(), bytes.length, 0, Hashes.crc32c(bytes), blocks.size() > 1 ? blocks : List.of()));
+    return bytes;
+  }
+
+  private List<String> readAll() throws Exception {
+    store.put("manifest", new Manifest(1, "path", 1, "job", "ana", 0, "jsonl", List.of(new Manifest.Column("0:s", "VARCHAR")), files).toBytes());
+    List<String> read = new ArrayList<>();
+    for (var at = new Cursor.Reading("id", "manifest", 0, 0); at != null; ) {
+      ResultPages.Page page = new ResultPages(store).read(at);
+      Json.MAPPER.readTree(page.content().rows()).forEach(row -> read.add(row.get(0).asString()));
+      at = page.next();
+    }
+    return read;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void everyRowComesOnceAndInOrder(long seed) throws Exception {
+    var random = new Random(seed);
+    for (int file = 0; file < 80; file++) {
+      addFile(file % 37 == 5 ? random.ints(4, 0, 5 * BLOCK) : random.ints(random.nextInt(4), 0, 100));
+    }
+
+    assertThat(readAll().equals(written)).isTrue();
+  }
+
+  @Test
+  void aResultMayHaveNoFiles() throws Exception {
+    assertThat(readAll()).isEmpty();
+  }
+
+  @Test
+  void aDamagedBlockIsAnError() throws Exception {
+    byte[] bytes = addFile(IntStream.generate(() -> BLOCK / 2).limit(12)).clone();
+    bytes[5 * BLOCK] ^= 1;
+    store.put("file-0", bytes);
+
+    assertThatThrownBy(this::readAll).hasMessageContaining("damaged");
+  }
+
+  @Test
+  void aRowPastTheLimitIsAnError() throws Exception {
+    addFile(IntStream.of(18 * BLOCK));
+
+    assertThatThrownBy(this::readAll).hasMessageContaining("over 16 MiB");
+  }
+}

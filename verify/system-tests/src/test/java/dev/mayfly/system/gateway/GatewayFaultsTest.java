@@ -1,0 +1,135 @@
+package dev.mayfly.system.gateway;
+
+import static dev.mayfly.system.gateway.RawClient.errorOf;
+import java.util.concurrent.atomic.AtomicInteger;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.mayfly.system.gateway.Analyst.rows;
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.JobState;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A gateway holds no promise. */
+class GatewayFaultsTest {
+  private static final String THOUSAND = IntStream.range(0, 1000).mapToObj(Integer::toString).collect(Collectors.joining(",", "(VALUES ", ")"));
+
+  private static TestCluster cluster;
+  private static Analyst ana;
+  private static RawClient raw;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    cluster = TestCluster.start(dir, spec -> spec.gateways(2).schedulers(3));
+    ana = Analyst.untrusted(cluster, "ana");
+    raw = RawClient.of(cluster, ana.token());
+    new Analyst(cluster, "admin", cluster.nodes().profile().token()).run("CREATE SCHEMA s AUTHORIZATION ana");
+    ana.run("CREATE TABLE s.thousand AS SELECT * FROM " + THOUSAND + " t (n)");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    raw.close();
+    cluster.close();
+  }
+
+  private static List<JobStatus> jobsNamed(String part) throws Exception {
+    return cluster.client().api().jobs().stream().filter(job -> job.name().contains(part)).toList();
+  }
+
+  @Test
+  void everyRequestMayBeRepeatedAtEitherGateway() throws Exception {
+    ana.run("CREATE TABLE s.once (n integer)");
+    String insert = "INSERT INTO s.once SELECT * FROM " + THOUSAND;
+    raw.post(1, insert);
+    JsonNode first = raw.post(1, insert);
+
+    var twin = CompletableFuture.supplyAsync(() -> raw.finish(first, 2));
+    List<List<JsonNode>> runs = List.of(raw.finish(first, 1), twin.join(), raw.finish(first, 1, 2));
+
+    assertThat(runs).allSatisfy(run -> assertThat(run.getLast().path("updateCount").asInt(0)).as("%s", run).isEqualTo(1000));
+    assertThat(ana.query("SELECT count(*) FROM s.once")).containsExactly("1000");
+  }
+
+  @Test
+  void aWriteThatWasReportedAsFailedNeverRunsLater() throws Exception {
+    JsonNode first = raw.post(1, "INSERT INTO s.late VALUES 1");
+    assertThat(errorOf(raw.finish(first, 1))).isEqualTo("TABLE_NOT_FOUND");
+    ana.run("CREATE TABLE s.late (n integer)");
+
+    // As a gateway would that was paused with a copy of the first GET.
+    assertThat(errorOf(raw.finish(first, 2))).isNotEmpty();
+
+    assertThat(ana.query("SELECT count(*) FROM s.late")).containsExactly("0");
+  }
+
+  @Test
+  void pagesComeInOrderFromAnyGatewayAndOnlyToTheirUser() throws Exception {
+    List<JsonNode> responses = raw.finish(raw.post(1, "SELECT a.n * 1000 + b.n AS n, '" + "x".repeat(50) + "' AS n FROM s.thousand a, s.thousand b WHERE a.n < 200 ORDER BY 1"), 1, 2);
+
+    List<JsonNode> pages = responses.stream().filter(each -> each.has("data")).toList();
+    assertThat(pages).hasSizeGreaterThan(2);
+    assertThat(pages.stream().flatMap(page -> page.get("data").valueStream()).mapToInt(row -> row.get(0).asInt()).toArray()).isEqualTo(IntStream.range(0, 200_000).toArray());
+    RawClient admin = raw.as(cluster.nodes().profile().token());
+    for (JsonNode response : List.of(responses.getFirst(), pages.getFirst())) {
+      assertThat(admin.send(1, "GET", RawClient.nextPath(response), "").statusCode()).isEqualTo(404);
+      assertThat(raw.as("nobody").send(1, "GET", RawClient.nextPath(response), "").statusCode()).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void jdbcLosesAndDoublesNothingThroughKilledGatewaysAndAKilledLeader() throws Exception {
+    ana.run("CREATE TABLE s.log (n integer)");
+    var acknowledged = new AtomicInteger();
+    var stop = new CompletableFuture<Void>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> writer = threads.submit(() -> {
+        while (!stop.isDone()) {
+          assertThat(ana.run("INSERT INTO s.log VALUES " + acknowledged.get())).isOne();
+          acknowledged.incrementAndGet();
+        }
+        return null;
+      });
+      try {
+        for (String victim : List.of("gateway-1", cluster.nodes().leader(), "gateway-1")) {
+          int before = acknowledged.get();
+          Eventually.until("an insert is running", () -> writer.isDone() || (acknowledged.get() > before && jobsNamed("s.log").stream().anyMatch(job -> !job.state().ended())));
+          cluster.crashAndRestart(victim);
+        }
+      } finally {
+        stop.complete(null);
+      }
+      Eventually.get("the writer ends", writer);
+    }
+
+    assertThat(ana.query("SELECT n FROM s.log ORDER BY n")).hasSizeGreaterThan(3).isEqualTo(IntStream.range(0, acknowledged.get()).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
+  void jdbcCancelsARunningQuery() throws Exception {
+    try (Connection connection = ana.connect(); Statement statement = connection.createStatement(); var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> query = threads.submit(() -> rows(statement.executeQuery("SELECT max(a.n + b.n + c.n + d.n) AS endless FROM s.thousand a, s.thousand b, s.thousand c, s.thousand d")));
+      Eventually.until("it runs", () -> query.isDone() || !jobsNamed("endless").isEmpty());
+
+      statement.cancel();
+
+      assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
+      assertThat(cluster.client().await(jobsNamed("endless").getFirst().id()).state()).isEqualTo(JobState.CANCELLED);
+    }
+  }
+}

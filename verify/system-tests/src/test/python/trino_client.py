@@ -1,0 +1,31 @@
+"""A session of Trino's Python client, which TrinoClientsTest runs: URL CERTIFICATE."""
+
+import os
+import sys
+from datetime import date, datetime
+from decimal import Decimal
+
+import pytest
+import trino
+
+
+def cursor(auth: trino.auth.Authentication) -> trino.dbapi.Cursor:
+    url, certificate = sys.argv[1:]
+    return trino.dbapi.connect(url, auth=auth, verify=certificate, catalog="mayfly", schema="sales").cursor()
+
+
+ana = cursor(trino.auth.JWTAuthentication(os.environ["ANA"]))
+bo = cursor(trino.auth.BasicAuthentication("bo", os.environ["BO"]))
+row = [-1, "it's ? --", 0.5, Decimal("1.25"), date(2027, 1, 4), datetime(2027, 1, 4, 5, 6, 7, 8), None, ["a", "b"]]
+
+ana.execute(
+    "CREATE TABLE py (n bigint, s varchar, d double, m decimal(5,2), day date, t timestamp(6), "
+    "b boolean, tags array(varchar))"
+)
+assert ana.execute("INSERT INTO py VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row).fetchall() == [[1]]
+assert ana.rowcount == 1
+assert ana.execute("SELECT * FROM py WHERE 0-? = 1", [-1]).fetchall() == [row]
+assert ana.execute("SELECT n FROM py WHERE n > 0").fetchall() == []
+with pytest.raises(trino.exceptions.TrinoUserError) as denied:
+    bo.execute("SELECT * FROM py")
+assert denied.value.error_name == "PERMISSION_DENIED"
