@@ -22,6 +22,9 @@ public record Profile(List<URI> schedulers, String token, Map<String, String> en
   /** The profile's name in a cluster folder. */
   public static final String FILE = "client.properties";
 
+  /** The setting that lists the gateways' URLs. */
+  public static final String GATEWAYS = "gateways";
+
   private static final String SCHEDULERS = "schedulers";
   private static final String TOKEN = "token";
 
@@ -83,10 +86,21 @@ public record Profile(List<URI> schedulers, String token, Map<String, String> en
     return new Profile(schedulers, other, environment);
   }
 
-  /** The same, with nothing of the bucket. */
-  public Profile withoutStorage() {
+  /** Whether it says anything of the bucket. That of a user who is not trusted does not. */
+  public boolean hasStorage() {
+    return environment.keySet().stream().anyMatch(name -> name.startsWith(StorageSettings.PREFIX));
+  }
+
+  /** The gateways that run its SQL if it has no storage. */
+  public List<URI> gateways() {
+    return Arrays.stream(environment.getOrDefault(GATEWAYS, "").split(",", -1)).filter(url -> !url.isBlank()).map(url -> URI.create(url.strip())).toList();
+  }
+
+  /** The same, with these gateways in place of the bucket. */
+  public Profile through(List<String> gateways) {
     Map<String, String> rest = new HashMap<>(environment);
     rest.keySet().removeIf(name -> name.startsWith(StorageSettings.PREFIX));
+    rest.put(GATEWAYS, String.join(",", gateways));
     return new Profile(schedulers, token, rest);
   }
 

@@ -30,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
  * a path that lasts only until it has been read.
  */
 public final class PrintedResult {
-  private static final int MOST_ROWS = 10_000;
+  static final int MOST_ROWS = 10_000;
   private static final int MOST_BYTES = 16_000_000;
 
   /** How the rows are shown. A table is made from JSON Lines. */

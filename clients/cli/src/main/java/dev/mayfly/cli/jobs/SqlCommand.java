@@ -1,5 +1,7 @@
 package dev.mayfly.cli.jobs;
 
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.client.http.GatewayClient;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
@@ -60,8 +62,8 @@ public final class SqlCommand extends SubmittingCommand {
   @Option(
       names = "--dialect",
       paramLabel = "DIALECT",
-      description = "mayfly (the default) or trino.")
-  private String dialect = "mayfly";
+      description = "mayfly (the default) or trino, which is all that a gateway reads.")
+  private @Nullable String dialect;
 
   @Option(
       names = "--schema",
@@ -82,11 +84,35 @@ public final class SqlCommand extends SubmittingCommand {
   protected boolean run() throws IOException {
     QueryText text = QueryText.of(argument);
     Session session = Session.DEFAULT.withSql(settings()).withKey(key()).limitedTo(limits());
+    if (!profile().hasStorage()) {
+      return runOnGateway(text, session);
+    }
     try (MayflyClient client = explain ? connect() : connectPatiently()) {
       return run(client, text, new Statements(client).prepare(text.sql(), session));
     } catch (SqlException e) {
       throw new IllegalArgumentException(text.origin() + ", " + e.getMessage(), e);
     }
+  }
+
+  private boolean runOnGateway(QueryText text, Session session) throws IOException {
+    requireOnlyGatewayOptions();
+    if (explain || "mayfly".equalsIgnoreCase(dialect)) {
+      throw new IllegalArgumentException("--explain and --dialect mayfly need the bucket's keys, which this profile lacks");
+    } else if (dialect == null) {
+      terminal().note("a gateway runs this, in Trino's dialect");
+    }
+    try (var gateway = new GatewayClient(profile(), WaitLimits.DEFAULT)) {
+      Thread cancel = atExit(() -> {
+        gateway.cancel();
+        return true;
+      }, "the statement may still run");
+      try {
+        new GatewaySql(terminal()).run(gateway, text, session, style());
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(cancel);
+      }
+    }
+    return true;
   }
 
   private boolean run(MayflyClient client, QueryText text, PreparedSql sql) throws IOException {
@@ -154,6 +180,7 @@ public final class SqlCommand extends SubmittingCommand {
   }
 
   private SqlSettings settings() {
+    String dialect = Objects.requireNonNullElse(this.dialect, "mayfly");
     if (!dialect.matches("(?i)mayfly|trino")) {
       throw new IllegalArgumentException("--dialect is mayfly or trino, not '" + dialect + "'");
     }

@@ -92,6 +92,13 @@ public abstract class SubmittingCommand extends FollowingCommand {
     return output;
   }
 
+  /** Refuses the options that only a client with the bucket's keys can follow. */
+  protected final void requireOnlyGatewayOptions() {
+    if (output != null || replace || detach || retry || name != null || json()) {
+      throw new IllegalArgumentException("--output, --replace, --detach, --retry, --name and --json need the bucket's keys, which this profile lacks");
+    }
+  }
+
   /** Whether any option concerns a result that is kept. */
   protected final boolean publishes() {
     return output != null
@@ -232,7 +239,8 @@ public abstract class SubmittingCommand extends FollowingCommand {
     return client.submit(submission);
   }
 
-  private Thread atExit(Parallel.Call<?> step, String otherwise) {
+  /** Has a step run if this process is told to end. */
+  protected final Thread atExit(Parallel.Call<?> step, String otherwise) {
     Thread hook =
         new Thread(
             () -> {

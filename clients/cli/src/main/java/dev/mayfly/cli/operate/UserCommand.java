@@ -1,5 +1,10 @@
 package dev.mayfly.cli.operate;
 
+import dev.mayfly.cluster.NodeStatus;
+import dev.mayfly.cluster.Role;
+import dev.mayfly.cluster.LocalCluster;
+import java.util.Optional;
+import java.util.ArrayList;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Users;
@@ -37,6 +42,16 @@ public final class UserCommand {
         description = "Also write a folder for this user to pass as --cluster.")
     private @Nullable Path profileFolder;
 
+    @Option(names = "--gateway", split = ",", paramLabel = "URL", description = "For that folder, if the user is not trusted (default: the local cluster's).")
+    private List<String> gateways = new ArrayList<>();
+
+    private List<String> gateways() throws IOException {
+      Optional<LocalCluster> local = LocalCluster.find(folder());
+      return !gateways.isEmpty() || local.isEmpty()
+          ? gateways
+          : local.get().nodes().stream().filter(node -> node.role().equals(Role.GATEWAY.toString())).map(NodeStatus::address).toList();
+    }
+
     @Override
     protected boolean run() throws IOException {
       Profile own = Profile.read(folder());
@@ -52,7 +67,7 @@ public final class UserCommand {
       // Nothing can show the token again, so it is printed before anything else can fail.
       report(Map.of("name", name, "token", token), List.of(token));
       if (profileFolder != null) {
-        (trust == Users.Trust.UNTRUSTED ? own.withoutStorage() : own)
+        (trust == Users.Trust.UNTRUSTED ? own.through(gateways()) : own)
             .withToken(token)
             .export(profileFolder);
       }
