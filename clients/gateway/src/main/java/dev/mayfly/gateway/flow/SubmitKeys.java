@@ -37,7 +37,7 @@ final class SubmitKeys {
 
   private static void reserve(SchedulerApi api, Cursor.Planning cursor) throws IOException {
     try {
-      var _ = api.reserve(new ReserveRequest(cursor.submitKey(), "refused", cursor.receivedAt(), cursor.output(), false));
+      var _ = api.reserve(ReserveRequest.of(cursor.submitKey(), "refused", cursor.receivedAt(), cursor.output()).tryId(UUID.randomUUID().toString()).build());
     } catch (RefusedException e) {
       if (e.refusal().reason() == Refusal.Reason.EXPIRED) {
         throw forgotten();

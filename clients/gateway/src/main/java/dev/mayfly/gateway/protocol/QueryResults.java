@@ -12,7 +12,7 @@ import java.net.URI;
 /** Builds one response about a statement. */
 public final class QueryResults {
   /** Clients take its number for a release of Trino. It is the one that answers are compared with. */
-  public static final String SERVER_VERSION = "434-mayfly";
+  public static final String SERVER_VERSION = "434.0.mayfly";
 
   private final ObjectNode body = Json.MAPPER.createObjectNode();
   private final ObjectNode stats = body.putObject("stats");

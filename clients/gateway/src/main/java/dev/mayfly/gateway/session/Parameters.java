@@ -17,17 +17,21 @@ final class Parameters {
   private static final Pattern CONSTANT_WORD = Pattern.compile("(?i)NULL|TRUE|FALSE|ARRAY|MAP|ROW|CAST|NAN|INFINITY|YEAR|MONTH|DAY|HOUR|MINUTE|SECOND|TO");
 
   private static final Pattern BEFORE_COUNT = Pattern.compile("(?i)LIMIT|OFFSET|FIRST|NEXT");
-  private static final Pattern COUNT = Pattern.compile("(?i)\\((?:(?:BIG|SMALL|TINY)INT|INTEGER) '(\\d+)'\\)");
+  private static final Pattern COUNT = Pattern.compile("(?i)\\(CAST\\('(\\d+)' AS \\w*INT\\w*\\)\\)");
+
+  /** Drivers write these as {@code BIGINT '1'}, which Trino takes for a cast. */
+  private static final Pattern CAST_FROM_TEXT = Pattern.compile("(?i)(BIG|SMALL|TINY)INT|INTEGER|DOUBLE|REAL|BOOLEAN");
 
   private Parameters() {}
 
   /** Reads the values after {@code USING}, if that comes next. */
-  static List<String> read(Tokens tokens, String text) {
-    return tokens.skip("USING") ? tokens.list(() -> constant(tokens, text)) : List.of();
+  static List<String> read(Tokens tokens) {
+    return tokens.skip("USING") ? tokens.list(() -> constant(tokens)) : List.of();
   }
 
-  private static String constant(Tokens tokens, String text) {
+  private static String constant(Tokens tokens) {
     Token first = tokens.peek();
+    var value = new StringBuilder();
     int depth = 0;
     int typeDepth = Integer.MAX_VALUE;
     while (depth > 0 || !(tokens.atEnd() || tokens.peek().is(",") || tokens.peek().is(";"))) {
@@ -39,13 +43,16 @@ final class Parameters {
       } else if (token.isName() && depth < typeDepth && !tokens.peek(1).isString() && !CONSTANT_WORD.matcher(token.text()).matches()) {
         throw ErrorName.EXPRESSION_NOT_CONSTANT.because("A parameter must be a literal, unlike " + token.text());
       }
+      // Comments are left out.
+      value.append(value.isEmpty() || tokens.peek(-1).end() == token.offset() ? "" : " ");
       tokens.take();
+      boolean typed = tokens.peek().isString() && CAST_FROM_TEXT.matcher(token.text()).matches();
+      value.append(typed ? "CAST(" + tokens.take().text() + " AS " + token.text() + ")" : token.text());
     }
     if (tokens.peek().equals(first)) {
       throw tokens.expected("a value");
     }
-    String value = text.substring(first.offset(), tokens.peek(-1).end());
-    return tokens.peek(-1).equals(first) ? value : "(" + value + ")";
+    return tokens.peek(-1).equals(first) ? value.toString() : "(" + value + ")";
   }
 
   static int count(String statement) {

@@ -44,7 +44,7 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
       return statement.sql();
     }
     String text = tokens.peek(1).isString() && tokens.skip("IMMEDIATE") ? tokens.string("a statement") : prepared(tokens);
-    List<String> values = Parameters.read(tokens, statement.sql());
+    List<String> values = Parameters.read(tokens);
     requireEnd(tokens);
     return ClientStatement.requireShort(Parameters.bind(text, values));
   }

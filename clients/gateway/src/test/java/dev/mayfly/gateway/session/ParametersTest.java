@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ParametersTest {
   private static String bind(String statement, String using) {
-    return Parameters.bind(statement, Parameters.read(new Tokens(using, Map.of()), using));
+    return Parameters.bind(statement, Parameters.read(new Tokens(using, Map.of())));
   }
 
   @Test

@@ -42,15 +42,20 @@ public record JobStatus(
 
   /** The same, as the answer to a repeated key. */
   public JobStatus asRepeat() {
-    return with(waitingFor, true);
+    return with(waitingFor, failure, true);
   }
 
   /** The same, with another reason for waiting. */
   public JobStatus withWaitingFor(String reason) {
-    return with(reason, repeat);
+    return with(reason, failure, repeat);
   }
 
-  private JobStatus with(@Nullable String reason, boolean isRepeat) {
+  /** The same, with this in place of why it waits or has failed. */
+  public JobStatus withCausesReplacedBy(String text) {
+    return with(waitingFor == null ? null : text, failure == null ? null : new Failure("the job failed, and " + text, null, null, null, null), repeat);
+  }
+
+  private JobStatus with(@Nullable String reason, @Nullable Failure cause, boolean isRepeat) {
     return new JobStatus(
         id,
         name,
@@ -66,7 +71,7 @@ public record JobStatus(
         reason,
         waited,
         cancelledBy,
-        failure,
+        cause,
         manifest,
         pruned,
         isRepeat,

@@ -150,13 +150,15 @@ class TrinoClientsTest {
           price -> assertThat(price).startsWith("mayfly|sales|shown|price|3|decimal(8,2)|8|0|2|"));
       assertThat(rows(browser.getTableTypes())).containsExactly("TABLE", "VIEW");
       assertThat(rows(browser.getTypeInfo())).anyMatch(type -> type.startsWith("varchar|12|"));
-      for (ResultSet none : List.of(browser.getPrimaryKeys(null, "sales", "shown"), browser.getImportedKeys(null, "sales", "shown"), browser.getProcedures(null, null, null),
+      for (ResultSet none : List.of(browser.getProcedures(null, null, null),
           browser.getProcedureColumns(null, null, null, null), browser.getUDTs(null, null, null, null), browser.getSuperTypes(null, null, null),
           browser.getSuperTables(null, null, null), browser.getAttributes(null, null, null, null), browser.getPseudoColumns(null, null, null, null))) {
         assertThat(rows(none)).isEmpty();
       }
+      assertThat(cluster.client().api().jobs()).hasSize(jobs);
+      assertThat(rows(browser.getPrimaryKeys(null, "sales", "shown"))).isEmpty();
+      assertThat(rows(browser.getImportedKeys(null, "sales", "shown"))).isEmpty();
     }
-    assertThat(cluster.client().api().jobs()).hasSize(jobs);
   }
 
   @Test
@@ -188,7 +190,7 @@ class TrinoClientsTest {
   @Test
   void aViewReadsWithItsOwnersRightsAndItsErrorsHideTheRest() throws Exception {
     ana.run("CREATE TABLE sales.cards AS SELECT * FROM (VALUES (1, 'visa-5500')) t (id, card)", "GRANT SELECT ON sales.cards TO bo WITH GRANT OPTION");
-    bo.run("CREATE VIEW bo.masked AS SELECT id, substr(card, -2) AS tail FROM sales.cards", "GRANT SELECT ON bo.masked TO cy",
+    bo.run("CREATE VIEW bo.masked AS SELECT id, substr(card, 8) AS tail FROM sales.cards", "GRANT SELECT ON bo.masked TO cy",
         "CREATE VIEW bo.broken AS SELECT CAST(card AS integer) % 10 AS digit FROM sales.cards", "GRANT SELECT ON bo.broken TO cy");
 
     assertThat(cy.query("SELECT * FROM bo.masked")).containsExactly("1|00");

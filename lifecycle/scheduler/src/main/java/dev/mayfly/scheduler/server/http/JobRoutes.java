@@ -57,6 +57,7 @@ final class JobRoutes {
   private static final int FULL_DISK_RETRY_SECONDS = 30;
 
   private final Driver driver;
+  private final Secrecy secrecy;
   private final ReplicatedLog log;
   private final StoredOutputs outputs;
 
@@ -67,6 +68,7 @@ final class JobRoutes {
 
   JobRoutes(Api.Services services) {
     driver = services.driver();
+    secrecy = new Secrecy(driver);
     log = services.log();
     outputs = services.outputs();
 
@@ -260,7 +262,7 @@ final class JobRoutes {
 
   JobStatus submit(Call call) {
     SubmitRequest plan = call.json(SubmitRequest.class);
-    JobSpec spec = SubmittedPlans.encode(plan, limits.defaults());
+    JobSpec spec = secrecy.marked(call.access(), SubmittedPlans.encode(plan, limits.defaults()), plan.transaction());
     call.access().require(plan.transaction());
     if (!call.caller().admin()) {
       limits.requireWithinCeilings(spec);
@@ -291,6 +293,10 @@ final class JobRoutes {
   }
 
   JobStatus status(Call call) {
+    return secrecy.shown(call.access(), polled(call));
+  }
+
+  private JobStatus polled(Call call) {
     Duration wait = Duration.ofMillis(Math.min(call.number("wait", 0), LONGEST_POLL.toMillis()));
     JobStatus status = job(call.job());
     if (status.state().ended() || wait.isZero()) {
@@ -303,7 +309,7 @@ final class JobRoutes {
   }
 
   List<JobStatus> list(Call call) {
-    return JobSearch.list(call, read(SchedulerCore::jobs), driver.now().toEpochMilli()).stream()
+    return JobSearch.list(call, jobsSeenBy(call.access()), driver.now().toEpochMilli()).stream()
         .map(this::namingSilentNodes)
         .toList();
   }
@@ -311,11 +317,19 @@ final class JobRoutes {
   Totals totals(Call call) {
     return JobSearch.totals(
         call,
-        read(SchedulerCore::jobs),
+        jobsSeenBy(call.access()),
         await(driver.query(core -> core.state().forgottenUntilMs())));
   }
 
+  private List<JobStatus> jobsSeenBy(Access access) {
+    return read(SchedulerCore::jobs).stream().filter(access::sees).map(job -> secrecy.shown(access, job)).toList();
+  }
+
   List<Attempt> attempts(Call call) {
+    return secrecy.shown(call.access(), call.job(), allAttempts(call));
+  }
+
+  private List<Attempt> allAttempts(Call call) {
     JobStatus job = job(call.job());
     List<Attempt> remembered =
         await(driver.query(core -> core.attempts(call.job()))).orElse(List.of());

@@ -68,7 +68,6 @@ final class JobSearch {
     String search = Objects.requireNonNullElse(call.exchange().query("search"), "");
     List<String> words = List.of(search.toLowerCase(Locale.ROOT).strip().split("\\s+", -1));
     return jobs.stream()
-        .filter(call.access()::sees)
         .filter(job -> from <= job.reservedAt() && job.reservedAt() < to)
         .filter(job -> analyst == null || job.analyst().equals(analyst))
         .filter(job -> state == null || job.state().name().equals(state))

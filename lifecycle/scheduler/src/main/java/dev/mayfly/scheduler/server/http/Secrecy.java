@@ -1,0 +1,53 @@
+package dev.mayfly.scheduler.server.http;
+
+import static dev.mayfly.scheduler.server.http.Call.await;
+
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.core.catalog.CatalogView;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.server.loop.Driver;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps what a view hides out of its readers' errors. A task that fails quotes the value that it
+ * met, which may be in a hidden column or row. Each method blocks its caller.
+ */
+record Secrecy(Driver driver) {
+  private static final String HIDDEN = "only a trusted user can see why, since that may quote data which a view hides";
+
+  /** Marks a plan if its user is not trusted, and may not read all of its tables directly. */
+  JobSpec marked(Access access, JobSpec spec, @Nullable Transaction transaction) {
+    if (access.trusted() || transaction == null || transaction.reads().stream().noneMatch(Read::indirect)) {
+      return spec;
+    }
+    List<Read> direct = transaction.reads().stream().map(read -> new Read(read.id(), read.version(), false)).toList();
+    boolean hides = await(driver.query(core -> {
+      var catalog = new CatalogView(core.state().catalog().served());
+      return direct.stream().anyMatch(read -> catalog.byId(read.id()) == null)
+          || catalog.rightsOf(access.caller()).denial(Transaction.reading(direct)).isPresent();
+    }));
+    return spec.toBuilder().setConfidential(hides).build();
+  }
+
+  JobStatus shown(Access access, JobStatus job) {
+    // The scheduler's own verdict on a transaction quotes no rows.
+    boolean mayQuote = job.waitingFor() != null || (job.failure() != null && job.commit() == null);
+    return mayQuote && hides(access, job.id()) ? job.withCausesReplacedBy(HIDDEN) : job;
+  }
+
+  List<Attempt> shown(Access access, String job, List<Attempt> attempts) {
+    return hides(access, job) ? attempts.stream().map(Attempt::withoutDetail).toList() : attempts;
+  }
+
+  private boolean hides(Access access, String id) {
+    return !access.trusted() && await(driver.query(core -> {
+      Job job = core.state().job(id);
+      return job == null || job.spec().getConfidential();
+    }));
+  }
+}
