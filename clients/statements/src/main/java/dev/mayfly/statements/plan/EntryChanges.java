@@ -96,7 +96,7 @@ final class EntryChanges {
     Target target = rights.target();
     CatalogEntry entry = binder.resolve(target).requireAnyKind(target);
     Set<Privilege> possible =
-        EnumSet.range(
+        entry.kind() == EntryKind.ROLE ? EnumSet.of(Privilege.MEMBER) : EnumSet.range(
             Privilege.SELECT,
             entry.kind() == EntryKind.SCHEMA ? Privilege.CREATE : Privilege.DELETE);
     List<Privilege> privileges =
