@@ -11,21 +11,32 @@ import trino
 
 def cursor(auth: trino.auth.Authentication) -> trino.dbapi.Cursor:
     url, certificate = sys.argv[1:]
-    return trino.dbapi.connect(url, auth=auth, verify=certificate, catalog="mayfly", schema="sales").cursor()
+    return trino.dbapi.connect(
+        url, auth=auth, verify=certificate, catalog="mayfly", schema="sales"
+    ).cursor()
 
 
 ana = cursor(trino.auth.JWTAuthentication(os.environ["ANA"]))
 bo = cursor(trino.auth.BasicAuthentication("bo", os.environ["BO"]))
-row = [-1, "it's ? --", 0.5, Decimal("1.25"), date(2027, 1, 4), datetime(2027, 1, 4, 5, 6, 7, 8), None, ["a", "b"]]
+row = [
+    -1,
+    "it's ? --",
+    0.5,
+    Decimal("1.25"),
+    date(2027, 1, 4),
+    datetime(2027, 1, 4, 5, 6, 7, 8),
+    None,
+]
 
 ana.execute(
     "CREATE TABLE py (n bigint, s varchar, d double, m decimal(5,2), day date, t timestamp(6), "
-    "b boolean, tags array(varchar))"
+    "b boolean)"
 )
-assert ana.execute("INSERT INTO py VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row).fetchall() == [[1]]
+assert ana.execute("INSERT INTO py VALUES (?, ?, ?, ?, ?, ?, ?)", row).fetchall() == [[1]]
 assert ana.rowcount == 1
 assert ana.execute("SELECT * FROM py WHERE 0-? = 1", [-1]).fetchall() == [row]
 assert ana.execute("SELECT n FROM py WHERE n > 0").fetchall() == []
+assert ana.execute("SELECT ?, ?", [["a", "b"], {1: "x"}]).fetchall() == [[["a", "b"], {1: "x"}]]
 with pytest.raises(trino.exceptions.TrinoUserError) as denied:
     bo.execute("SELECT * FROM py")
 assert denied.value.error_name == "PERMISSION_DENIED"

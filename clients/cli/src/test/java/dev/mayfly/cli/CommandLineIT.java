@@ -344,10 +344,21 @@ class CommandLineIT {
     mayfly.ok("sql", "CREATE SCHEMA eve AUTHORIZATION eve");
     mayfly.ok("sql", "--cluster", "eve", "CREATE TABLE eve.t (s varchar, n decimal(3,2))");
     for (int sends = 0; sends < 2; sends++) {
-      assertThat(mayfly.ok("sql", "--cluster", "eve", "--key", "eve/1", "--param", "s=it's", "INSERT INTO eve.t VALUES ($s, 1.5)")).contains("INSERT: 1 row");
+      assertThat(
+              mayfly.ok(
+                  "sql",
+                  "--cluster",
+                  "eve",
+                  "--key",
+                  "eve/1",
+                  "--param",
+                  "s=it's",
+                  "INSERT INTO eve.t VALUES ($s, 1.5)"))
+          .contains("INSERT: 1 row");
     }
 
-    assertThat(mayfly.ok("sql", "--cluster", "eve", "--schema", "eve", "SELECT * FROM t").lines()).containsExactly("s,n", "it's,1.50");
+    assertThat(mayfly.ok("sql", "--cluster", "eve", "--schema", "eve", "SELECT * FROM t").lines())
+        .containsExactly("s,n", "it's,1.50");
     assertThat(inBash("\"$0\" ls --cluster eve").err()).contains("needs the bucket's keys");
   }
 

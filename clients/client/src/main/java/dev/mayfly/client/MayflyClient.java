@@ -65,7 +65,8 @@ public final class MayflyClient implements AutoCloseable {
   public static MayflyClient connect(Profile profile, WaitLimits limits, Consumer<String> notices)
       throws IOException {
     if (!profile.hasStorage()) {
-      throw new IOException("this needs the bucket's keys, which only a trusted user's profile has");
+      throw new IOException(
+          "this needs the bucket's keys, which only a trusted user's profile has");
     }
     var patience = new RetryLimits(STORAGE_STALL, limits.outage());
     return new MayflyClient(

@@ -93,7 +93,10 @@ public record Profile(List<URI> schedulers, String token, Map<String, String> en
 
   /** The gateways that run its SQL if it has no storage. */
   public List<URI> gateways() {
-    return Arrays.stream(environment.getOrDefault(GATEWAYS, "").split(",", -1)).filter(url -> !url.isBlank()).map(url -> URI.create(url.strip())).toList();
+    return Arrays.stream(environment.getOrDefault(GATEWAYS, "").split(",", -1))
+        .filter(url -> !url.isBlank())
+        .map(url -> URI.create(url.strip()))
+        .toList();
   }
 
   /** The same, with these gateways in place of the bucket. */

@@ -1,17 +1,17 @@
 package dev.mayfly.cluster;
 
-import java.util.stream.Collectors;
-import java.net.URI;
 import dev.mayfly.cluster.Topology.Node;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** How each node of a local cluster is run. */
@@ -59,7 +59,14 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
         switch (node.role()) {
           case STORAGE, PLATFORM -> Map.of("port", node.ports().getFirst().toString());
           case HOST -> Map.of("name", node.name(), "platform", platform);
-          case GATEWAY -> Map.of("port", node.ports().getFirst().toString(), "schedulers", topology.urls(Role.SCHEDULER).stream().map(URI::toString).collect(Collectors.joining(",")));
+          case GATEWAY ->
+              Map.of(
+                  "port",
+                  node.ports().getFirst().toString(),
+                  "schedulers",
+                  topology.urls(Role.SCHEDULER).stream()
+                      .map(URI::toString)
+                      .collect(Collectors.joining(",")));
           case SCHEDULER ->
               Map.of(
                   "id", node.name(),

@@ -1,9 +1,9 @@
 package dev.mayfly.cluster;
 
-import dev.mayfly.scheduler.api.SignedIn;
-import dev.mayfly.protocol.Tickets;
 import dev.mayfly.client.PrivateFiles;
 import dev.mayfly.client.Profile;
+import dev.mayfly.protocol.Tickets;
+import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;

@@ -66,7 +66,8 @@ record Topology(int format, Ports ports, boolean oneMinio, ClusterSpec spec) {
 
   List<Node> nodes() {
     List<Node> nodes = new ArrayList<>();
-    for (Role role : List.of(Role.SCHEDULER, Role.PLATFORM, Role.HOST, Role.STORAGE, Role.GATEWAY)) {
+    for (Role role :
+        List.of(Role.SCHEDULER, Role.PLATFORM, Role.HOST, Role.STORAGE, Role.GATEWAY)) {
       nodes.addAll(nodes(role));
     }
     return nodes;

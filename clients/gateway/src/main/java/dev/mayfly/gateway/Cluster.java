@@ -1,13 +1,14 @@
 package dev.mayfly.gateway;
 
-import dev.mayfly.scheduler.api.SignedIn;
-import dev.mayfly.client.http.WaitLimits;
-import dev.mayfly.client.Profile;
 import dev.mayfly.client.MayflyClient;
-import java.util.Map;
-import java.util.List;
-import java.net.URI;
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.scheduler.api.SignedIn;
 import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+
 /**
  * How a gateway and its planners reach the cluster.
  *
@@ -17,9 +18,13 @@ record Cluster(MayflyClient own, String secret) {
   static Cluster connect(List<URI> schedulers, Map<String, String> environment) throws IOException {
     String secret = environment.getOrDefault(SignedIn.GATEWAY_VARIABLE, "");
     if (secret.isEmpty()) {
-      throw new IllegalArgumentException("the environment variable " + SignedIn.GATEWAY_VARIABLE + " is not set");
+      throw new IllegalArgumentException(
+          "the environment variable " + SignedIn.GATEWAY_VARIABLE + " is not set");
     }
-    return new Cluster(MayflyClient.connect(new Profile(schedulers, secret, environment), WaitLimits.BRIEF, _ -> {}), secret);
+    return new Cluster(
+        MayflyClient.connect(
+            new Profile(schedulers, secret, environment), WaitLimits.BRIEF, _ -> {}),
+        secret);
   }
 
   MayflyClient actingFor(String token) {

@@ -1,31 +1,40 @@
 package dev.mayfly.gateway;
 
-import dev.mayfly.gateway.protocol.ClientStatement;
-import dev.mayfly.gateway.planning.Planners;
-import dev.mayfly.gateway.flow.StatementFlow;
-import dev.mayfly.gateway.flow.ResultPages;
 import dev.mayfly.gateway.flow.Cursors;
-import dev.mayfly.storage.http.Tls;
-import dev.mayfly.http.LogRotation;
+import dev.mayfly.gateway.flow.ResultPages;
+import dev.mayfly.gateway.flow.StatementFlow;
+import dev.mayfly.gateway.planning.Planners;
+import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.http.Durations;
 import dev.mayfly.http.HttpServer;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import picocli.CommandLine;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
+import dev.mayfly.http.LogRotation;
+import dev.mayfly.storage.http.Tls;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
-import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** The gateway's process. It holds no promise, so it has no shutdown procedure. */
-@Command(name = "mayfly gateway", showDefaultValues = true, sortOptions = false,
+@Command(
+    name = "mayfly gateway",
+    showDefaultValues = true,
+    sortOptions = false,
     description = "Run SQL for Trino's clients.",
     footer = "%nIt needs MAYFLY_GATEWAY_SECRET and the MAYFLY_STORAGE_* variables.")
 public final class GatewayMain {
-  @Option(names = "--schedulers", required = true, split = ",", paramLabel = "URL", description = "The API of each scheduler.")
+  @Option(
+      names = "--schedulers",
+      required = true,
+      split = ",",
+      paramLabel = "URL",
+      description = "The API of each scheduler.")
   private List<URI> schedulers = new ArrayList<>();
 
   @Option(names = "--bind", description = "The address to listen on. Any but loopback needs TLS.")
@@ -55,7 +64,10 @@ public final class GatewayMain {
     LogRotation.start();
     var gateway = new GatewayMain();
     try {
-      if (!CommandLine.printHelpIfRequested(new CommandLine(gateway).registerConverter(Duration.class, Durations::parse).parseArgs(arguments))) {
+      if (!CommandLine.printHelpIfRequested(
+          new CommandLine(gateway)
+              .registerConverter(Duration.class, Durations::parse)
+              .parseArgs(arguments))) {
         System.out.println("ready " + gateway.start(System.getenv()).uri());
       }
     } catch (CommandLine.ParameterException | IllegalArgumentException | IOException e) {
@@ -65,18 +77,34 @@ public final class GatewayMain {
   }
 
   private HttpServer start(Map<String, String> environment) throws IOException {
-    if (planners < 1 || planningMemoryMb < 32 || !planningTime.isPositive() || !resultLifetime.isPositive()) {
-      throw new IllegalArgumentException("it needs a planner of at least 32 MB, and times above zero");
+    if (planners < 1
+        || planningMemoryMb < 32
+        || !planningTime.isPositive()
+        || !resultLifetime.isPositive()) {
+      throw new IllegalArgumentException(
+          "it needs a planner of at least 32 MB, and times above zero");
     }
     var tls = Tls.fromEnvironment(environment).serverContext();
-    if (tls == null && !Stream.of(InetAddress.getAllByName(bind)).allMatch(InetAddress::isLoopbackAddress)) {
-      throw new IllegalArgumentException("tokens would cross the network in the clear on " + bind + "; set " + Tls.KEYSTORE);
+    if (tls == null
+        && !Stream.of(InetAddress.getAllByName(bind)).allMatch(InetAddress::isLoopbackAddress)) {
+      throw new IllegalArgumentException(
+          "tokens would cross the network in the clear on " + bind + "; set " + Tls.KEYSTORE);
     }
     Cluster cluster = Cluster.connect(schedulers, environment);
     var cursors = new Cursors(cluster.secret(), cluster.own().store());
-    var flow = new StatementFlow(cursors, new Planners(PlannerMain.command(planningMemoryMb, schedulers), planners, planningTime), new ResultPages(cluster.own().store()));
-    HttpServer server = HttpServer.start(HttpServer.Options.of("the gateway", bind, port).withTls(tls).withMaxHeadBytes(ClientStatement.MOST_HEADER_BYTES),
-            new Reception(cluster, new Routes(cursors, flow, schedulers.getFirst().resolve("/"), tls != null)));
+    var flow =
+        new StatementFlow(
+            cursors,
+            new Planners(PlannerMain.command(planningMemoryMb, schedulers), planners, planningTime),
+            new ResultPages(cluster.own().store()));
+    HttpServer server =
+        HttpServer.start(
+            HttpServer.Options.of("the gateway", bind, port)
+                .withTls(tls)
+                .withMaxHeadBytes(ClientStatement.MOST_HEADER_BYTES),
+            new Reception(
+                cluster,
+                new Routes(cursors, flow, schedulers.getFirst().resolve("/"), tls != null)));
     new Housekeeping(cluster.own(), resultLifetime).start();
     return server;
   }

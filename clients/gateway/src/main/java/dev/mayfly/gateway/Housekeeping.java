@@ -1,20 +1,23 @@
 package dev.mayfly.gateway;
 
-import dev.mayfly.protocol.GatewayKeys;
-import dev.mayfly.storage.ObjectInfo;
-import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.client.MayflyClient;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.GatewayKeys;
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.storage.ObjectInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.Optional;
-import java.util.List;
-import java.time.Duration;
-import java.io.IOException;
-import dev.mayfly.manifest.Manifests;
 import java.util.concurrent.atomic.AtomicBoolean;
-/** Tells the leader that this gateway runs, and deletes what has expired, whichever gateway made it. */
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the leader that this gateway runs, and deletes what has expired, whichever gateway made it.
+ */
 record Housekeeping(MayflyClient client, Duration resultLifetime) {
   private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
   private static final Duration CALL_EVERY = Duration.ofSeconds(5);
@@ -46,12 +49,16 @@ record Housekeeping(MayflyClient client, Duration resultLifetime) {
 
   private List<String> olderThan(Duration lifetime, String prefix) throws IOException {
     long limit = System.currentTimeMillis() - lifetime.toMillis();
-    return client.store().list(prefix).stream().filter(object -> object.storedAtMs() > 0 && object.storedAtMs() < limit).map(ObjectInfo::key).toList();
+    return client.store().list(prefix).stream()
+        .filter(object -> object.storedAtMs() > 0 && object.storedAtMs() < limit)
+        .map(ObjectInfo::key)
+        .toList();
   }
 
   private static void repeat(String what, Duration pause, Chore chore) {
     var failing = new AtomicBoolean();
-    Runnable once = () -> {
+    Runnable once =
+        () -> {
           try {
             chore.run();
             failing.set(false);
@@ -62,6 +69,9 @@ record Housekeeping(MayflyClient client, Duration resultLifetime) {
           }
         };
     long pauseMs = Math.max(1, pause.toMillis());
-    var _ = Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(once, Math.min(pauseMs, CALL_EVERY.toMillis()), pauseMs, TimeUnit.MILLISECONDS);
+    var _ =
+        Executors.newSingleThreadScheduledExecutor()
+            .scheduleWithFixedDelay(
+                once, Math.min(pauseMs, CALL_EVERY.toMillis()), pauseMs, TimeUnit.MILLISECONDS);
   }
 }

@@ -1,23 +1,24 @@
 package dev.mayfly.gateway;
 
+import dev.mayfly.gateway.flow.Cursor;
+import dev.mayfly.gateway.flow.Cursors;
+import dev.mayfly.gateway.flow.StatementFlow;
+import dev.mayfly.gateway.flow.User;
+import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.gateway.protocol.QueryResults;
 import dev.mayfly.gateway.protocol.StatementException;
-import dev.mayfly.gateway.protocol.Json;
-import dev.mayfly.gateway.protocol.ClientStatement;
-import dev.mayfly.gateway.flow.Cursor;
-import dev.mayfly.gateway.flow.StatementFlow;
-import dev.mayfly.gateway.flow.Cursors;
-import dev.mayfly.gateway.flow.User;
-import dev.mayfly.http.Response;
 import dev.mayfly.http.Exchange;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import java.util.UUID;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import java.net.URI;
+import dev.mayfly.http.Response;
 import java.io.IOException;
+import java.net.URI;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** The routes of Trino's client protocol. Each call blocks its caller. */
 record Routes(Cursors cursors, StatementFlow flow, URI page, boolean tls) {
   private static final String STATEMENT = "/v1/statement";
@@ -25,7 +26,18 @@ record Routes(Cursors cursors, StatementFlow flow, URI page, boolean tls) {
 
   /** For clients' and load balancers' checks, with no token. */
   static Response info() {
-    return Response.json(200, Json.MAPPER.writeValueAsBytes(Map.of("nodeVersion", Map.of("version", QueryResults.SERVER_VERSION), "environment", "mayfly", "coordinator", true, "starting", false)));
+    return Response.json(
+        200,
+        Json.MAPPER.writeValueAsBytes(
+            Map.of(
+                "nodeVersion",
+                Map.of("version", QueryResults.SERVER_VERSION),
+                "environment",
+                "mayfly",
+                "coordinator",
+                true,
+                "starting",
+                false)));
   }
 
   /**
@@ -33,7 +45,8 @@ record Routes(Cursors cursors, StatementFlow flow, URI page, boolean tls) {
    *
    * @param body null if it was too large to keep
    */
-  Response answer(User user, Exchange exchange, byte @Nullable [] body) throws IOException, InterruptedException {
+  Response answer(User user, Exchange exchange, byte @Nullable [] body)
+      throws IOException, InterruptedException {
     if (!HOST.matcher(Objects.requireNonNullElse(exchange.header("Host"), "")).matches()) {
       return Response.text(400, "The Host header is missing or malformed");
     }
@@ -44,7 +57,10 @@ record Routes(Cursors cursors, StatementFlow flow, URI page, boolean tls) {
         default -> Response.empty(405);
       };
     }
-    Optional<Cursor> cursor = exchange.path().startsWith(STATEMENT + "/") ? cursors.open(user.name(), exchange.path().substring(STATEMENT.length() + 1)) : Optional.empty();
+    Optional<Cursor> cursor =
+        exchange.path().startsWith(STATEMENT + "/")
+            ? cursors.open(user.name(), exchange.path().substring(STATEMENT.length() + 1))
+            : Optional.empty();
     if (cursor.isEmpty()) {
       return Response.text(404, "This is no route, and no statement of yours");
     }
@@ -60,24 +76,28 @@ record Routes(Cursors cursors, StatementFlow flow, URI page, boolean tls) {
   }
 
   /** It starts nothing, because a client that gets no answer sends the statement again. */
-  private Response receive(User user, Exchange exchange, byte @Nullable [] body) throws IOException {
+  private Response receive(User user, Exchange exchange, byte @Nullable [] body)
+      throws IOException {
     String id = UUID.randomUUID().toString().replace("-", "");
     var results = new QueryResults(id, page);
     try {
       if (body == null) {
         throw ClientStatement.tooLarge();
       }
-      results.next(uri(user, exchange, cursors.first(id, ClientStatement.of(body, exchange::headers))));
+      results.next(
+          uri(user, exchange, cursors.first(id, ClientStatement.of(body, exchange::headers))));
     } catch (StatementException e) {
       results.error(e.error());
     }
     return results.toResponse();
   }
 
-  private Response advance(User user, Exchange exchange, Cursor cursor) throws IOException, InterruptedException {
+  private Response advance(User user, Exchange exchange, Cursor cursor)
+      throws IOException, InterruptedException {
     var results = new QueryResults(cursor.id(), page);
     try {
-      flow.advance(user, cursor, results).ifPresent(next -> results.next(uri(user, exchange, next)));
+      flow.advance(user, cursor, results)
+          .ifPresent(next -> results.next(uri(user, exchange, next)));
     } catch (StatementException e) {
       results.error(e.error());
     }
@@ -87,6 +107,10 @@ record Routes(Cursors cursors, StatementFlow flow, URI page, boolean tls) {
   /** It names the host that the client called, which may be a load balancer. */
   private String uri(User user, Exchange exchange, Cursor cursor) {
     boolean secure = tls || "https".equals(exchange.header("X-Forwarded-Proto"));
-    return (secure ? "https://" : "http://") + exchange.header("Host") + STATEMENT + "/" + cursors.seal(user.name(), cursor);
+    return (secure ? "https://" : "http://")
+        + exchange.header("Host")
+        + STATEMENT
+        + "/"
+        + cursors.seal(user.name(), cursor);
   }
 }

@@ -1,13 +1,13 @@
 package dev.mayfly.cli.jobs;
 
-import dev.mayfly.client.http.WaitLimits;
-import dev.mayfly.client.http.GatewayClient;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.cli.jobs.PrintedResult.Style;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.http.GatewayClient;
+import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
@@ -97,15 +97,19 @@ public final class SqlCommand extends SubmittingCommand {
   private boolean runOnGateway(QueryText text, Session session) throws IOException {
     requireOnlyGatewayOptions();
     if (explain || "mayfly".equalsIgnoreCase(dialect)) {
-      throw new IllegalArgumentException("--explain and --dialect mayfly need the bucket's keys, which this profile lacks");
+      throw new IllegalArgumentException(
+          "--explain and --dialect mayfly need the bucket's keys, which this profile lacks");
     } else if (dialect == null) {
       terminal().note("a gateway runs this, in Trino's dialect");
     }
     try (var gateway = new GatewayClient(profile(), WaitLimits.DEFAULT)) {
-      Thread cancel = atExit(() -> {
-        gateway.cancel();
-        return true;
-      }, "the statement may still run");
+      Thread cancel =
+          atExit(
+              () -> {
+                gateway.cancel();
+                return true;
+              },
+              "the statement may still run");
       try {
         new GatewaySql(terminal()).run(gateway, text, session, style());
       } finally {

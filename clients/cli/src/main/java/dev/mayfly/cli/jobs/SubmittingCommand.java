@@ -95,7 +95,9 @@ public abstract class SubmittingCommand extends FollowingCommand {
   /** Refuses the options that only a client with the bucket's keys can follow. */
   protected final void requireOnlyGatewayOptions() {
     if (output != null || replace || detach || retry || name != null || json()) {
-      throw new IllegalArgumentException("--output, --replace, --detach, --retry, --name and --json need the bucket's keys, which this profile lacks");
+      throw new IllegalArgumentException(
+          "--output, --replace, --detach, --retry, --name and --json need the bucket's keys, which"
+              + " this profile lacks");
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.mayfly.cli.operate;
 
-import dev.mayfly.client.Profile;
 import dev.mayfly.cli.Subcommand;
+import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.Role;
 import dev.mayfly.cluster.Secrets;
@@ -39,7 +39,9 @@ public final class RoleCommand extends Subcommand {
     if (role == Role.SCHEDULER && !given("--users") && Files.exists(users)) {
       command.add("--users=" + users);
     }
-    if (role == Role.GATEWAY && !given("--schedulers") && Files.exists(folder().resolve(Profile.FILE))) {
+    if (role == Role.GATEWAY
+        && !given("--schedulers")
+        && Files.exists(folder().resolve(Profile.FILE))) {
       Profile.read(folder()).schedulers().forEach(url -> command.add("--schedulers=" + url));
     }
     command.addAll(options);

@@ -1,18 +1,18 @@
 package dev.mayfly.cli.operate;
 
-import dev.mayfly.cluster.NodeStatus;
-import dev.mayfly.cluster.Role;
-import dev.mayfly.cluster.LocalCluster;
-import java.util.Optional;
-import java.util.ArrayList;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.client.Profile;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.cluster.NodeStatus;
+import dev.mayfly.cluster.Role;
 import dev.mayfly.cluster.Users;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,14 +42,21 @@ public final class UserCommand {
         description = "Also write a folder for this user to pass as --cluster.")
     private @Nullable Path profileFolder;
 
-    @Option(names = "--gateway", split = ",", paramLabel = "URL", description = "For that folder, if the user is not trusted (default: the local cluster's).")
+    @Option(
+        names = "--gateway",
+        split = ",",
+        paramLabel = "URL",
+        description = "For that folder, if the user is not trusted (default: the local cluster's).")
     private List<String> gateways = new ArrayList<>();
 
     private List<String> gateways() throws IOException {
       Optional<LocalCluster> local = LocalCluster.find(folder());
       return !gateways.isEmpty() || local.isEmpty()
           ? gateways
-          : local.get().nodes().stream().filter(node -> node.role().equals(Role.GATEWAY.toString())).map(NodeStatus::address).toList();
+          : local.get().nodes().stream()
+              .filter(node -> node.role().equals(Role.GATEWAY.toString()))
+              .map(NodeStatus::address)
+              .toList();
     }
 
     @Override

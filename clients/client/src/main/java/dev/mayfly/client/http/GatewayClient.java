@@ -1,20 +1,20 @@
 package dev.mayfly.client.http;
 
-import java.io.IOException;
-import java.net.URI;
-import java.time.Duration;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
-import dev.mayfly.client.Profile;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.Profile;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.storage.http.Tls;
+import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import tools.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs one statement through a profile's gateways, and turns to the next if one fails. */
 public final class GatewayClient implements AutoCloseable {
@@ -29,22 +29,35 @@ public final class GatewayClient implements AutoCloseable {
 
   public GatewayClient(Profile profile, WaitLimits limits) throws IOException {
     if (profile.gateways().isEmpty()) {
-      throw new IOException("this profile has no keys to the bucket, so it needs a gateway's URL, as " + Profile.GATEWAYS + "=URL in " + Profile.FILE);
+      throw new IOException(
+          "this profile has no keys to the bucket, so it needs a gateway's URL, as "
+              + Profile.GATEWAYS
+              + "=URL in "
+              + Profile.FILE);
     }
     this.profile = profile;
     this.limits = limits;
-    http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2))
-        .sslContext(Tls.fromEnvironment(profile.environment()).clientContext()).build();
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(2))
+            .sslContext(Tls.fromEnvironment(profile.environment()).clientContext())
+            .build();
   }
 
   /** Sends a statement with its session's headers, and passes on each response, to the last. */
-  public void run(String sql, Map<String, String> session, Consumer<JsonNode> responses) throws IOException {
-    HttpRequest.Builder first = HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofString(sql));
+  public void run(String sql, Map<String, String> session, Consumer<JsonNode> responses)
+      throws IOException {
+    HttpRequest.Builder first =
+        HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofString(sql));
     session.forEach(first::header);
     String body = send(first, "/v1/statement", WaitLimits.BRIEF.outage());
     while (true) {
       JsonNode response = JsonMapper.shared().readTree(body);
-      String path = response.has("nextUri") ? URI.create(response.get("nextUri").asString()).getRawPath() : null;
+      String path =
+          response.has("nextUri")
+              ? URI.create(response.get("nextUri").asString()).getRawPath()
+              : null;
       next = path;
       responses.accept(response);
       if (path == null) {
@@ -66,7 +79,8 @@ public final class GatewayClient implements AutoCloseable {
     }
   }
 
-  private String send(HttpRequest.Builder request, String path, Duration patience) throws IOException {
+  private String send(HttpRequest.Builder request, String path, Duration patience)
+      throws IOException {
     long deadline = System.nanoTime() + patience.toNanos();
     request.header("Authorization", "Bearer " + profile.token()).timeout(TIMEOUT);
     try {
@@ -100,7 +114,9 @@ public final class GatewayClient implements AutoCloseable {
       return response.body();
     }
     String problem = gateway + " answered HTTP " + response.statusCode() + ": " + response.body();
-    throw response.statusCode() >= 500 ? new UnavailableException(problem) : new IOException(problem);
+    throw response.statusCode() >= 500
+        ? new UnavailableException(problem)
+        : new IOException(problem);
   }
 
   @Override

@@ -1,10 +1,10 @@
 package dev.mayfly.gateway.flow;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.JobStatus;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** How far a statement has got. Its client holds it, as the URI to ask next. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -18,7 +18,8 @@ public sealed interface Cursor {
    * @param statement null if it is too long for a URI, and so is in the bucket
    * @param round one more than the conflicts that it has met
    */
-  record Planning(String id, long receivedAt, @Nullable ClientStatement statement, int round) implements Cursor {
+  record Planning(String id, long receivedAt, @Nullable ClientStatement statement, int round)
+      implements Cursor {
     String submitKey() {
       return "statement-" + id + "#" + round;
     }

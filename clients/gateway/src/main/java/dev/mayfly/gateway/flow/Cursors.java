@@ -1,22 +1,24 @@
 package dev.mayfly.gateway.flow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.Json;
-import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.protocol.GatewayKeys;
+import dev.mayfly.protocol.Hashes;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.protocol.Hashes;
-import java.util.Optional;
-import java.util.Base64;
-import javax.crypto.spec.SecretKeySpec;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.Cipher;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.nio.ByteBuffer;
-import java.io.IOException;
+import java.util.Base64;
+import java.util.Optional;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
 /**
  * Turns cursors into text for URIs, and back. The text is encrypted, since proxies log URIs, and
  * opens only for the user to whom it was given. Thread-safe.
@@ -33,7 +35,9 @@ public final class Cursors {
   private final ObjectStore store;
 
   public Cursors(String gatewaySecret, ObjectStore store) {
-    this.key = new SecretKeySpec(Hashes.sha256().digest(("cursors " + gatewaySecret).getBytes(UTF_8)), "AES");
+    this.key =
+        new SecretKeySpec(
+            Hashes.sha256().digest(("cursors " + gatewaySecret).getBytes(UTF_8)), "AES");
     this.store = store;
   }
 
@@ -60,13 +64,17 @@ public final class Cursors {
   }
 
   public String seal(String user, Cursor cursor) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(encrypt(user, Json.MAPPER.writeValueAsBytes(cursor)));
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(encrypt(user, Json.MAPPER.writeValueAsBytes(cursor)));
   }
 
   /** Returns the cursor, if a gateway of this cluster sealed it for this user. */
   public Optional<Cursor> open(String user, String sealed) {
     try {
-      return Optional.of(Json.MAPPER.readValue(decrypt(user, Base64.getUrlDecoder().decode(sealed)), Cursor.class));
+      return Optional.of(
+          Json.MAPPER.readValue(
+              decrypt(user, Base64.getUrlDecoder().decode(sealed)), Cursor.class));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       return Optional.empty();
     }
@@ -87,10 +95,12 @@ public final class Cursors {
     if (sealed.length < NONCE_BYTES + TAG_BYTES) {
       throw new GeneralSecurityException("too short");
     }
-    return cipher(Cipher.DECRYPT_MODE, boundTo, sealed).doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES);
+    return cipher(Cipher.DECRYPT_MODE, boundTo, sealed)
+        .doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES);
   }
 
-  private Cipher cipher(int mode, String boundTo, byte[] nonceFirst) throws GeneralSecurityException {
+  private Cipher cipher(int mode, String boundTo, byte[] nonceFirst)
+      throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonceFirst, 0, NONCE_BYTES));
     cipher.updateAAD(boundTo.getBytes(UTF_8));

@@ -1,22 +1,23 @@
 package dev.mayfly.gateway.flow;
 
-import dev.mayfly.gateway.protocol.TrinoRows;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.gateway.protocol.Content;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.ResultColumn;
-import dev.mayfly.gateway.protocol.Content;
+import dev.mayfly.gateway.protocol.TrinoRows;
+import dev.mayfly.manifest.Manifest;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.manifest.Manifest;
-import dev.mayfly.client.Parallel;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.ByteBuffer;
-import java.io.InputStream;
-import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
 /** Reads a query's published rows a page at a time, checked against its manifest. Thread-safe. */
 public final class ResultPages {
   /** What each of a manifest's checksums covers. */
@@ -47,19 +48,27 @@ public final class ResultPages {
     try {
       return read(Manifest.parse(at.manifest(), store.get(at.manifest())), at);
     } catch (NoSuchObjectException e) {
-      throw ErrorName.ABANDONED_QUERY.because("The query's rows have expired or been lost; run it again");
+      throw ErrorName.ABANDONED_QUERY.because(
+          "The query's rows have expired or been lost; run it again");
     } finally {
       turns.release();
     }
   }
 
   private Page read(Manifest manifest, Cursor.Reading at) throws IOException {
-    List<ResultColumn> columns = manifest.columns().stream().map(column -> ResultColumn.ofStored(column.name(), column.type())).toList();
+    List<ResultColumn> columns =
+        manifest.columns().stream()
+            .map(column -> ResultColumn.ofStored(column.name(), column.type()))
+            .toList();
     List<Manifest.DataFile> files = manifest.files();
     List<Integer> chosen = filesOfPage(files, at);
     var rows = new TrinoRows(columns);
     long end = 0;
-    for (Lines lines : Parallel.map(chosen, PAGE_FILES, file -> lines(files.get(file), file == at.file() ? at.offset() : 0))) {
+    for (Lines lines :
+        Parallel.map(
+            chosen,
+            PAGE_FILES,
+            file -> lines(files.get(file), file == at.file() ? at.offset() : 0))) {
       rows.add(lines.bytes().array(), lines.bytes().position(), lines.bytes().limit());
       end = lines.end();
     }
@@ -71,10 +80,14 @@ public final class ResultPages {
       return new Page(content, new Cursor.Reading(at.id(), at.manifest(), after, 0));
     }
     long bad = manifest.badRecordCount();
-    return new Page(bad == 0 ? content : content.warning("Bad records of the input that were left out: " + bad), null);
+    return new Page(
+        bad == 0 ? content : content.warning("Bad records of the input that were left out: " + bad),
+        null);
   }
 
-  /** The cursor's file, and as many after it as fit whole. So only the last can be left unfinished. */
+  /**
+   * The cursor's file, and as many after it as fit whole. So only the last can be left unfinished.
+   */
   private static List<Integer> filesOfPage(List<Manifest.DataFile> files, Cursor.Reading at) {
     List<Integer> chosen = new ArrayList<>();
     long bytes = -(at.offset() / BLOCK * BLOCK);
@@ -92,7 +105,8 @@ public final class ResultPages {
     long start = offset / BLOCK * BLOCK;
     int from = (int) (offset - start);
     for (int blocks : List.of(PAGE_BLOCKS, ROW_BLOCKS + 1)) {
-      byte[] bytes = checked(file, start, (int) Math.min((long) blocks * BLOCK, file.size() - start));
+      byte[] bytes =
+          checked(file, start, (int) Math.min((long) blocks * BLOCK, file.size() - start));
       int to = bytes.length;
       while (to > from && bytes[to - 1] != '\n') {
         to--;
@@ -111,7 +125,10 @@ public final class ResultPages {
     for (int reads = 0; reads < MOST_READS; reads++) {
       try (InputStream in = store.read(file.key(), start, length, null)) {
         if (in.readNBytes(bytes, 0, length) == length
-            && IntStream.range(0, Math.ceilDiv(length, BLOCK)).allMatch(block -> checksum(bytes, block) == checksums.get((int) (start / BLOCK) + block))) {
+            && IntStream.range(0, Math.ceilDiv(length, BLOCK))
+                .allMatch(
+                    block ->
+                        checksum(bytes, block) == checksums.get((int) (start / BLOCK) + block))) {
           return bytes;
         }
       }

@@ -1,26 +1,26 @@
 package dev.mayfly.gateway.flow;
 
-import dev.mayfly.gateway.protocol.StatementError;
-import dev.mayfly.gateway.protocol.ErrorName;
-import dev.mayfly.gateway.protocol.QueryResults;
-import dev.mayfly.gateway.protocol.StatementException;
-import dev.mayfly.gateway.protocol.Content;
-import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.UnavailableException;
 import dev.mayfly.gateway.planning.PlanAnswer;
 import dev.mayfly.gateway.planning.PlanRequest;
 import dev.mayfly.gateway.planning.Planners;
-import dev.mayfly.statements.Outcome;
-import dev.mayfly.scheduler.api.catalog.CommitStatus;
-import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.gateway.protocol.Content;
+import dev.mayfly.gateway.protocol.ErrorName;
+import dev.mayfly.gateway.protocol.QueryResults;
+import dev.mayfly.gateway.protocol.StatementError;
+import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.client.UnavailableException;
-import dev.mayfly.client.RefusedException;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Objects;
-import java.time.Duration;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes a statement one step on from its cursor. Any step may be repeated, at any gateway and at
  * several at once. An {@link IOException} leaves the outcome open, and the client asks again.
@@ -30,7 +30,8 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
   private static final int MOST_ROUNDS = 10;
 
   /** Fills in a response, and returns the next cursor unless the statement has ended. */
-  public Optional<Cursor> advance(User user, Cursor cursor, QueryResults results) throws IOException, InterruptedException {
+  public Optional<Cursor> advance(User user, Cursor cursor, QueryResults results)
+      throws IOException, InterruptedException {
     return switch (cursor) {
       case Cursor.Planning planning -> plan(user, planning, results);
       case Cursor.Running running -> follow(user, running, results);
@@ -46,7 +47,8 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
   public void cancel(User user, Cursor cursor) throws IOException {
     Optional<String> job =
         switch (cursor) {
-          case Cursor.Planning planning -> SubmitKeys.close(user.api(), planning).map(JobStatus::id);
+          case Cursor.Planning planning ->
+              SubmitKeys.close(user.api(), planning).map(JobStatus::id);
           case Cursor.Running running -> Optional.of(running.job());
           case Cursor.Reading _ -> Optional.empty();
         };
@@ -55,9 +57,20 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
     }
   }
 
-  private Optional<Cursor> plan(User user, Cursor.Planning cursor, QueryResults results) throws IOException, InterruptedException {
-    Optional<PlanAnswer> answer = planners.answer(user.name(), cursor.submitKey(),
-            () -> new PlanRequest(user.token(), user.signedIn(), cursors.statementOf(cursor), cursor.submitKey(), cursor.receivedAt(), cursor.output()));
+  private Optional<Cursor> plan(User user, Cursor.Planning cursor, QueryResults results)
+      throws IOException, InterruptedException {
+    Optional<PlanAnswer> answer =
+        planners.answer(
+            user.name(),
+            cursor.submitKey(),
+            () ->
+                new PlanRequest(
+                    user.token(),
+                    user.signedIn(),
+                    cursors.statementOf(cursor),
+                    cursor.submitKey(),
+                    cursor.receivedAt(),
+                    cursor.output()));
     if (answer.isEmpty()) {
       return Optional.of(cursor);
     }
@@ -66,8 +79,10 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
         results.content(content);
         yield Optional.empty();
       }
-      case PlanAnswer.Started started -> Optional.of(new Cursor.Running(cursor, started.job(), started.updateType()));
-      case PlanAnswer.Failed(StatementError error) -> Optional.of(failUnlessStarted(user, cursor, error));
+      case PlanAnswer.Started started ->
+          Optional.of(new Cursor.Running(cursor, started.job(), started.updateType()));
+      case PlanAnswer.Failed(StatementError error) ->
+          Optional.of(failUnlessStarted(user, cursor, error));
       case PlanAnswer.Queued _ -> {
         Thread.sleep(POLL);
         yield Optional.of(cursor);
@@ -77,16 +92,20 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
   }
 
   /** A planner may have submitted just before it died, and another gateway's may be about to. */
-  private Cursor failUnlessStarted(User user, Cursor.Planning cursor, StatementError error) throws IOException {
+  private Cursor failUnlessStarted(User user, Cursor.Planning cursor, StatementError error)
+      throws IOException {
     ClientStatement statement = cursors.statementOf(cursor);
     if (error.name() == ErrorName.SYNTAX_ERROR || !statement.mayWrite()) {
       throw new StatementException(error);
     }
-    JobStatus job = SubmitKeys.close(user.api(), cursor).orElseThrow(() -> new StatementException(error));
-    return new Cursor.Running(cursor, job.id(), job.output().equals(cursor.output()) ? null : statement.firstWord());
+    JobStatus job =
+        SubmitKeys.close(user.api(), cursor).orElseThrow(() -> new StatementException(error));
+    return new Cursor.Running(
+        cursor, job.id(), job.output().equals(cursor.output()) ? null : statement.firstWord());
   }
 
-  private Optional<Cursor> follow(User user, Cursor.Running cursor, QueryResults results) throws IOException, InterruptedException {
+  private Optional<Cursor> follow(User user, Cursor.Running cursor, QueryResults results)
+      throws IOException, InterruptedException {
     JobStatus job = status(user, cursor.job());
     CommitStatus commit = job.commit();
     CommitStatus.Outcome outcome = commit == null ? null : commit.outcome();
@@ -98,9 +117,16 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
     } else if (job.state() != JobState.SUCCEEDED) {
       throw failureOf(job, outcome);
     } else if (cursor.updateType() == null) {
-      return advance(user, new Cursor.Reading(cursor.id(), Objects.requireNonNull(job.manifest()), 0, 0), results);
+      return advance(
+          user,
+          new Cursor.Reading(cursor.id(), Objects.requireNonNull(job.manifest()), 0, 0),
+          results);
     }
-    results.content(Content.ofChange(cursor.updateType(), commit == null ? null : commit.rows(), outcome == CommitStatus.Outcome.REPEAT));
+    results.content(
+        Content.ofChange(
+            cursor.updateType(),
+            commit == null ? null : commit.rows(),
+            outcome == CommitStatus.Outcome.REPEAT));
     return Optional.empty();
   }
 
@@ -115,7 +141,8 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
     }
   }
 
-  private static StatementException failureOf(JobStatus job, CommitStatus.@Nullable Outcome outcome) {
+  private static StatementException failureOf(
+      JobStatus job, CommitStatus.@Nullable Outcome outcome) {
     JobStatus.Failure failure = job.failure();
     if (failure == null) {
       return ErrorName.USER_CANCELED.because("Query was canceled by " + job.cancelledBy());

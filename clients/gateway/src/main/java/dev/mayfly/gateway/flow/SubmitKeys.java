@@ -1,16 +1,18 @@
 package dev.mayfly.gateway.flow;
 
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.StatementException;
-import dev.mayfly.scheduler.api.ReserveRequest;
-import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.client.http.SchedulerApi;
-import dev.mayfly.client.UnavailableException;
-import dev.mayfly.client.RefusedException;
-import java.util.Optional;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.UUID;
+
 /** Settles through the log whether a statement has a job. */
 final class SubmitKeys {
   private static final int MOST_LOOKS = 10;
@@ -37,7 +39,11 @@ final class SubmitKeys {
 
   private static void reserve(SchedulerApi api, Cursor.Planning cursor) throws IOException {
     try {
-      var _ = api.reserve(ReserveRequest.of(cursor.submitKey(), "refused", cursor.receivedAt(), cursor.output()).tryId(UUID.randomUUID().toString()).build());
+      var _ =
+          api.reserve(
+              ReserveRequest.of(cursor.submitKey(), "refused", cursor.receivedAt(), cursor.output())
+                  .tryId(UUID.randomUUID().toString())
+                  .build());
     } catch (RefusedException e) {
       if (e.refusal().reason() == Refusal.Reason.EXPIRED) {
         throw forgotten();
@@ -61,6 +67,8 @@ final class SubmitKeys {
   }
 
   static StatementException forgotten() {
-    return ErrorName.ABANDONED_QUERY.because("The statement is older than the history of jobs, so it is not known whether it took effect");
+    return ErrorName.ABANDONED_QUERY.because(
+        "The statement is older than the history of jobs, so it is not known whether it took"
+            + " effect");
   }
 }

@@ -1,9 +1,10 @@
 package dev.mayfly.gateway.planning;
 
 import dev.mayfly.gateway.protocol.Json;
-import java.io.DataOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+
 /** Messages between a gateway and one of its planners: JSON, after its length. */
 public record Pipe(DataInputStream in, DataOutputStream out) {
   public static final int MOST_BYTES = 32 << 20;

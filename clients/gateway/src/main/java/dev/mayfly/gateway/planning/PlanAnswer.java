@@ -1,9 +1,9 @@
 package dev.mayfly.gateway.planning;
 
-import dev.mayfly.gateway.protocol.StatementError;
-import dev.mayfly.gateway.protocol.Content;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.mayfly.gateway.protocol.Content;
+import dev.mayfly.gateway.protocol.StatementError;
+import org.jspecify.annotations.Nullable;
 
 /** What came of giving a statement to a planner. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -2,6 +2,7 @@ package dev.mayfly.gateway.planning;
 
 import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.scheduler.api.SignedIn;
+
 /**
  * One try of a statement, as a planner is given it.
  *
@@ -9,7 +10,13 @@ import dev.mayfly.scheduler.api.SignedIn;
  * @param receivedAt when the statement was first sent
  * @param output where a query publishes its rows
  */
-public record PlanRequest(String token, SignedIn user, ClientStatement statement, String submitKey, long receivedAt, String output) {
+public record PlanRequest(
+    String token,
+    SignedIn user,
+    ClientStatement statement,
+    String submitKey,
+    long receivedAt,
+    String output) {
   /** Leaves out the token. */
   @Override
   public String toString() {

@@ -1,21 +1,22 @@
 package dev.mayfly.gateway.planning;
 
-import dev.mayfly.gateway.protocol.ErrorName;
-import dev.mayfly.gateway.protocol.StatementException;
-import dev.mayfly.gateway.protocol.Json;
-import dev.mayfly.http.Durations;
 import dev.mayfly.client.Parallel;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
-import java.time.Duration;
-import java.io.DataOutputStream;
+import dev.mayfly.gateway.protocol.ErrorName;
+import dev.mayfly.gateway.protocol.Json;
+import dev.mayfly.gateway.protocol.StatementException;
+import dev.mayfly.http.Durations;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One planner, which takes one statement at a time. Java can't stop a thread or cap its heap. */
 final class PlannerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(PlannerProcess.class);
@@ -28,7 +29,10 @@ final class PlannerProcess {
 
   PlannerProcess(List<String> command) throws IOException {
     process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    pipe = new Pipe(new DataInputStream(process.getInputStream()), new DataOutputStream(process.getOutputStream()));
+    pipe =
+        new Pipe(
+            new DataInputStream(process.getInputStream()),
+            new DataOutputStream(process.getOutputStream()));
   }
 
   boolean isAlive() {
@@ -39,7 +43,9 @@ final class PlannerProcess {
   PlanAnswer plan(PlanRequest request, Duration limit) {
     try {
       ready = ready || within(START, () -> pipe.receive(Boolean.class));
-      return within(limit, () -> {
+      return within(
+          limit,
+          () -> {
             pipe.send(Json.MAPPER.writeValueAsBytes(request));
             return pipe.receive(PlanAnswer.class);
           });
@@ -61,8 +67,10 @@ final class PlannerProcess {
     } catch (ExecutionException e) {
       var _ = process.onExit().completeOnTimeout(process, 1, TimeUnit.SECONDS).join();
       throw kill() == OUT_OF_MEMORY_STATUS
-          ? ErrorName.EXCEEDED_LOCAL_MEMORY_LIMIT.because("Planning needs more memory than a planner has")
-          : ErrorName.GENERIC_INTERNAL_ERROR.because("The statement's planner stopped; see the gateway's log");
+          ? ErrorName.EXCEEDED_LOCAL_MEMORY_LIMIT.because(
+              "Planning needs more memory than a planner has")
+          : ErrorName.GENERIC_INTERNAL_ERROR.because(
+              "The statement's planner stopped; see the gateway's log");
     }
   }
 

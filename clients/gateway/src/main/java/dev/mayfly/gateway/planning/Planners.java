@@ -1,19 +1,20 @@
 package dev.mayfly.gateway.planning;
 
 import dev.mayfly.client.Parallel;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Semaphore;
-import java.util.Optional;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Map;
 import java.util.List;
-import java.time.Duration;
-import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
 /**
  * A gateway's planners. One user gets at most half of them at once. It keeps no queue: a statement
  * that finds none free waits with its client, which asks again. Thread-safe.
@@ -45,10 +46,13 @@ public final class Planners {
   }
 
   /** Begins a try unless it is under way here, and waits a moment for its answer. */
-  public Optional<PlanAnswer> answer(String user, String submitKey, Parallel.Call<PlanRequest> request) throws IOException, InterruptedException {
+  public Optional<PlanAnswer> answer(
+      String user, String submitKey, Parallel.Call<PlanRequest> request)
+      throws IOException, InterruptedException {
     CompletableFuture<PlanAnswer> answer = underWay.get(submitKey);
     if (answer == null) {
-      Semaphore share = shares.computeIfAbsent(user, _ -> new Semaphore(Math.max(1, count / 2), true));
+      Semaphore share =
+          shares.computeIfAbsent(user, _ -> new Semaphore(Math.max(1, count / 2), true));
       if (!share.tryAcquire(WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
         return Optional.empty();
       }
@@ -70,10 +74,12 @@ public final class Planners {
     }
   }
 
-  private CompletableFuture<PlanAnswer> begin(String submitKey, Parallel.Call<PlanRequest> request, Semaphore share) {
+  private CompletableFuture<PlanAnswer> begin(
+      String submitKey, Parallel.Call<PlanRequest> request, Semaphore share) {
     var answer = new CompletableFuture<PlanAnswer>();
     underWay.put(submitKey, answer);
-    Thread.startVirtualThread(() -> {
+    Thread.startVirtualThread(
+        () -> {
           try {
             answer.complete(plan(request.run()));
           } catch (IOException | RuntimeException e) {
@@ -82,7 +88,10 @@ public final class Planners {
             free.release();
             share.release();
             CompletableFuture.delayedExecutor(KEEP_ANSWER.toMillis(), TimeUnit.MILLISECONDS)
-                .execute(() -> underWay.computeIfPresent(submitKey, (_, kept) -> kept.isDone() ? null : kept));
+                .execute(
+                    () ->
+                        underWay.computeIfPresent(
+                            submitKey, (_, kept) -> kept.isDone() ? null : kept));
           }
         });
     return answer;

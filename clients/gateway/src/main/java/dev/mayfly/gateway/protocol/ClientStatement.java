@@ -1,24 +1,32 @@
 package dev.mayfly.gateway.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
+
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.Objects;
-import java.util.Locale;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import java.nio.charset.CharacterCodingException;
-import java.nio.ByteBuffer;
-import java.net.URLDecoder;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A statement with the session that its client sent. The client keeps that session, not the server.
  *
  * @param prepared those of its prepared statements that the text may name
  */
-public record ClientStatement(String sql, @Nullable String catalog, @Nullable String schema, @Nullable String timeZone, Map<String, String> properties, Map<String, String> prepared) {
+public record ClientStatement(
+    String sql,
+    @Nullable String catalog,
+    @Nullable String schema,
+    @Nullable String timeZone,
+    Map<String, String> properties,
+    Map<String, String> prepared) {
   /** As Trino's default. */
   public static final int MOST_CHARACTERS = 1_000_000;
 
@@ -26,7 +34,8 @@ public record ClientStatement(String sql, @Nullable String catalog, @Nullable St
   public static final int MOST_HEADER_BYTES = 1_000_000;
 
   private static final int MOST_PAIRS = 1000;
-  private static final Pattern FIRST_WORD = Pattern.compile("(?s)(?:[\\s(]++|--[^\\r\\n]*+|/\\*.*?\\*/)*+(\\w{1,20})");
+  private static final Pattern FIRST_WORD =
+      Pattern.compile("(?s)(?:[\\s(]++|--[^\\r\\n]*+|/\\*.*?\\*/)*+(\\w{1,20})");
 
   /** Comments that come first may be this long, before the name of a prepared statement. */
   private static final int START_CHARACTERS = 16 << 10;
@@ -38,14 +47,24 @@ public record ClientStatement(String sql, @Nullable String catalog, @Nullable St
    */
   public static ClientStatement of(byte[] body, Function<String, List<String>> headers) {
     String sql = requireShort(text(body));
-    Function<String, @Nullable String> first = name -> headers.apply(name).stream().filter(value -> !value.isBlank()).findFirst().orElse(null);
-    if (!Objects.requireNonNullElse(first.apply("X-Trino-Transaction-Id"), "NONE").equalsIgnoreCase("NONE")) {
+    Function<String, @Nullable String> first =
+        name ->
+            headers.apply(name).stream().filter(value -> !value.isBlank()).findFirst().orElse(null);
+    if (!Objects.requireNonNullElse(first.apply("X-Trino-Transaction-Id"), "NONE")
+        .equalsIgnoreCase("NONE")) {
       throw ErrorName.NOT_SUPPORTED.because("Transactions of several statements are not supported");
     }
-    String start = sql.substring(0, Math.min(sql.length(), START_CHARACTERS)).toLowerCase(Locale.ROOT);
+    String start =
+        sql.substring(0, Math.min(sql.length(), START_CHARACTERS)).toLowerCase(Locale.ROOT);
     Map<String, String> prepared = pairs(headers.apply("X-Trino-Prepared-Statement"));
     prepared.keySet().removeIf(name -> !start.contains(name.toLowerCase(Locale.ROOT)));
-    return new ClientStatement(sql, first.apply("X-Trino-Catalog"), first.apply("X-Trino-Schema"), first.apply("X-Trino-Time-Zone"), pairs(headers.apply("X-Trino-Session")), prepared);
+    return new ClientStatement(
+        sql,
+        first.apply("X-Trino-Catalog"),
+        first.apply("X-Trino-Schema"),
+        first.apply("X-Trino-Time-Zone"),
+        pairs(headers.apply("X-Trino-Session")),
+        prepared);
   }
 
   /** Returns a statement unless it is over the limit. */
@@ -64,11 +83,13 @@ public record ClientStatement(String sql, @Nullable String catalog, @Nullable St
 
   /** False only if it certainly changes nothing that is stored. */
   public boolean mayWrite() {
-    return !firstWord().matches("SELECT|WITH|VALUES|TABLE|SHOW|DESC(RIBE)?|USE|(RE)?SET|PREPARE|DEALLOCATE");
+    return !firstWord()
+        .matches("SELECT|WITH|VALUES|TABLE|SHOW|DESC(RIBE)?|USE|(RE)?SET|PREPARE|DEALLOCATE");
   }
 
   public static StatementException tooLarge() {
-    return ErrorName.QUERY_TEXT_TOO_LARGE.because("A statement has at most " + MOST_CHARACTERS + " characters");
+    return ErrorName.QUERY_TEXT_TOO_LARGE.because(
+        "A statement has at most " + MOST_CHARACTERS + " characters");
   }
 
   private static String text(byte[] body) {
@@ -86,7 +107,8 @@ public record ClientStatement(String sql, @Nullable String catalog, @Nullable St
       if (parts.length == 2 && pairs.size() < MOST_PAIRS) {
         pairs.put(decode(parts[0]), decode(parts[1]));
       } else if (!pair.isBlank()) {
-        throw ErrorName.QUERY_REJECTED.because("A session's header holds up to " + MOST_PAIRS + " pairs, each like NAME=VALUE");
+        throw ErrorName.QUERY_REJECTED.because(
+            "A session's header holds up to " + MOST_PAIRS + " pairs, each like NAME=VALUE");
       }
     }
     return pairs;

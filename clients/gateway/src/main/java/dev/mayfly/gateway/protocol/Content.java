@@ -1,8 +1,9 @@
 package dev.mayfly.gateway.protocol;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a statement gives its client in one response.
  *
@@ -10,7 +11,13 @@ import java.util.List;
  * @param updateType the kind of a statement that is no query, such as {@code INSERT}
  * @param headers the changes that the client is to make to its session
  */
-public record Content(List<ResultColumn> columns, @Nullable String rows, @Nullable String updateType, @Nullable Long updateCount, Map<String, String> headers, List<String> warnings) {
+public record Content(
+    List<ResultColumn> columns,
+    @Nullable String rows,
+    @Nullable String updateType,
+    @Nullable Long updateCount,
+    Map<String, String> headers,
+    List<String> warnings) {
 
   public static Content ofRows(List<ResultColumn> columns, String rows) {
     return new Content(columns, rows, null, null, Map.of(), List.of());
@@ -18,10 +25,20 @@ public record Content(List<ResultColumn> columns, @Nullable String rows, @Nullab
 
   /** Of a change, with its count of rows unless it changed only definitions. */
   public static Content ofChange(String type, @Nullable Long count, boolean repeat) {
-    Content content = count == null
-        ? ofSession(type, Map.of())
-        : new Content(List.of(new ResultColumn("rows", "BIGINT")), "[[" + count + "]]", type, count, Map.of(), List.of());
-    return repeat ? content.warning("This statement had already committed under its key, so nothing was changed now") : content;
+    Content content =
+        count == null
+            ? ofSession(type, Map.of())
+            : new Content(
+                List.of(new ResultColumn("rows", "BIGINT")),
+                "[[" + count + "]]",
+                type,
+                count,
+                Map.of(),
+                List.of());
+    return repeat
+        ? content.warning(
+            "This statement had already committed under its key, so nothing was changed now")
+        : content;
   }
 
   public static Content ofSession(String type, Map<String, String> headers) {

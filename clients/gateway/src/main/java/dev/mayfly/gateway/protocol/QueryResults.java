@@ -1,17 +1,20 @@
 package dev.mayfly.gateway.protocol;
 
-import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.http.Response;
 import dev.mayfly.api.data.Type;
-import tools.jackson.databind.util.RawValue;
+import dev.mayfly.http.Response;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.net.URI;
+import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.net.URI;
+import tools.jackson.databind.util.RawValue;
+
 /** Builds one response about a statement. */
 public final class QueryResults {
-  /** Clients take its number for a release of Trino. It is the one that answers are compared with. */
+  /**
+   * Clients take its number for a release of Trino. It is the one that answers are compared with.
+   */
   public static final String SERVER_VERSION = "434.0.mayfly";
 
   private final ObjectNode body = Json.MAPPER.createObjectNode();
@@ -29,7 +32,21 @@ public final class QueryResults {
   public QueryResults(String id, URI page) {
     this.page = page;
     body.put("id", id).put("infoUri", page.toString());
-    Stream.of("nodes", "totalSplits", "queuedSplits", "runningSplits", "completedSplits", "cpuTimeMillis", "wallTimeMillis", "queuedTimeMillis", "elapsedTimeMillis", "processedRows", "processedBytes", "physicalInputBytes", "peakMemoryBytes", "spilledBytes")
+    Stream.of(
+            "nodes",
+            "totalSplits",
+            "queuedSplits",
+            "runningSplits",
+            "completedSplits",
+            "cpuTimeMillis",
+            "wallTimeMillis",
+            "queuedTimeMillis",
+            "elapsedTimeMillis",
+            "processedRows",
+            "processedBytes",
+            "physicalInputBytes",
+            "peakMemoryBytes",
+            "spilledBytes")
         .forEach(name -> stats.put(name, 0));
   }
 
@@ -46,11 +63,18 @@ public final class QueryResults {
     long until = job.endedAt() == 0 ? System.currentTimeMillis() : job.endedAt();
     started |= job.counts().grants() > 0;
     body.put("infoUri", page + "#job=" + job.id());
-    stats.put("nodes", running).put("totalSplits", tasks).put("queuedSplits", Math.max(0, tasks - running - finished))
-        .put("runningSplits", running).put("completedSplits", finished).put("progressPercentage", 100 * job.progress().done())
-        .put("wallTimeMillis", Math.round(1000 * job.cost().workerSeconds())).put("queuedTimeMillis", job.waited().slotMs())
+    stats
+        .put("nodes", running)
+        .put("totalSplits", tasks)
+        .put("queuedSplits", Math.max(0, tasks - running - finished))
+        .put("runningSplits", running)
+        .put("completedSplits", finished)
+        .put("progressPercentage", 100 * job.progress().done())
+        .put("wallTimeMillis", Math.round(1000 * job.cost().workerSeconds()))
+        .put("queuedTimeMillis", job.waited().slotMs())
         .put("elapsedTimeMillis", Math.max(0, until - job.reservedAt()))
-        .put("processedBytes", job.counts().inputBytes()).put("physicalInputBytes", job.counts().inputBytes());
+        .put("processedBytes", job.counts().inputBytes())
+        .put("physicalInputBytes", job.counts().inputBytes());
   }
 
   public void content(Content content) {
@@ -59,7 +83,13 @@ public final class QueryResults {
     ArrayNode columns = body.putArray("columns");
     for (ResultColumn column : content.columns()) {
       Type type = Type.parse(column.type());
-      TrinoTypes.writeSignature(type, columns.addObject().put("name", column.name()).put("type", TrinoTypes.name(type)).putObject("typeSignature"));
+      TrinoTypes.writeSignature(
+          type,
+          columns
+              .addObject()
+              .put("name", column.name())
+              .put("type", TrinoTypes.name(type))
+              .putObject("typeSignature"));
     }
     if (content.rows() != null) {
       body.putRawValue("data", new RawValue(content.rows()));
@@ -71,7 +101,12 @@ public final class QueryResults {
       body.put("updateCount", content.updateCount());
     }
     for (String warning : content.warnings()) {
-      warnings.addObject().put("message", warning).putObject("warningCode").put("code", 0).put("name", "MAYFLY");
+      warnings
+          .addObject()
+          .put("message", warning)
+          .putObject("warningCode")
+          .put("code", 0)
+          .put("name", "MAYFLY");
     }
   }
 
@@ -82,7 +117,10 @@ public final class QueryResults {
   public Response toResponse() {
     boolean queued = body.has("nextUri") && !started;
     String ended = body.has("error") ? "FAILED" : "FINISHED";
-    stats.put("state", queued ? "QUEUED" : body.has("nextUri") ? "RUNNING" : ended).put("queued", queued).put("scheduled", started);
+    stats
+        .put("state", queued ? "QUEUED" : body.has("nextUri") ? "RUNNING" : ended)
+        .put("queued", queued)
+        .put("scheduled", started);
     Response response = Response.json(200, Json.MAPPER.writeValueAsBytes(body));
     for (Map.Entry<String, String> header : headers.entrySet()) {
       response = response.withHeader(header.getKey(), header.getValue());

@@ -1,6 +1,7 @@
 package dev.mayfly.gateway.protocol;
 
 import tools.jackson.databind.node.ObjectNode;
+
 /**
  * Why a statement has ended without success.
  *
@@ -13,11 +14,16 @@ public record StatementError(ErrorName name, String message, int line, int colum
 
   void writeTo(ObjectNode error) {
     String text = line == 0 ? message : "line " + line + ":" + column + ": " + message;
-    error.put("message", text).put("errorCode", name.code()).put("errorName", name.name()).put("errorType", name.type());
+    error
+        .put("message", text)
+        .put("errorCode", name.code())
+        .put("errorName", name.name())
+        .put("errorType", name.type());
     if (line > 0) {
       error.putObject("errorLocation").put("lineNumber", line).put("columnNumber", column);
     }
-    ObjectNode failure = error.putObject("failureInfo").put("type", name.name()).put("message", text);
+    ObjectNode failure =
+        error.putObject("failureInfo").put("type", name.name()).put("message", text);
     failure.putArray("suppressed");
     failure.putArray("stack");
   }

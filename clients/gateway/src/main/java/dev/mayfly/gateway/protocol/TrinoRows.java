@@ -1,14 +1,18 @@
 package dev.mayfly.gateway.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
-import tools.jackson.core.JsonToken;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
-import java.util.List;
-import java.io.ByteArrayOutputStream;
-/** Collects a page of rows: turns the engine's JSON Lines into the arrays that Trino's clients read. */
+import tools.jackson.core.JsonToken;
+
+/**
+ * Collects a page of rows: turns the engine's JSON Lines into the arrays that Trino's clients read.
+ */
 public final class TrinoRows {
   private final List<Type> types;
   private final ByteArrayOutputStream page = new ByteArrayOutputStream();
@@ -68,7 +72,10 @@ public final class TrinoRows {
       case MAP -> {
         out.writeStartObject();
         while (in.nextToken() != JsonToken.END_OBJECT) {
-          out.writeName(type.field(0).equals(Type.TIMESTAMP) ? withFraction(in.currentName()) : in.currentName());
+          out.writeName(
+              type.field(0).equals(Type.TIMESTAMP)
+                  ? withFraction(in.currentName())
+                  : in.currentName());
           in.nextToken();
           copy(in, type.field(1));
         }

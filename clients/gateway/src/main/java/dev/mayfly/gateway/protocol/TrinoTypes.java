@@ -2,11 +2,12 @@ package dev.mayfly.gateway.protocol;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.stream.Collectors;
-import java.util.Locale;
-import java.util.List;
+
 /** Mayfly's types as Trino spells them. */
 public final class TrinoTypes {
   public static final int TIMESTAMP_DIGITS = 6;
@@ -19,7 +20,10 @@ public final class TrinoTypes {
       case TIMESTAMP -> "timestamp(" + TIMESTAMP_DIGITS + ")";
       case ARRAY, MAP, ROW ->
           type.fields().stream()
-              .map(field -> (type.kind() == Type.Kind.ROW ? fieldName(field.name()) : "") + name(field.type()))
+              .map(
+                  field ->
+                      (type.kind() == Type.Kind.ROW ? fieldName(field.name()) : "")
+                          + name(field.type()))
               .collect(Collectors.joining(", ", rawName(type) + "(", ")"));
       case BOOLEAN, INTEGER, BIGINT, DOUBLE, VARCHAR, DATE -> rawName(type);
     };
@@ -38,7 +42,8 @@ public final class TrinoTypes {
     numbers.forEach(number -> arguments.addObject().put("kind", "LONG").put("value", number));
     for (Schema.Column field : type.fields()) {
       boolean inRow = type.kind() == Type.Kind.ROW;
-      ObjectNode value = arguments.addObject().put("kind", inRow ? "NAMED_TYPE" : "TYPE").putObject("value");
+      ObjectNode value =
+          arguments.addObject().put("kind", inRow ? "NAMED_TYPE" : "TYPE").putObject("value");
       if (inRow && !field.name().isEmpty()) {
         value.putObject("fieldName").put("name", field.name());
       }

@@ -1,44 +1,45 @@
 package dev.mayfly.gateway.session;
 
-import dev.mayfly.gateway.protocol.StatementError;
-import dev.mayfly.gateway.protocol.ErrorName;
-import dev.mayfly.gateway.protocol.StatementException;
-import dev.mayfly.gateway.protocol.ResultColumn;
-import dev.mayfly.gateway.protocol.Content;
-import dev.mayfly.gateway.protocol.ClientStatement;
-import dev.mayfly.gateway.planning.PlanAnswer;
-import dev.mayfly.gateway.planning.PlanRequest;
-import dev.mayfly.operators.planner.Plans;
-import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.sql.Sql;
-import dev.mayfly.statements.QueryOutput;
-import dev.mayfly.statements.Outcome;
-import dev.mayfly.statements.Launch;
-import dev.mayfly.statements.Session;
-import dev.mayfly.statements.Statements;
-import dev.mayfly.sql.script.TableName;
-import dev.mayfly.sql.script.SqlSettings;
-import dev.mayfly.sql.script.SqlException;
-import dev.mayfly.sql.Dialect;
-import dev.mayfly.scheduler.api.JobLimits;
-import dev.mayfly.client.submit.Submission;
-import dev.mayfly.client.UnavailableException;
-import dev.mayfly.client.RefusedException;
-import dev.mayfly.client.MayflyClient;
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.data.Schema;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.gateway.planning.PlanAnswer;
+import dev.mayfly.gateway.planning.PlanRequest;
+import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.gateway.protocol.Content;
+import dev.mayfly.gateway.protocol.ErrorName;
+import dev.mayfly.gateway.protocol.ResultColumn;
+import dev.mayfly.gateway.protocol.StatementError;
+import dev.mayfly.gateway.protocol.StatementException;
+import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.sql.Dialect;
+import dev.mayfly.sql.Sql;
+import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.TableName;
+import dev.mayfly.statements.Launch;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.QueryOutput;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import java.io.UncheckedIOException;
-import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Takes one try of a statement as far as its answer or its job. */
 public record Interpreter(MayflyClient client, PlanRequest request) {
   private static final Logger LOG = LoggerFactory.getLogger(Interpreter.class);
@@ -49,19 +50,25 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     @Override
     public Output write(Plan rows) {
       Schema columns = rows.schema();
-      List<String> names = IntStream.range(0, columns.size()).mapToObj(at -> ResultColumn.storedName(at, columns.name(at))).toList();
+      List<String> names =
+          IntStream.range(0, columns.size())
+              .mapToObj(at -> ResultColumn.storedName(at, columns.name(at)))
+              .toList();
       return new Output(new Plan.Project(rows, Plans.identity(columns.types()), names), "jsonl");
     }
 
     @Override
-    public Submission submission(String name, List<String> source, Submission.Transacting planning) {
+    public Submission submission(
+        String name, List<String> source, Submission.Transacting planning) {
       return Submission.transacting(name, source, planning, path);
     }
   }
 
   /** Loads the SQL compiler, which takes a second. */
   public static void warmUp() throws IOException {
-    var _ = Sql.compile("SELECT a, count(*) AS n FROM (VALUES 1, 2) t (a) WHERE a > 1 GROUP BY a ORDER BY a");
+    var _ =
+        Sql.compile(
+            "SELECT a, count(*) AS n FROM (VALUES 1, 2) t (a) WHERE a > 1 GROUP BY a ORDER BY a");
   }
 
   public PlanAnswer answer() {
@@ -77,18 +84,28 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
   private PlanAnswer run() throws IOException {
     ClientStatement statement = request.statement();
     var runner = new Statements(client, JdbcTables.ALL);
-    var own = new SessionStatements(statement, request.user().name(), client.api(), sql -> runner.describe(sql, session()));
+    var own =
+        new SessionStatements(
+            statement, request.user().name(), client.api(), sql -> runner.describe(sql, session()));
     String sql = own.withoutExecute();
     Optional<Content> answered = own.answer(sql);
     if (answered.isPresent()) {
       return new PlanAnswer.Done(answered.get());
     }
-    var launch = new Launch(jobName(sql), request.submitKey(), request.receivedAt(), new StoredRows(request.output()), _ -> {});
+    var launch =
+        new Launch(
+            jobName(sql),
+            request.submitKey(),
+            request.receivedAt(),
+            new StoredRows(request.output()),
+            _ -> {});
     return switch (runner.start(sql, session(), launch)) {
-      case Outcome.Rows rows -> new PlanAnswer.Done(SessionStatements.contentOf(rows.columns(), rows.rows()));
+      case Outcome.Rows rows ->
+          new PlanAnswer.Done(SessionStatements.contentOf(rows.columns(), rows.rows()));
       case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), null);
       case Outcome.Change change -> new PlanAnswer.Started(change.job().id(), change.type());
-      case Outcome.Finished done -> new PlanAnswer.Done(Content.ofChange(done.type(), done.rows(), done.repeat()));
+      case Outcome.Finished done ->
+          new PlanAnswer.Done(Content.ofChange(done.type(), done.rows(), done.repeat()));
     };
   }
 
@@ -104,28 +121,40 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     if (statement.timeZone() != null) {
       properties.putIfAbsent(SessionProperties.TIME_ZONE, statement.timeZone());
     }
-    SqlSettings settings = SqlSettings.DEFAULT.inDialect(Dialect.TRINO).inSchema(isSystem ? null : statement.schema());
-    return SessionProperties.apply(properties, new Session(settings, null, JobLimits.DEFAULTS, request.user().trusted()));
+    SqlSettings settings =
+        SqlSettings.DEFAULT.inDialect(Dialect.TRINO).inSchema(isSystem ? null : statement.schema());
+    return SessionProperties.apply(
+        properties, new Session(settings, null, JobLimits.DEFAULTS, request.user().trusted()));
   }
 
   private static String jobName(String sql) {
-    return sql.strip().replaceAll("[\\s\\p{C}]+", " ").codePoints().limit(NAME_CHARACTERS).mapToObj(Character::toString).collect(Collectors.joining());
+    return sql.strip()
+        .replaceAll("[\\s\\p{C}]+", " ")
+        .codePoints()
+        .limit(NAME_CHARACTERS)
+        .mapToObj(Character::toString)
+        .collect(Collectors.joining());
   }
 
   private PlanAnswer answerTo(Exception failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case StatementException e -> new PlanAnswer.Failed(e.error());
-      case SqlException e -> new PlanAnswer.Failed(new StatementError(ErrorName.named(e.code().name()), e.problem(), e.line(), e.column()));
+      case SqlException e ->
+          new PlanAnswer.Failed(
+              new StatementError(
+                  ErrorName.named(e.code().name()), e.problem(), e.line(), e.column()));
       case UnavailableException _ -> new PlanAnswer.Unavailable(message);
       case RefusedException e ->
           switch (e.refusal().reason()) {
             case OVERLOADED -> new PlanAnswer.Queued();
             case UNAVAILABLE, STALE -> new PlanAnswer.Unavailable(message);
-            case FORBIDDEN, UNAUTHENTICATED -> failed(ErrorName.PERMISSION_DENIED, "Access Denied: " + message);
+            case FORBIDDEN, UNAUTHENTICATED ->
+                failed(ErrorName.PERMISSION_DENIED, "Access Denied: " + message);
             default -> failed(ErrorName.QUERY_REJECTED, message);
           };
-      case Exception e when e.getCause() instanceof ArithmeticException -> failed(ErrorName.GENERIC_USER_ERROR, message);
+      case Exception e when e.getCause() instanceof ArithmeticException ->
+          failed(ErrorName.GENERIC_USER_ERROR, message);
       case BadInputException _ -> failedInPrivate(ErrorName.GENERIC_USER_ERROR, failure);
       case IllegalArgumentException _ -> failed(ErrorName.GENERIC_USER_ERROR, message);
       default -> failedInPrivate(ErrorName.GENERIC_INTERNAL_ERROR, failure);
@@ -135,7 +164,11 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
   /** It may quote a file, and the scheduler has not yet said that this user may read that. */
   private PlanAnswer failedInPrivate(ErrorName name, Exception failure) {
     LOG.warn("{} of {} could not be planned", request, request.user().name(), failure);
-    return failed(name, request.user().trusted() ? String.valueOf(failure.getMessage()) : "The statement could not be planned. The gateway's log says why, under " + request);
+    return failed(
+        name,
+        request.user().trusted()
+            ? String.valueOf(failure.getMessage())
+            : "The statement could not be planned. The gateway's log says why, under " + request);
   }
 
   private static PlanAnswer failed(ErrorName name, String message) {

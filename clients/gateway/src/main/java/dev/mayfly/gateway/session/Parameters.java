@@ -1,26 +1,31 @@
 package dev.mayfly.gateway.session;
 
 import dev.mayfly.gateway.protocol.ErrorName;
-import dev.mayfly.sql.script.Tokens.Token;
 import dev.mayfly.sql.script.Tokens;
+import dev.mayfly.sql.script.Tokens.Token;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.Map;
-import java.util.List;
+
 /**
  * Puts values in the places of a statement's question marks. Both are read as tokens, so a value
  * can't end a quote or start a comment, and a question mark inside either is left alone.
  */
 final class Parameters {
   /** The words of a constant, apart from a type's name before a quote or after {@code AS}. */
-  private static final Pattern CONSTANT_WORD = Pattern.compile("(?i)NULL|TRUE|FALSE|ARRAY|MAP|ROW|CAST|NAN|INFINITY|YEAR|MONTH|DAY|HOUR|MINUTE|SECOND|TO");
+  private static final Pattern CONSTANT_WORD =
+      Pattern.compile(
+          "(?i)NULL|TRUE|FALSE|ARRAY|MAP|ROW|CAST|NAN|INFINITY|YEAR|MONTH|DAY|HOUR|MINUTE|SECOND|TO");
 
   private static final Pattern BEFORE_COUNT = Pattern.compile("(?i)LIMIT|OFFSET|FIRST|NEXT");
-  private static final Pattern COUNT = Pattern.compile("(?i)\\(CAST\\('(\\d+)' AS \\w*INT\\w*\\)\\)");
+  private static final Pattern COUNT =
+      Pattern.compile("(?i)\\(CAST\\('(\\d+)' AS \\w*INT\\w*\\)\\)");
 
   /** Drivers write these as {@code BIGINT '1'}, which Trino takes for a cast. */
-  private static final Pattern CAST_FROM_TEXT = Pattern.compile("(?i)(BIG|SMALL|TINY)INT|INTEGER|DOUBLE|REAL|BOOLEAN");
+  private static final Pattern CAST_FROM_TEXT =
+      Pattern.compile("(?i)(BIG|SMALL|TINY)INT|INTEGER|DOUBLE|REAL|BOOLEAN");
 
   private Parameters() {}
 
@@ -37,17 +42,23 @@ final class Parameters {
     while (depth > 0 || !(tokens.atEnd() || tokens.peek().is(",") || tokens.peek().is(";"))) {
       Token token = tokens.peek();
       depth += token.is("(") || token.is("[") ? 1 : token.is(")") || token.is("]") ? -1 : 0;
-      typeDepth = token.is("AS") && depth > 0 ? depth : depth < typeDepth ? Integer.MAX_VALUE : typeDepth;
+      typeDepth =
+          token.is("AS") && depth > 0 ? depth : depth < typeDepth ? Integer.MAX_VALUE : typeDepth;
       if (tokens.atEnd() || depth < 0 || token.is("?") || token.is(";")) {
         throw tokens.expected("a value");
-      } else if (token.isName() && depth < typeDepth && !tokens.peek(1).isString() && !CONSTANT_WORD.matcher(token.text()).matches()) {
-        throw ErrorName.EXPRESSION_NOT_CONSTANT.because("A parameter must be a literal, unlike " + token.text());
+      } else if (token.isName()
+          && depth < typeDepth
+          && !tokens.peek(1).isString()
+          && !CONSTANT_WORD.matcher(token.text()).matches()) {
+        throw ErrorName.EXPRESSION_NOT_CONSTANT.because(
+            "A parameter must be a literal, unlike " + token.text());
       }
       // Comments are left out.
       value.append(value.isEmpty() || tokens.peek(-1).end() == token.offset() ? "" : " ");
       tokens.take();
       boolean typed = tokens.peek().isString() && CAST_FROM_TEXT.matcher(token.text()).matches();
-      value.append(typed ? "CAST(" + tokens.take().text() + " AS " + token.text() + ")" : token.text());
+      value.append(
+          typed ? "CAST(" + tokens.take().text() + " AS " + token.text() + ")" : token.text());
     }
     if (tokens.peek().equals(first)) {
       throw tokens.expected("a value");
@@ -65,7 +76,9 @@ final class Parameters {
 
   static String bind(String statement, List<String> values) {
     if (count(statement) != values.size()) {
-      throw ErrorName.INVALID_PARAMETER_USAGE.because("Incorrect number of parameters: expected %s but found %s".formatted(count(statement), values.size()));
+      throw ErrorName.INVALID_PARAMETER_USAGE.because(
+          "Incorrect number of parameters: expected %s but found %s"
+              .formatted(count(statement), values.size()));
     }
     var remaining = values.iterator();
     return replace(statement, isCount -> isCount ? asCount(remaining.next()) : remaining.next());
@@ -82,7 +95,9 @@ final class Parameters {
     for (var tokens = new Tokens(statement, Map.of()); !tokens.atEnd(); tokens.take()) {
       if (tokens.peek().is("?")) {
         bound.append(statement, copied, tokens.peek().offset()).append(' ');
-        bound.append(nextValue.apply(BEFORE_COUNT.matcher(tokens.peek(-1).text()).matches())).append(' ');
+        bound
+            .append(nextValue.apply(BEFORE_COUNT.matcher(tokens.peek(-1).text()).matches()))
+            .append(' ');
         copied = tokens.peek().end();
       }
     }

@@ -1,13 +1,14 @@
 package dev.mayfly.gateway.session;
 
 import dev.mayfly.gateway.protocol.ErrorName;
-import dev.mayfly.statements.Session;
-import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.http.Durations;
-import java.util.Map;
-import java.util.List;
+import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.statements.Session;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+
 /** The properties that a client may set, and the session that they make. */
 final class SessionProperties {
   /** Where Trino too keeps the zone of {@code SET TIME ZONE}. */
@@ -21,7 +22,8 @@ final class SessionProperties {
   /** One property, as {@code SHOW SESSION} lists it. */
   record Property(String name, String type, String description) {}
 
-  static final List<Property> ALL = List.of(
+  static final List<Property> ALL =
+      List.of(
           new Property(DEADLINE, "varchar", "How long a statement's job may take, such as 10m"),
           new Property(KEY, "varchar", "The key under which a write commits at most once"),
           new Property(MAX_COST, "double", "The cost in dollars at which a statement fails"),
@@ -32,7 +34,8 @@ final class SessionProperties {
 
   static String requireKnown(String name) {
     if (ALL.stream().noneMatch(property -> property.name().equals(name))) {
-      throw ErrorName.INVALID_SESSION_PROPERTY.because("Session property %s does not exist; SHOW SESSION lists those that do".formatted(name));
+      throw ErrorName.INVALID_SESSION_PROPERTY.because(
+          "Session property %s does not exist; SHOW SESSION lists those that do".formatted(name));
     }
     return name;
   }
@@ -44,7 +47,9 @@ final class SessionProperties {
       try {
         session = with(session, requireKnown(property.getKey()), property.getValue());
       } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
-        throw ErrorName.INVALID_SESSION_PROPERTY.because("%s can't be '%s': %s".formatted(property.getKey(), property.getValue(), e.getMessage()));
+        throw ErrorName.INVALID_SESSION_PROPERTY.because(
+            "%s can't be '%s': %s"
+                .formatted(property.getKey(), property.getValue(), e.getMessage()));
       }
     }
     return session;
@@ -52,13 +57,20 @@ final class SessionProperties {
 
   private static Session with(Session session, String name, String value) {
     JobLimits old = session.limits();
-    var limits = new JobLimits(
-            name.equals(DEADLINE) ? Long.valueOf(Durations.parse(value).toMillis()) : old.deadlineMs(),
+    var limits =
+        new JobLimits(
+            name.equals(DEADLINE)
+                ? Long.valueOf(Durations.parse(value).toMillis())
+                : old.deadlineMs(),
             name.equals(MAX_COST) ? Double.valueOf(value) : old.maxDollars(),
             name.equals(PRIORITY) ? Integer.valueOf(value) : old.priority());
     if (value.isEmpty() || limits.problem().isPresent()) {
       throw new IllegalArgumentException(limits.problem().orElse("it is empty"));
     }
-    return new Session(name.equals(TIME_ZONE) ? session.sql().inTimeZone(ZoneId.of(value)) : session.sql(), name.equals(KEY) ? value : session.key(), limits, session.trusted());
+    return new Session(
+        name.equals(TIME_ZONE) ? session.sql().inTimeZone(ZoneId.of(value)) : session.sql(),
+        name.equals(KEY) ? value : session.key(),
+        limits,
+        session.trusted());
   }
 }

@@ -1,37 +1,39 @@
 package dev.mayfly.gateway.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.mayfly.gateway.protocol.TrinoTypes;
-import dev.mayfly.gateway.protocol.TrinoRows;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.formats.BatchWriter;
+import dev.mayfly.formats.json.JsonLinesWriter;
+import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.gateway.protocol.Content;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.QueryResults;
 import dev.mayfly.gateway.protocol.ResultColumn;
-import dev.mayfly.gateway.protocol.Content;
-import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.gateway.protocol.TrinoRows;
+import dev.mayfly.gateway.protocol.TrinoTypes;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
-import dev.mayfly.statements.Session;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Tokens;
-import dev.mayfly.formats.json.JsonLinesWriter;
-import dev.mayfly.formats.BatchWriter;
-import dev.mayfly.client.http.SchedulerApi;
-import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Row;
-import dev.mayfly.api.data.Type;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import java.util.Locale;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import java.net.URLEncoder;
+import dev.mayfly.statements.Session;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** The statements about a client's session. One that changes it tells the client so in a header. */
-record SessionStatements(ClientStatement statement, String user, SchedulerApi api, Describer describer) {
+record SessionStatements(
+    ClientStatement statement, String user, SchedulerApi api, Describer describer) {
   /** Gives the columns of a statement's answer. */
   interface Describer {
     Schema columnsOf(String sql) throws IOException;
@@ -43,7 +45,10 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
     if (!tokens.skip("EXECUTE")) {
       return statement.sql();
     }
-    String text = tokens.peek(1).isString() && tokens.skip("IMMEDIATE") ? tokens.string("a statement") : prepared(tokens);
+    String text =
+        tokens.peek(1).isString() && tokens.skip("IMMEDIATE")
+            ? tokens.string("a statement")
+            : prepared(tokens);
     List<String> values = Parameters.read(tokens);
     requireEnd(tokens);
     return ClientStatement.requireShort(Parameters.bind(text, values));
@@ -72,18 +77,38 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
     } else if (tokens.skip("RESET", "SESSION")) {
       return clear("RESET SESSION", String.join(".", dottedName(tokens)));
     } else if (tokens.skip("SET", "TIME", "ZONE")) {
-      return tokens.skip("LOCAL") ? clear("SET TIME ZONE", SessionProperties.TIME_ZONE) : set("SET TIME ZONE", SessionProperties.TIME_ZONE, tokens.string("a time zone"));
+      return tokens.skip("LOCAL")
+          ? clear("SET TIME ZONE", SessionProperties.TIME_ZONE)
+          : set("SET TIME ZONE", SessionProperties.TIME_ZONE, tokens.string("a time zone"));
     } else if (tokens.skip("SHOW", "SESSION")) {
-      return contentOf(Schema.parse("Name VARCHAR, Value VARCHAR, Default VARCHAR, Type VARCHAR, Description VARCHAR"),
-          SessionProperties.ALL.stream().map(each -> Row.of(each.name(), statement.properties().getOrDefault(each.name(), ""), "", each.type(), each.description())).toList());
+      return contentOf(
+          Schema.parse(
+              "Name VARCHAR, Value VARCHAR, Default VARCHAR, Type VARCHAR, Description VARCHAR"),
+          SessionProperties.ALL.stream()
+              .map(
+                  each ->
+                      Row.of(
+                          each.name(),
+                          statement.properties().getOrDefault(each.name(), ""),
+                          "",
+                          each.type(),
+                          each.description()))
+              .toList());
     } else if (tokens.skip("DEALLOCATE", "PREPARE")) {
-      return Content.ofSession("DEALLOCATE", Map.of("X-Trino-Deallocated-Prepare", encode(preparedEntry(tokens).getKey())));
+      return Content.ofSession(
+          "DEALLOCATE",
+          Map.of("X-Trino-Deallocated-Prepare", encode(preparedEntry(tokens).getKey())));
     } else if (tokens.peek(2).isName() && tokens.skip("DESCRIBE", "INPUT")) {
-      return contentOf(Schema.parse("Position BIGINT, Type VARCHAR"), IntStream.range(0, Parameters.count(prepared(tokens))).mapToObj(at -> Row.of((long) at, "unknown")).toList());
+      return contentOf(
+          Schema.parse("Position BIGINT, Type VARCHAR"),
+          IntStream.range(0, Parameters.count(prepared(tokens)))
+              .mapToObj(at -> Row.of((long) at, "unknown"))
+              .toList());
     } else if (tokens.peek(2).isName() && tokens.skip("DESCRIBE", "OUTPUT")) {
       return describeOutput(prepared(tokens));
     } else if (tokens.skip("START", "TRANSACTION") || tokens.skip("BEGIN")) {
-      throw ErrorName.NOT_SUPPORTED.because("Transactions of several statements are not supported; use auto-commit");
+      throw ErrorName.NOT_SUPPORTED.because(
+          "Transactions of several statements are not supported; use auto-commit");
     } else if (tokens.skip("COMMIT") || tokens.skip("ROLLBACK")) {
       throw ErrorName.NOT_IN_TRANSACTION.because("No transaction in progress");
     } else if (tokens.peek(4).is("") && tokens.skip("SELECT", "version", "(", ")")) {
@@ -101,16 +126,21 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
     String schema = name.getLast();
     EntryName entry = EntryName.ofSchema(schema);
     if (!schema.matches("[!-~]([ -~]*[!-~])?")) {
-      throw ErrorName.NOT_SUPPORTED.because("A session's schema travels in a header, so its name must be ASCII; name it in each statement");
-    } else if (!schema.equals(TableName.INFORMATION_SCHEMA) && api.catalog().read(CatalogRequest.named(List.of(entry))).find(entry).isEmpty()) {
+      throw ErrorName.NOT_SUPPORTED.because(
+          "A session's schema travels in a header, so its name must be ASCII; name it in each"
+              + " statement");
+    } else if (!schema.equals(TableName.INFORMATION_SCHEMA)
+        && api.catalog().read(CatalogRequest.named(List.of(entry))).find(entry).isEmpty()) {
       throw ErrorName.SCHEMA_NOT_FOUND.because("Schema '" + schema + "' does not exist");
     }
-    return Content.ofSession("USE", Map.of("X-Trino-Set-Catalog", TableName.CATALOG, "X-Trino-Set-Schema", schema));
+    return Content.ofSession(
+        "USE", Map.of("X-Trino-Set-Catalog", TableName.CATALOG, "X-Trino-Set-Schema", schema));
   }
 
   static void requireCatalog(String name) {
     if (!name.equalsIgnoreCase(TableName.CATALOG)) {
-      throw ErrorName.CATALOG_NOT_FOUND.because("Catalog '%s' does not exist; tables are in '%s'".formatted(name, TableName.CATALOG));
+      throw ErrorName.CATALOG_NOT_FOUND.because(
+          "Catalog '%s' does not exist; tables are in '%s'".formatted(name, TableName.CATALOG));
     }
   }
 
@@ -120,7 +150,8 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
   }
 
   private static Content clear(String type, String name) {
-    return Content.ofSession(type, Map.of("X-Trino-Clear-Session", SessionProperties.requireKnown(name)));
+    return Content.ofSession(
+        type, Map.of("X-Trino-Clear-Session", SessionProperties.requireKnown(name)));
   }
 
   private static Content prepare(Tokens tokens, String sql) {
@@ -131,7 +162,9 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
     }
     String header = encode(name) + "=" + encode(sql.substring(tokens.peek().offset()));
     if (header.length() > ClientStatement.MOST_HEADER_BYTES / 4) {
-      throw ErrorName.QUERY_TEXT_TOO_LARGE.because("This statement is too long to travel in a header; use EXECUTE IMMEDIATE, or JDBC's explicitPrepare=false");
+      throw ErrorName.QUERY_TEXT_TOO_LARGE.because(
+          "This statement is too long to travel in a header; use EXECUTE IMMEDIATE, or JDBC's"
+              + " explicitPrepare=false");
     }
     return Content.ofSession("PREPARE", Map.of("X-Trino-Added-Prepare", header));
   }
@@ -139,8 +172,14 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
   private Content describeOutput(String sql) throws IOException {
     Schema columns = describer.columnsOf(Parameters.bindUnknown(sql));
     return contentOf(
-        Schema.parse("\"Column Name\" VARCHAR, Catalog VARCHAR, Schema VARCHAR, Table VARCHAR, Type VARCHAR, \"Type Size\" BIGINT, Aliased BOOLEAN"),
-        columns.columns().stream().map(column -> Row.of(column.name(), "", "", "", TrinoTypes.name(column.type()), null, null)).toList());
+        Schema.parse(
+            "\"Column Name\" VARCHAR, Catalog VARCHAR, Schema VARCHAR, Table VARCHAR, Type VARCHAR,"
+                + " \"Type Size\" BIGINT, Aliased BOOLEAN"),
+        columns.columns().stream()
+            .map(
+                column ->
+                    Row.of(column.name(), "", "", "", TrinoTypes.name(column.type()), null, null))
+            .toList());
   }
 
   private String prepared(Tokens tokens) {
@@ -149,7 +188,9 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
 
   private Map.Entry<String, String> preparedEntry(Tokens tokens) {
     String name = tokens.name("a prepared statement's name");
-    return statement.prepared().entrySet().stream().filter(each -> each.getKey().equals(name)).findAny()
+    return statement.prepared().entrySet().stream()
+        .filter(each -> each.getKey().equals(name))
+        .findAny()
         .orElseThrow(() -> ErrorName.NOT_FOUND.because("Prepared statement not found: " + name));
   }
 
@@ -183,7 +224,11 @@ record SessionStatements(ClientStatement statement, String user, SchedulerApi ap
       writer.write(batch);
     }
     writer.finish();
-    List<ResultColumn> columns = schema.columns().stream().map(column -> new ResultColumn(column.name(), column.type().toString())).toList();
-    return Content.ofRows(columns, new TrinoRows(columns).add(lines.toByteArray(), 0, lines.size()).finish());
+    List<ResultColumn> columns =
+        schema.columns().stream()
+            .map(column -> new ResultColumn(column.name(), column.type().toString()))
+            .toList();
+    return Content.ofRows(
+        columns, new TrinoRows(columns).add(lines.toByteArray(), 0, lines.size()).finish());
   }
 }

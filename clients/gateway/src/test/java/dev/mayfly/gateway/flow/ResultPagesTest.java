@@ -1,21 +1,22 @@
 package dev.mayfly.gateway.flow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.mayfly.gateway.protocol.Json;
-import dev.mayfly.protocol.Hashes;
-import dev.mayfly.manifest.Manifest;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.gateway.protocol.Json;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.protocol.Hashes;
+import dev.mayfly.storage.MemoryStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Random;
-import dev.mayfly.storage.MemoryStore;
 
 class ResultPagesTest {
   private static final int BLOCK = 1 << 20;
@@ -26,20 +27,45 @@ class ResultPagesTest {
 
   private byte[] addFile(IntStream lengths) throws IOException {
     var text = new StringBuilder();
-    lengths.forEach(length -> {
-      written.add(written.size() + "x".repeat(length));
-      text.append("{\"0:s\":\"").append(written.getLast()).append("\"}\n");
-    });
+    lengths.forEach(
+        length -> {
+          written.add(written.size() + "x".repeat(length));
+          text.append("{\"0:s\":\"").append(written.getLast()).append("\"}\n");
+        });
     byte[] bytes = text.toString().getBytes(UTF_8);
-    List<Long> blocks = IntStream.range(0, Math.ceilDiv(bytes.length, BLOCK))
-        .mapToObj(at -> Hashes.crc32c(Arrays.copyOfRange(bytes, at * BLOCK, Math.min(bytes.length, (at + 1) * BLOCK)))).toList();
+    List<Long> blocks =
+        IntStream.range(0, Math.ceilDiv(bytes.length, BLOCK))
+            .mapToObj(
+                at ->
+                    Hashes.crc32c(
+                        Arrays.copyOfRange(
+                            bytes, at * BLOCK, Math.min(bytes.length, (at + 1) * BLOCK))))
+            .toList();
     store.put("file-" + files.size(), bytes);
-    files.add(new Manifest.DataFile("file-" + files.size(), bytes.length, 0, Hashes.crc32c(bytes), blocks.size() > 1 ? blocks : List.of()));
+    files.add(
+        new Manifest.DataFile(
+            "file-" + files.size(),
+            bytes.length,
+            0,
+            Hashes.crc32c(bytes),
+            blocks.size() > 1 ? blocks : List.of()));
     return bytes;
   }
 
   private List<String> readAll() throws Exception {
-    store.put("manifest", new Manifest(1, "path", 1, "job", "ana", 0, "jsonl", List.of(new Manifest.Column("0:s", "VARCHAR")), files).toBytes());
+    store.put(
+        "manifest",
+        new Manifest(
+                1,
+                "path",
+                1,
+                "job",
+                "ana",
+                0,
+                "jsonl",
+                List.of(new Manifest.Column("0:s", "VARCHAR")),
+                files)
+            .toBytes());
     List<String> read = new ArrayList<>();
     for (var at = new Cursor.Reading("id", "manifest", 0, 0); at != null; ) {
       ResultPages.Page page = new ResultPages(store).read(at);
@@ -54,7 +80,8 @@ class ResultPagesTest {
   void everyRowComesOnceAndInOrder(long seed) throws Exception {
     var random = new Random(seed);
     for (int file = 0; file < 80; file++) {
-      addFile(file % 37 == 5 ? random.ints(4, 0, 5 * BLOCK) : random.ints(random.nextInt(4), 0, 100));
+      addFile(
+          file % 37 == 5 ? random.ints(4, 0, 5 * BLOCK) : random.ints(random.nextInt(4), 0, 100));
     }
 
     assertThat(readAll().equals(written)).isTrue();

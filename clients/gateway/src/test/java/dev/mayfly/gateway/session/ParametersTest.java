@@ -1,11 +1,12 @@
 package dev.mayfly.gateway.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Tokens;
 import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,7 +18,8 @@ class ParametersTest {
 
   @Test
   void aQuestionMarkInAQuoteACommentOrAValueIsNoParameter() {
-    assertThat(bind("SELECT '?', \"?\" /* ? */, ?, ? -- ?", "USING 'a''?', NULL")).isEqualTo("SELECT '?', \"?\" /* ? */,  'a''?' ,  NULL  -- ?");
+    assertThat(bind("SELECT '?', \"?\" /* ? */, ?, ? -- ?", "USING 'a''?', NULL"))
+        .isEqualTo("SELECT '?', \"?\" /* ? */,  'a''?' ,  NULL  -- ?");
   }
 
   @Test
@@ -27,12 +29,24 @@ class ParametersTest {
 
   @Test
   void aCountLosesItsType() {
-    assertThat(bind("SELECT ? LIMIT ?", "USING CAST(NULL AS array(date)), BIGINT '3'")).isEqualTo("SELECT  (CAST(NULL AS array(date)))  LIMIT  3 ");
+    assertThat(bind("SELECT ? LIMIT ?", "USING CAST(NULL AS array(date)), BIGINT '3'"))
+        .isEqualTo("SELECT  (CAST(NULL AS array(date)))  LIMIT  3 ");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "USING", "USING 1, 2", "USING salary", "USING (SELECT 1)", "USING 1) OR (1", "USING (1", "USING ?"})
+  @ValueSource(
+      strings = {
+        "",
+        "USING",
+        "USING 1, 2",
+        "USING salary",
+        "USING (SELECT 1)",
+        "USING 1) OR (1",
+        "USING (1",
+        "USING ?"
+      })
   void whatIsNotOneConstantIsRefused(String using) {
-    assertThatThrownBy(() -> bind("SELECT ?", using)).isInstanceOfAny(StatementException.class, SqlException.class);
+    assertThatThrownBy(() -> bind("SELECT ?", using))
+        .isInstanceOfAny(StatementException.class, SqlException.class);
   }
 }

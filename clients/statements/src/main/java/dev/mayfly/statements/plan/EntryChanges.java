@@ -96,9 +96,11 @@ final class EntryChanges {
     Target target = rights.target();
     CatalogEntry entry = binder.resolve(target).requireAnyKind(target);
     Set<Privilege> possible =
-        entry.kind() == EntryKind.ROLE ? EnumSet.of(Privilege.MEMBER) : EnumSet.range(
-            Privilege.SELECT,
-            entry.kind() == EntryKind.SCHEMA ? Privilege.CREATE : Privilege.DELETE);
+        entry.kind() == EntryKind.ROLE
+            ? EnumSet.of(Privilege.MEMBER)
+            : EnumSet.range(
+                Privilege.SELECT,
+                entry.kind() == EntryKind.SCHEMA ? Privilege.CREATE : Privilege.DELETE);
     List<Privilege> privileges =
         rights.privileges().isEmpty()
             ? List.copyOf(possible)

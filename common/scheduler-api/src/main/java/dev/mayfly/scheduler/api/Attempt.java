@@ -26,6 +26,18 @@ public record Attempt(
     long fencedAt) {
   /** The same, without what its worker said. */
   public Attempt withoutDetail() {
-    return new Attempt(stage, task, token, worker, host, startPosition, startedAt, endedAt, ending, null, checkpoints, fencedAt);
+    return new Attempt(
+        stage,
+        task,
+        token,
+        worker,
+        host,
+        startPosition,
+        startedAt,
+        endedAt,
+        ending,
+        null,
+        checkpoints,
+        fencedAt);
   }
 }

@@ -52,7 +52,10 @@ public record JobStatus(
 
   /** The same, with this in place of why it waits or has failed. */
   public JobStatus withCausesReplacedBy(String text) {
-    return with(waitingFor == null ? null : text, failure == null ? null : new Failure("the job failed, and " + text, null, null, null, null), repeat);
+    return with(
+        waitingFor == null ? null : text,
+        failure == null ? null : new Failure("the job failed, and " + text, null, null, null, null),
+        repeat);
   }
 
   private JobStatus with(@Nullable String reason, @Nullable Failure cause, boolean isRepeat) {

@@ -29,19 +29,22 @@ record Analyst(TestCluster cluster, String name, String token) {
     if (cluster.nodes().spec().tls()) {
       properties.setProperty("password", token);
       properties.setProperty("SSL", "true");
-      properties.setProperty("SSLTrustStorePath", cluster.folder().resolve("tls/public.crt").toString());
+      properties.setProperty(
+          "SSLTrustStorePath", cluster.folder().resolve("tls/public.crt").toString());
     } else {
-      properties.setProperty("extraHeaders", "Authorization:Bearer " + token);
+      properties.setProperty("extraHeaders", "Authorization:" + token);
     }
     for (int at = 0; at < namesAndValues.length; at += 2) {
       properties.setProperty(namesAndValues[at], namesAndValues[at + 1]);
     }
-    return DriverManager.getConnection("jdbc:trino://" + cluster.nodes().url("gateway-1").getAuthority() + "/mayfly", properties);
+    return DriverManager.getConnection(
+        "jdbc:trino://" + cluster.nodes().url("gateway-1").getAuthority() + "/mayfly", properties);
   }
 
   /** Runs statements in one session, and returns the last one's count of rows. */
   long run(String... statements) throws SQLException {
-    try (Connection connection = connect(); Statement statement = connection.createStatement()) {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
       long count = 0;
       for (String sql : statements) {
         count = statement.executeLargeUpdate(sql);
@@ -51,14 +54,21 @@ record Analyst(TestCluster cluster, String name, String token) {
   }
 
   List<String> query(String sql) throws SQLException {
-    try (Connection connection = connect(); Statement statement = connection.createStatement()) {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
       return rows(statement.executeQuery(sql));
     }
   }
 
   SQLException failureOf(String sql) throws SQLException {
-    try (Connection connection = connect(); Statement statement = connection.createStatement()) {
-      return (SQLException) assertThatThrownBy(() -> statement.execute(sql), sql.substring(0, Math.min(200, sql.length())).replace("%", "%%")).isInstanceOf(SQLException.class).actual();
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      return (SQLException)
+          assertThatThrownBy(
+                  () -> statement.execute(sql),
+                  sql.substring(0, Math.min(200, sql.length())).replace("%", "%%"))
+              .isInstanceOf(SQLException.class)
+              .actual();
     }
   }
 

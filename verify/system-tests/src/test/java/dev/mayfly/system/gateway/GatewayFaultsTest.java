@@ -1,33 +1,37 @@
 package dev.mayfly.system.gateway;
 
+import static dev.mayfly.system.gateway.Analyst.rows;
 import static dev.mayfly.system.gateway.RawClient.errorOf;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.mayfly.system.gateway.Analyst.rows;
-import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.system.fixture.Eventually;
-import dev.mayfly.scheduler.api.JobStatus;
+
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.Statement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** A gateway holds no promise. */
 class GatewayFaultsTest {
-  private static final String THOUSAND = IntStream.range(0, 1000).mapToObj(Integer::toString).collect(Collectors.joining(",", "(VALUES ", ")"));
+  private static final String THOUSAND =
+      IntStream.range(0, 1000)
+          .mapToObj(Integer::toString)
+          .collect(Collectors.joining(",", "(VALUES ", ")"));
 
   private static TestCluster cluster;
   private static Analyst ana;
@@ -38,7 +42,8 @@ class GatewayFaultsTest {
     cluster = TestCluster.start(dir, spec -> spec.gateways(2).schedulers(3));
     ana = Analyst.untrusted(cluster, "ana");
     raw = RawClient.of(cluster, ana.token());
-    new Analyst(cluster, "admin", cluster.nodes().profile().token()).run("CREATE SCHEMA s AUTHORIZATION ana");
+    new Analyst(cluster, "admin", cluster.nodes().profile().token())
+        .run("CREATE SCHEMA s AUTHORIZATION ana");
     ana.run("CREATE TABLE s.thousand AS SELECT * FROM " + THOUSAND + " t (n)");
   }
 
@@ -62,7 +67,12 @@ class GatewayFaultsTest {
     var twin = CompletableFuture.supplyAsync(() -> raw.finish(first, 2));
     List<List<JsonNode>> runs = List.of(raw.finish(first, 1), twin.join(), raw.finish(first, 1, 2));
 
-    assertThat(runs).allSatisfy(run -> assertThat(run.getLast().path("updateCount").asInt(0)).as("%s", run).isEqualTo(1000));
+    assertThat(runs)
+        .allSatisfy(
+            run ->
+                assertThat(run.getLast().path("updateCount").asInt(0))
+                    .as("%s", run)
+                    .isEqualTo(1000));
     assertThat(ana.query("SELECT count(*) FROM s.once")).containsExactly("1000");
   }
 
@@ -80,15 +90,30 @@ class GatewayFaultsTest {
 
   @Test
   void pagesComeInOrderFromAnyGatewayAndOnlyToTheirUser() throws Exception {
-    List<JsonNode> responses = raw.finish(raw.post(1, "SELECT a.n * 1000 + b.n AS n, '" + "x".repeat(50) + "' AS n FROM s.thousand a, s.thousand b WHERE a.n < 200 ORDER BY 1"), 1, 2);
+    List<JsonNode> responses =
+        raw.finish(
+            raw.post(
+                1,
+                "SELECT a.n * 1000 + b.n AS n, '"
+                    + "x".repeat(50)
+                    + "' AS n FROM s.thousand a, s.thousand b WHERE a.n < 200 ORDER BY 1"),
+            1,
+            2);
 
     List<JsonNode> pages = responses.stream().filter(each -> each.has("data")).toList();
     assertThat(pages).hasSizeGreaterThan(2);
-    assertThat(pages.stream().flatMap(page -> page.get("data").valueStream()).mapToInt(row -> row.get(0).asInt()).toArray()).isEqualTo(IntStream.range(0, 200_000).toArray());
+    assertThat(
+            pages.stream()
+                .flatMap(page -> page.get("data").valueStream())
+                .mapToInt(row -> row.get(0).asInt())
+                .toArray())
+        .isEqualTo(IntStream.range(0, 200_000).toArray());
     RawClient admin = raw.as(cluster.nodes().profile().token());
     for (JsonNode response : List.of(responses.getFirst(), pages.getFirst())) {
-      assertThat(admin.send(1, "GET", RawClient.nextPath(response), "").statusCode()).isEqualTo(404);
-      assertThat(raw.as("nobody").send(1, "GET", RawClient.nextPath(response), "").statusCode()).isEqualTo(401);
+      assertThat(admin.send(1, "GET", RawClient.nextPath(response), "").statusCode())
+          .isEqualTo(404);
+      assertThat(raw.as("nobody").send(1, "GET", RawClient.nextPath(response), "").statusCode())
+          .isEqualTo(401);
     }
   }
 
@@ -98,17 +123,24 @@ class GatewayFaultsTest {
     var acknowledged = new AtomicInteger();
     var stop = new CompletableFuture<Void>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<?> writer = threads.submit(() -> {
-        while (!stop.isDone()) {
-          assertThat(ana.run("INSERT INTO s.log VALUES " + acknowledged.get())).isOne();
-          acknowledged.incrementAndGet();
-        }
-        return null;
-      });
+      Future<?> writer =
+          threads.submit(
+              () -> {
+                while (!stop.isDone()) {
+                  assertThat(ana.run("INSERT INTO s.log VALUES " + acknowledged.get())).isOne();
+                  acknowledged.incrementAndGet();
+                }
+                return null;
+              });
       try {
         for (String victim : List.of("gateway-1", cluster.nodes().leader(), "gateway-1")) {
           int before = acknowledged.get();
-          Eventually.until("an insert is running", () -> writer.isDone() || (acknowledged.get() > before && jobsNamed("s.log").stream().anyMatch(job -> !job.state().ended())));
+          Eventually.until(
+              "an insert is running",
+              () ->
+                  writer.isDone()
+                      || (acknowledged.get() > before
+                          && jobsNamed("s.log").stream().anyMatch(job -> !job.state().ended())));
           cluster.crashAndRestart(victim);
         }
       } finally {
@@ -117,19 +149,30 @@ class GatewayFaultsTest {
       Eventually.get("the writer ends", writer);
     }
 
-    assertThat(ana.query("SELECT n FROM s.log ORDER BY n")).hasSizeGreaterThan(3).isEqualTo(IntStream.range(0, acknowledged.get()).mapToObj(Integer::toString).toList());
+    assertThat(ana.query("SELECT n FROM s.log ORDER BY n"))
+        .hasSizeGreaterThan(3)
+        .isEqualTo(IntStream.range(0, acknowledged.get()).mapToObj(Integer::toString).toList());
   }
 
   @Test
   void jdbcCancelsARunningQuery() throws Exception {
-    try (Connection connection = ana.connect(); Statement statement = connection.createStatement(); var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<?> query = threads.submit(() -> rows(statement.executeQuery("SELECT max(a.n + b.n + c.n + d.n) AS endless FROM s.thousand a, s.thousand b, s.thousand c, s.thousand d")));
+    try (Connection connection = ana.connect();
+        Statement statement = connection.createStatement();
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> query =
+          threads.submit(
+              () ->
+                  rows(
+                      statement.executeQuery(
+                          "SELECT max(a.n + b.n + c.n + d.n) AS endless FROM s.thousand a,"
+                              + " s.thousand b, s.thousand c, s.thousand d")));
       Eventually.until("it runs", () -> query.isDone() || !jobsNamed("endless").isEmpty());
 
       statement.cancel();
 
       assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
-      assertThat(cluster.client().await(jobsNamed("endless").getFirst().id()).state()).isEqualTo(JobState.CANCELLED);
+      assertThat(cluster.client().await(jobsNamed("endless").getFirst().id()).state())
+          .isEqualTo(JobState.CANCELLED);
     }
   }
 }

@@ -22,9 +22,15 @@ import tools.jackson.databind.JsonNode;
 /** No statement stops a gateway, and none leaves anything behind. */
 class GatewayLimitsTest {
   /** A planner runs a question about the catalog itself, and this one has trillions of rows. */
-  private static final String VAST = IntStream.range(0, 9).mapToObj(n -> "information_schema.columns t" + n).collect(Collectors.joining(", ", " FROM ", ""));
+  private static final String VAST =
+      IntStream.range(0, 9)
+          .mapToObj(n -> "information_schema.columns t" + n)
+          .collect(Collectors.joining(", ", " FROM ", ""));
 
-  private static final String ENDLESS = IntStream.range(0, 9).mapToObj(n -> "t" + n + ".ordinal_position").collect(Collectors.joining(" + ", "SELECT max(", ")" + VAST));
+  private static final String ENDLESS =
+      IntStream.range(0, 9)
+          .mapToObj(n -> "t" + n + ".ordinal_position")
+          .collect(Collectors.joining(" + ", "SELECT max(", ")" + VAST));
 
   private static TestCluster cluster;
   private static Analyst bo;
@@ -32,8 +38,15 @@ class GatewayLimitsTest {
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    cluster = TestCluster.start(dir, spec -> spec.gateways(1).option(Role.GATEWAY, "planners", "2").option(Role.GATEWAY, "planning-time", "15s")
-        .option(Role.GATEWAY, "planning-memory-mb", "256").option(Role.GATEWAY, "result-lifetime", "2s"));
+    cluster =
+        TestCluster.start(
+            dir,
+            spec ->
+                spec.gateways(1)
+                    .option(Role.GATEWAY, "planners", "2")
+                    .option(Role.GATEWAY, "planning-time", "15s")
+                    .option(Role.GATEWAY, "planning-memory-mb", "256")
+                    .option(Role.GATEWAY, "result-lifetime", "2s"));
     ana = RawClient.of(cluster, Analyst.untrusted(cluster, "ana").token());
     bo = Analyst.untrusted(cluster, "bo");
   }
@@ -58,7 +71,14 @@ class GatewayLimitsTest {
 
   @Test
   void planningThatOutgrowsItsMemoryFailsAlone() throws Exception {
-    assertThat(RawClient.errorOf(ana.finish(ana.post(1, "SELECT t0.ordinal_position" + VAST.substring(0, VAST.indexOf("t5") + 2)), 1))).isEqualTo("EXCEEDED_LOCAL_MEMORY_LIMIT");
+    assertThat(
+            RawClient.errorOf(
+                ana.finish(
+                    ana.post(
+                        1,
+                        "SELECT t0.ordinal_position" + VAST.substring(0, VAST.indexOf("t5") + 2)),
+                    1)))
+        .isEqualTo("EXCEEDED_LOCAL_MEMORY_LIMIT");
     assertThat(bo.query("SHOW SCHEMAS")).containsExactly("information_schema");
   }
 
@@ -66,13 +86,20 @@ class GatewayLimitsTest {
   void aKilledGatewaysPlannersEndInMidPlan() throws Exception {
     assertThat(bo.query("SHOW SCHEMAS")).hasSize(1);
     ana.next(1, ana.post(1, ENDLESS));
-    long pid = cluster.nodes().nodes().stream().filter(node -> node.role().equals("gateway")).findAny().orElseThrow().pid();
+    long pid =
+        cluster.nodes().nodes().stream()
+            .filter(node -> node.role().equals("gateway"))
+            .findAny()
+            .orElseThrow()
+            .pid();
     List<ProcessHandle> planners = ProcessHandle.of(pid).orElseThrow().children().toList();
 
     cluster.crashAndRestart("gateway-1");
 
     assertThat(planners).isNotEmpty();
-    Eventually.until("the planners end", () -> planners.stream().allMatch(planner -> planner.info().command().isEmpty()));
+    Eventually.until(
+        "the planners end",
+        () -> planners.stream().allMatch(planner -> planner.info().command().isEmpty()));
   }
 
   @Test
@@ -81,7 +108,8 @@ class GatewayLimitsTest {
     JobStatus job = cluster.client().api().jobs().getFirst();
     assertThat(job.state()).isEqualTo(JobState.SUCCEEDED);
 
-    for (String prefix : List.of(GatewayKeys.RESULTS, Layout.jobFolder(job.id()), Layout.ROOT + "pruning/")) {
+    for (String prefix :
+        List.of(GatewayKeys.RESULTS, Layout.jobFolder(job.id()), Layout.ROOT + "pruning/")) {
       Eventually.until(prefix + " is empty", () -> cluster.keys(prefix).isEmpty());
     }
 

@@ -19,7 +19,10 @@ import tools.jackson.databind.json.JsonMapper;
 record RawClient(TestCluster cluster, HttpClient http, String token) implements AutoCloseable {
   static RawClient of(TestCluster cluster, String token) throws IOException {
     var tls = Tls.fromEnvironment(cluster.nodes().profile().environment()).clientContext();
-    return new RawClient(cluster, HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls).build(), token);
+    return new RawClient(
+        cluster,
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls).build(),
+        token);
   }
 
   RawClient as(String otherToken) {

@@ -1,32 +1,33 @@
 package dev.mayfly.system.gateway;
 
+import static dev.mayfly.system.gateway.Analyst.rows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static dev.mayfly.system.gateway.Analyst.rows;
-import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.system.fixture.Eventually;
+
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.TestCluster;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.DatabaseMetaData;
 import java.sql.Date;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.Timestamp;
 import java.sql.Types;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Trino's own clients, unchanged, over TLS and with only a token. */
 class TrinoClientsTest {
@@ -59,8 +60,16 @@ class TrinoClientsTest {
     Timestamp time = Timestamp.valueOf("2027-01-04 05:06:07");
     try (Connection connection = ana.connect("explicitPrepare", "" + explicitPrepare)) {
       connection.createStatement().execute("USE sales");
-      connection.createStatement().execute("CREATE TABLE " + table + " (b boolean, i integer, l bigint, d double, m decimal(10,2), s varchar, day date, t timestamp(6), n bigint)");
-      try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?, 1-?, ?, ?, ?, ?, ?, ?, ?) -- ?")) {
+      connection
+          .createStatement()
+          .execute(
+              "CREATE TABLE "
+                  + table
+                  + " (b boolean, i integer, l bigint, d double, m decimal(10,2), s varchar, day"
+                  + " date, t timestamp(6), n bigint)");
+      try (PreparedStatement insert =
+          connection.prepareStatement(
+              "INSERT INTO " + table + " VALUES (?, 1-?, ?, ?, ?, ?, ?, ?, ?) -- ?")) {
         insert.setBoolean(1, true);
         insert.setInt(2, -2);
         insert.setLong(3, Long.MIN_VALUE);
@@ -72,13 +81,24 @@ class TrinoClientsTest {
         insert.setNull(9, Types.BIGINT);
         assertThat(insert.executeUpdate()).isOne();
       }
-      try (PreparedStatement select = connection.prepareStatement("SELECT * FROM " + table + " WHERE s = ? LIMIT ?")) {
+      try (PreparedStatement select =
+          connection.prepareStatement("SELECT * FROM " + table + " WHERE s = ? LIMIT ?")) {
         assertThat(select.getMetaData().getColumnTypeName(5)).isEqualTo("decimal(10,2)");
         select.setString(1, text);
         select.setLong(2, 5);
         ResultSet row = select.executeQuery();
         assertThat(row.next()).isTrue();
-        Object[] expected = {true, 3, Long.MIN_VALUE, 0.1, new BigDecimal("12.50"), text, Date.valueOf("2027-01-04"), time, null};
+        Object[] expected = {
+          true,
+          3,
+          Long.MIN_VALUE,
+          0.1,
+          new BigDecimal("12.50"),
+          text,
+          Date.valueOf("2027-01-04"),
+          time,
+          null
+        };
         for (int column = 0; column < expected.length; column++) {
           assertThat(row.getObject(column + 1)).isEqualTo(expected[column]);
         }
@@ -90,7 +110,12 @@ class TrinoClientsTest {
   @Test
   void aResultMayRepeatANameAndHoldNestedValues() throws Exception {
     try (Connection connection = ana.connect()) {
-      ResultSet row = connection.createStatement().executeQuery("SELECT ARRAY[1.5, NULL] AS a, MAP(ARRAY[1], ARRAY['x']) AS a, CAST(ROW(1, 'y') AS ROW(n bigint, s varchar)) AS r");
+      ResultSet row =
+          connection
+              .createStatement()
+              .executeQuery(
+                  "SELECT ARRAY[1.5, NULL] AS a, MAP(ARRAY[1], ARRAY['x']) AS a, CAST(ROW(1, 'y')"
+                      + " AS ROW(n bigint, s varchar)) AS r");
 
       assertThat(row.getMetaData().getColumnName(2)).isEqualTo("a");
       assertThat(rows(row)).containsExactly("[1.5, null]|{1=x}|{n=1, s=y}");
@@ -101,40 +126,65 @@ class TrinoClientsTest {
   void aKeyCommitsOnce() throws Exception {
     ana.run("CREATE TABLE sales.keyed (n integer)");
     for (int sends = 0; sends < 2; sends++) {
-      assertThat(ana.run("SET SESSION mayfly.key = 'load/1, a=b'", "INSERT INTO sales.keyed VALUES 1, 2")).isEqualTo(2);
+      assertThat(
+              ana.run(
+                  "SET SESSION mayfly.key = 'load/1, a=b'", "INSERT INTO sales.keyed VALUES 1, 2"))
+          .isEqualTo(2);
     }
 
-    assertThatThrownBy(() -> ana.run("SET SESSION mayfly.key = 'load/1, a=b'", "INSERT INTO sales.keyed VALUES 3")).hasMessageContaining("load/1, a=b");
-    ana.run("SET SESSION mayfly.key = 'load/1, a=b'", "RESET SESSION mayfly.key", "INSERT INTO sales.keyed VALUES 4");
+    assertThatThrownBy(
+            () ->
+                ana.run(
+                    "SET SESSION mayfly.key = 'load/1, a=b'", "INSERT INTO sales.keyed VALUES 3"))
+        .hasMessageContaining("load/1, a=b");
+    ana.run(
+        "SET SESSION mayfly.key = 'load/1, a=b'",
+        "RESET SESSION mayfly.key",
+        "INSERT INTO sales.keyed VALUES 4");
     assertThat(ana.query("SELECT n FROM sales.keyed ORDER BY n")).containsExactly("1", "2", "4");
   }
 
   @Test
   void aSessionsLimitsReachItsJob() throws Exception {
-    try (Connection connection = cy.connect("sessionProperties", "mayfly.deadline:5m;mayfly.max_cost:2.5;mayfly.priority:7")) {
-      assertThat(rows(connection.createStatement().executeQuery("SELECT 'limited' AS a"))).containsExactly("limited");
+    try (Connection connection =
+        cy.connect(
+            "sessionProperties", "mayfly.deadline:5m;mayfly.max_cost:2.5;mayfly.priority:7")) {
+      assertThat(rows(connection.createStatement().executeQuery("SELECT 'limited' AS a")))
+          .containsExactly("limited");
     }
 
-    assertThat(cluster.client().api().jobs()).filteredOn(job -> job.name().contains("limited")).singleElement()
-        .extracting(JobStatus::analyst, job -> job.limits().deadlineMs(), job -> job.limits().maxDollars(), job -> job.limits().priority())
+    assertThat(cluster.client().api().jobs())
+        .filteredOn(job -> job.name().contains("limited"))
+        .singleElement()
+        .extracting(
+            JobStatus::analyst,
+            job -> job.limits().deadlineMs(),
+            job -> job.limits().maxDollars(),
+            job -> job.limits().priority())
         .containsExactly("cy", 300_000L, 2.5, 7);
   }
 
   @Test
   void errorsHaveTrinosNumbersAndPlaces() throws Exception {
-    assertThat((Throwable) ana.failureOf("SELECT 1\nFROM sales.nothing")).hasMessageContaining("line 2:6");
+    assertThat((Throwable) ana.failureOf("SELECT 1\nFROM sales.nothing"))
+        .hasMessageContaining("line 2:6");
     assertThat(ana.failureOf("SELECT * FROM sales.nothing").getErrorCode()).isEqualTo(46);
     assertThat(ana.failureOf("SELECT FROM").getErrorCode()).isEqualTo(1);
     assertThat(ana.failureOf("SET SESSION mayfly.kye = 'a'").getErrorCode()).isEqualTo(14);
     assertThat(ana.failureOf("START TRANSACTION").getErrorCode()).isEqualTo(13);
     assertThat(ana.failureOf("USE nowhere").getErrorCode()).isEqualTo(45);
-    assertThat(ana.failureOf("SELECT '" + "x".repeat(5_000_000) + "'").getErrorCode()).isEqualTo(35);
-    assertThat((Throwable) new Analyst(cluster, "ana", "wrong").failureOf("SELECT 1")).hasMessageContaining("Authentication failed");
+    assertThat(ana.failureOf("SELECT '" + "x".repeat(5_000_000) + "'").getErrorCode())
+        .isEqualTo(35);
+    assertThat((Throwable) new Analyst(cluster, "ana", "wrong").failureOf("SELECT 1"))
+        .hasMessageContaining("Authentication failed");
   }
 
   @Test
   void aBrowserSeesOnlyWhatItsUserMayAndStartsNoJob() throws Exception {
-    ana.run("CREATE TABLE sales.shown (id bigint NOT NULL, price decimal(8,2))", "CREATE TABLE sales.shut (id bigint)", "GRANT SELECT ON sales.shown TO cy");
+    ana.run(
+        "CREATE TABLE sales.shown (id bigint NOT NULL, price decimal(8,2))",
+        "CREATE TABLE sales.shut (id bigint)",
+        "GRANT SELECT ON sales.shown TO cy");
     int jobs = cluster.client().api().jobs().size();
 
     try (Connection connection = cy.connect("validateConnection", "true")) {
@@ -144,15 +194,27 @@ class TrinoClientsTest {
       assertThat(browser.getDatabaseMajorVersion()).isPositive();
       assertThat(rows(browser.getCatalogs())).containsExactly("mayfly");
       assertThat(rows(browser.getSchemas())).contains("sales|mayfly");
-      assertThat(rows(browser.getTables("mayfly", "sales", "sh%", new String[] {"TABLE"}))).singleElement().asString().startsWith("mayfly|sales|shown|TABLE|");
-      assertThat(rows(browser.getColumns("mayfly", "sales", "sh%", null))).satisfiesExactly(
-          id -> assertThat(id).startsWith("mayfly|sales|shown|id|-5|bigint|").contains("|1|NO|"),
-          price -> assertThat(price).startsWith("mayfly|sales|shown|price|3|decimal(8,2)|8|0|2|"));
+      assertThat(rows(browser.getTables("mayfly", "sales", "sh%", new String[] {"TABLE"})))
+          .singleElement()
+          .asString()
+          .startsWith("mayfly|sales|shown|TABLE|");
+      assertThat(rows(browser.getColumns("mayfly", "sales", "sh%", null)))
+          .satisfiesExactly(
+              id ->
+                  assertThat(id).startsWith("mayfly|sales|shown|id|-5|bigint|").contains("|1|NO|"),
+              price ->
+                  assertThat(price).startsWith("mayfly|sales|shown|price|3|decimal(8,2)|8|0|2|"));
       assertThat(rows(browser.getTableTypes())).containsExactly("TABLE", "VIEW");
       assertThat(rows(browser.getTypeInfo())).anyMatch(type -> type.startsWith("varchar|12|"));
-      for (ResultSet none : List.of(browser.getProcedures(null, null, null),
-          browser.getProcedureColumns(null, null, null, null), browser.getUDTs(null, null, null, null), browser.getSuperTypes(null, null, null),
-          browser.getSuperTables(null, null, null), browser.getAttributes(null, null, null, null), browser.getPseudoColumns(null, null, null, null))) {
+      for (ResultSet none :
+          List.of(
+              browser.getProcedures(null, null, null),
+              browser.getProcedureColumns(null, null, null, null),
+              browser.getUDTs(null, null, null, null),
+              browser.getSuperTypes(null, null, null),
+              browser.getSuperTables(null, null, null),
+              browser.getAttributes(null, null, null, null),
+              browser.getPseudoColumns(null, null, null, null))) {
         assertThat(rows(none)).isEmpty();
       }
       assertThat(cluster.client().api().jobs()).hasSize(jobs);
@@ -164,41 +226,72 @@ class TrinoClientsTest {
   @Test
   void eachRightIsDeniedToTheWrongUser() throws Exception {
     ana.run("CREATE TABLE sales.pay AS SELECT 1 AS id, 'secret' AS amount");
-    bo.isDenied("SELECT * FROM sales.pay", "SELECT count(*) FROM sales.pay WHERE false", "DESCRIBE sales.pay", "SHOW CREATE TABLE sales.pay",
-        "CREATE VIEW bo.peek AS SELECT * FROM sales.pay", "CREATE TABLE bo.peek AS SELECT * FROM sales.pay");
+    bo.isDenied(
+        "SELECT * FROM sales.pay",
+        "SELECT count(*) FROM sales.pay WHERE false",
+        "DESCRIBE sales.pay",
+        "SHOW CREATE TABLE sales.pay",
+        "CREATE VIEW bo.peek AS SELECT * FROM sales.pay",
+        "CREATE TABLE bo.peek AS SELECT * FROM sales.pay");
 
     ana.run("GRANT INSERT ON sales.pay TO bo");
     assertThat(bo.run("INSERT INTO sales.pay VALUES (2, 'more')")).isOne();
-    bo.isDenied("SELECT * FROM sales.pay", "SELECT count(*) FROM sales.pay", "INSERT INTO sales.pay SELECT * FROM sales.pay", "CREATE VIEW bo.peek AS SELECT * FROM sales.pay");
+    bo.isDenied(
+        "SELECT * FROM sales.pay",
+        "SELECT count(*) FROM sales.pay",
+        "INSERT INTO sales.pay SELECT * FROM sales.pay",
+        "CREATE VIEW bo.peek AS SELECT * FROM sales.pay");
 
     ana.run("REVOKE INSERT ON sales.pay FROM bo", "GRANT SELECT ON sales.pay TO bo");
     assertThat(bo.query("SELECT count(*) FROM sales.pay")).containsExactly("2");
-    bo.isDenied("INSERT INTO sales.pay VALUES (3, '')", "DELETE FROM sales.pay", "UPDATE sales.pay SET id = 0", "DROP TABLE sales.pay",
-        "ALTER TABLE sales.pay ADD COLUMN x integer", "ALTER TABLE sales.pay RENAME TO bo.pay", "CREATE OR REPLACE TABLE sales.pay AS SELECT 1 AS id",
-        "GRANT SELECT ON sales.pay TO cy", "REVOKE SELECT ON sales.pay FROM bo", "CREATE TABLE sales.mine (n integer)");
-    assertThat(ana.query("SELECT * FROM sales.pay ORDER BY id")).containsExactly("1|secret", "2|more");
+    bo.isDenied(
+        "INSERT INTO sales.pay VALUES (3, '')",
+        "DELETE FROM sales.pay",
+        "UPDATE sales.pay SET id = 0",
+        "DROP TABLE sales.pay",
+        "ALTER TABLE sales.pay ADD COLUMN x integer",
+        "ALTER TABLE sales.pay RENAME TO bo.pay",
+        "CREATE OR REPLACE TABLE sales.pay AS SELECT 1 AS id",
+        "GRANT SELECT ON sales.pay TO cy",
+        "REVOKE SELECT ON sales.pay FROM bo",
+        "CREATE TABLE sales.mine (n integer)");
+    assertThat(ana.query("SELECT * FROM sales.pay ORDER BY id"))
+        .containsExactly("1|secret", "2|more");
   }
 
   @Test
   void onlyATrustedUserNamesALocationOrASchema() throws Exception {
     cluster.store().put("raw/a.csv", "n\n7\n".getBytes(UTF_8));
 
-    bo.isDenied("CREATE EXTERNAL TABLE t (n INTEGER) LOCATION 'raw/a.csv'; SELECT * FROM t", "CREATE EXTERNAL TABLE bo.t (n INTEGER) LOCATION 'raw/a.csv'", "CREATE SCHEMA trap");
-    assertThat(admin.query("CREATE EXTERNAL TABLE t (n INTEGER) LOCATION 'raw/a.csv'; SELECT * FROM t")).containsExactly("7");
+    bo.isDenied(
+        "CREATE EXTERNAL TABLE t (n INTEGER) LOCATION 'raw/a.csv'; SELECT * FROM t",
+        "CREATE EXTERNAL TABLE bo.t (n INTEGER) LOCATION 'raw/a.csv'",
+        "CREATE SCHEMA trap");
+    assertThat(
+            admin.query(
+                "CREATE EXTERNAL TABLE t (n INTEGER) LOCATION 'raw/a.csv'; SELECT * FROM t"))
+        .containsExactly("7");
   }
 
   @Test
   void aViewReadsWithItsOwnersRightsAndItsErrorsHideTheRest() throws Exception {
-    ana.run("CREATE TABLE sales.cards AS SELECT * FROM (VALUES (1, 'visa-5500')) t (id, card)", "GRANT SELECT ON sales.cards TO bo WITH GRANT OPTION");
-    bo.run("CREATE VIEW bo.masked AS SELECT id, substr(card, 8) AS tail FROM sales.cards", "GRANT SELECT ON bo.masked TO cy",
-        "CREATE VIEW bo.broken AS SELECT CAST(card AS integer) % 10 AS digit FROM sales.cards", "GRANT SELECT ON bo.broken TO cy");
+    ana.run(
+        "CREATE TABLE sales.cards AS SELECT * FROM (VALUES (1, 'visa-5500')) t (id, card)",
+        "GRANT SELECT ON sales.cards TO bo WITH GRANT OPTION");
+    bo.run(
+        "CREATE VIEW bo.masked AS SELECT id, substr(card, 8) AS tail FROM sales.cards",
+        "GRANT SELECT ON bo.masked TO cy",
+        "CREATE VIEW bo.broken AS SELECT CAST(card AS integer) % 10 AS digit FROM sales.cards",
+        "GRANT SELECT ON bo.broken TO cy");
 
     assertThat(cy.query("SELECT * FROM bo.masked")).containsExactly("1|00");
     cy.isDenied("SELECT card FROM bo.masked, sales.cards");
-    assertThat((Throwable) bo.failureOf("SELECT * FROM bo.broken")).hasMessageContaining("visa-5500");
+    assertThat((Throwable) bo.failureOf("SELECT * FROM bo.broken"))
+        .hasMessageContaining("visa-5500");
     assertThat((Throwable) cy.failureOf("SELECT * FROM bo.broken")).hasMessageNotContaining("visa");
     try (RawClient raw = RawClient.of(cluster, cy.token())) {
-      String jobs = raw.send(1, "GET", cluster.nodes().url(TestCluster.SCHEDULER) + "/v1/jobs", "").body();
+      String jobs =
+          raw.send(1, "GET", cluster.nodes().url(TestCluster.SCHEDULER) + "/v1/jobs", "").body();
       assertThat(jobs).contains("bo.broken").doesNotContain("visa");
     }
     ana.run("REVOKE GRANT OPTION FOR SELECT ON sales.cards FROM bo");
@@ -208,7 +301,11 @@ class TrinoClientsTest {
 
   @Test
   void aTeamOwnsASchemaThroughARole() throws Exception {
-    admin.run("CREATE ROLE finance", "GRANT finance TO bo", "GRANT finance TO cy", "CREATE SCHEMA books AUTHORIZATION ROLE finance");
+    admin.run(
+        "CREATE ROLE finance",
+        "GRANT finance TO bo",
+        "GRANT finance TO cy",
+        "CREATE SCHEMA books AUTHORIZATION ROLE finance");
     bo.run("CREATE TABLE books.days (n integer)");
 
     assertThat(cy.run("INSERT INTO books.days VALUES 1")).isOne();
@@ -221,15 +318,22 @@ class TrinoClientsTest {
     Path home = Installation.find().home();
     Path python = home.resolve(".tools/checks/bin/python");
     assumeTrue(Files.exists(python) || Boolean.getBoolean("mayfly.ci"), "run scripts/get-checks");
-    var command = new ProcessBuilder(python.toString(), home.resolve("verify/system-tests/src/test/python/trino_client.py").toString(),
-        cluster.nodes().url("gateway-1").toString(), cluster.folder().resolve("tls/public.crt").toString());
+    var command =
+        new ProcessBuilder(
+            python.toString(),
+            home.resolve("verify/system-tests/src/test/python/trino_client.py").toString(),
+            cluster.nodes().url("gateway-1").toString(),
+            cluster.folder().resolve("tls/public.crt").toString());
     command.environment().clear();
     command.environment().putAll(Map.of("ANA", ana.token(), "BO", bo.token()));
 
-    Process process = command.redirectErrorStream(true).redirectOutput(dir.resolve("out").toFile()).start();
+    Process process =
+        command.redirectErrorStream(true).redirectOutput(dir.resolve("out").toFile()).start();
 
     try {
-      assertThat(Eventually.get("Python ends", process.onExit()).exitValue()).as("%s", Files.readString(dir.resolve("out"))).isZero();
+      assertThat(Eventually.get("Python ends", process.onExit()).exitValue())
+          .as("%s", Files.readString(dir.resolve("out")))
+          .isZero();
     } finally {
       process.destroyForcibly();
     }

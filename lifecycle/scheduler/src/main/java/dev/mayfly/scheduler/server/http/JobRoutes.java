@@ -262,7 +262,9 @@ final class JobRoutes {
 
   JobStatus submit(Call call) {
     SubmitRequest plan = call.json(SubmitRequest.class);
-    JobSpec spec = secrecy.marked(call.access(), SubmittedPlans.encode(plan, limits.defaults()), plan.transaction());
+    JobSpec spec =
+        secrecy.marked(
+            call.access(), SubmittedPlans.encode(plan, limits.defaults()), plan.transaction());
     call.access().require(plan.transaction());
     if (!call.caller().admin()) {
       limits.requireWithinCeilings(spec);
@@ -322,7 +324,10 @@ final class JobRoutes {
   }
 
   private List<JobStatus> jobsSeenBy(Access access) {
-    return read(SchedulerCore::jobs).stream().filter(access::sees).map(job -> secrecy.shown(access, job)).toList();
+    return read(SchedulerCore::jobs).stream()
+        .filter(access::sees)
+        .map(job -> secrecy.shown(access, job))
+        .toList();
   }
 
   List<Attempt> attempts(Call call) {

@@ -18,19 +18,31 @@ import org.jspecify.annotations.Nullable;
  * met, which may be in a hidden column or row. Each method blocks its caller.
  */
 record Secrecy(Driver driver) {
-  private static final String HIDDEN = "only a trusted user can see why, since that may quote data which a view hides";
+  private static final String HIDDEN =
+      "only a trusted user can see why, since that may quote data which a view hides";
 
   /** Marks a plan if its user is not trusted, and may not read all of its tables directly. */
   JobSpec marked(Access access, JobSpec spec, @Nullable Transaction transaction) {
-    if (access.trusted() || transaction == null || transaction.reads().stream().noneMatch(Read::indirect)) {
+    if (access.trusted()
+        || transaction == null
+        || transaction.reads().stream().noneMatch(Read::indirect)) {
       return spec;
     }
-    List<Read> direct = transaction.reads().stream().map(read -> new Read(read.id(), read.version(), false)).toList();
-    boolean hides = await(driver.query(core -> {
-      var catalog = new CatalogView(core.state().catalog().served());
-      return direct.stream().anyMatch(read -> catalog.byId(read.id()) == null)
-          || catalog.rightsOf(access.caller()).denial(Transaction.reading(direct)).isPresent();
-    }));
+    List<Read> direct =
+        transaction.reads().stream()
+            .map(read -> new Read(read.id(), read.version(), false))
+            .toList();
+    boolean hides =
+        await(
+            driver.query(
+                core -> {
+                  var catalog = new CatalogView(core.state().catalog().served());
+                  return direct.stream().anyMatch(read -> catalog.byId(read.id()) == null)
+                      || catalog
+                          .rightsOf(access.caller())
+                          .denial(Transaction.reading(direct))
+                          .isPresent();
+                }));
     return spec.toBuilder().setConfidential(hides).build();
   }
 
@@ -45,9 +57,12 @@ record Secrecy(Driver driver) {
   }
 
   private boolean hides(Access access, String id) {
-    return !access.trusted() && await(driver.query(core -> {
-      Job job = core.state().job(id);
-      return job == null || job.spec().getConfidential();
-    }));
+    return !access.trusted()
+        && await(
+            driver.query(
+                core -> {
+                  Job job = core.state().job(id);
+                  return job == null || job.spec().getConfidential();
+                }));
   }
 }
