@@ -35,6 +35,7 @@ class AssignmentsTest {
       textBlock =
           """
           3.00 | INTEGER | 3
+          ARRAY[3.0] | ARRAY(BIGINT) | [3]
           7 | DECIMAL(3,2) | 7.00
           0.1 | DOUBLE | 0.1
           0.10000000000000001 | DOUBLE | 0.1
@@ -54,6 +55,7 @@ class AssignmentsTest {
       textBlock =
           """
           3.5 | INTEGER
+          ARRAY[ARRAY[3.5]] | ARRAY(ARRAY(BIGINT))
           '3.5' | BIGINT
           2147483648 | INTEGER
           1.005 | DECIMAL(9,2)

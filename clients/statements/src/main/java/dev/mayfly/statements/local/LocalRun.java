@@ -16,12 +16,12 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.submit.StageCode;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
-import java.io.ByteArrayInputStream;
+import dev.mayfly.operators.row.Closures;
 import java.io.IOException;
-import java.io.ObjectInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Runs a job's stages one task after another, on this thread and with no checkpoints. */
@@ -54,8 +54,10 @@ public final class LocalRun {
   private static List<TaskGraph.Stage> run(TaskGraph.Stage stage, TaskContext context)
       throws IOException {
     byte[] code = StageCode.serialize(stage, _ -> {});
-    try (ObjectInputStream copy = new ObjectInputStream(new ByteArrayInputStream(code))) {
-      ResumableTask task = (ResumableTask) copy.readObject();
+    try {
+      ResumableTask task =
+          (ResumableTask)
+              Objects.requireNonNull(Closures.deserialize(code, LocalRun.class.getClassLoader()));
       try {
         task.restore(context);
         for (boolean more = true; more; ) {

@@ -143,13 +143,11 @@ final class NewRows {
   private Expr assign(Plan query, int from, int column, Place place) {
     Expr value = Exprs.column(query.schema(), from);
     Type type = schema.type(column);
-    if (Assignments.converts(value.type(), type)) {
-      return Assignments.of(value, schema.columns().get(column));
-    } else if (value.type().equals(Type.VARCHAR) && Constants.allMatch(query, from, _ -> false)) {
-      return new Expr.Literal(null, type);
-    } else if (value.type().equals(Type.VARCHAR)
-        && !type.isNested()
-        && Constants.allMatch(query, from, _ -> dialect == Dialect.MAYFLY)) {
+    // ARRAY[] and ROW(1, NULL) have text in their types too.
+    boolean untyped =
+        Constants.allMatch(
+            query, from, constant -> dialect == Dialect.MAYFLY || !(constant instanceof String));
+    if (Assignments.converts(value.type(), type, untyped)) {
       return Assignments.of(value, schema.columns().get(column));
     }
     throw mismatch(value, column, place);
@@ -157,8 +155,7 @@ final class NewRows {
 
   /** Converts a constant for a column. */
   Expr assign(Expr.Literal value, int column, Place place) {
-    if (!value.type().equals(Type.VARCHAR)
-        && !Assignments.converts(value.type(), schema.type(column))) {
+    if (!Assignments.converts(value.type(), schema.type(column), true)) {
       throw mismatch(value, column, place);
     }
     Expr converted = Assignments.of(value, schema.columns().get(column));

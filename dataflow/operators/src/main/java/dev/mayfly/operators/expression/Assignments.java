@@ -5,10 +5,12 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.nested.NestedCasts;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Converts values for a table's columns. Unlike a cast, it fails where it would round or cut one.
@@ -19,9 +21,20 @@ public final class Assignments {
 
   private Assignments() {}
 
-  /** Whether values of one type may be stored in a column of another, if they fit. */
-  public static boolean converts(Type from, Type to) {
-    return from.equals(to) || (from.isNumeric() && to.isNumeric()) || (isTime(from) && isTime(to));
+  /**
+   * Whether values of one type may be stored in a column of another, if they fit.
+   *
+   * @param untyped whether text stands for constants that take any type, as NULL does
+   */
+  public static boolean converts(Type from, Type to, boolean untyped) {
+    if (from.isNested() && from.kind() == to.kind() && from.fields().size() == to.fields().size()) {
+      return IntStream.range(0, to.fields().size())
+          .allMatch(at -> converts(from.field(at), to.field(at), untyped));
+    }
+    return from.equals(to)
+        || (from.isNumeric() && to.isNumeric())
+        || (isTime(from) && isTime(to))
+        || (untyped && from.equals(Type.VARCHAR));
   }
 
   private static boolean isTime(Type type) {
@@ -64,6 +77,11 @@ public final class Assignments {
   }
 
   private static ScalarFunction.OfRow exactly(Type from, Type to) {
+    if (to.isNested()) {
+      return from.isNested()
+          ? NestedCasts.byMember(from, to, Assignments::exactly)
+          : (_, _, _) -> require(false);
+    }
     ScalarFunction.OfRow cast = Casts.ofRow(from, to);
     if (to.equals(Type.DATE) && !from.equals(to)) {
       ScalarFunction.OfRow toTime = Casts.ofRow(from, Type.TIMESTAMP);

@@ -14,6 +14,7 @@ import dev.mayfly.operators.expression.Casts;
 import dev.mayfly.operators.expression.ScalarFunction;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Conversions from and to nested types. Their text is JSON. */
@@ -29,9 +30,15 @@ public final class NestedCasts {
     } else if (from.kind() != to.kind() || from.fields().size() != to.fields().size()) {
       throw new IllegalArgumentException("Cannot cast " + from + " to " + to);
     }
+    return byMember(from, to, Casts::ofRow);
+  }
+
+  /** Converts between two types of one shape, with this code for each pair of their fields. */
+  public static ScalarFunction.OfRow byMember(
+      Type from, Type to, BiFunction<Type, Type, ScalarFunction.OfRow> conversion) {
     List<Field> fields =
         IntStream.range(0, to.fields().size())
-            .mapToObj(index -> new Field(from.field(index), to.field(index)))
+            .mapToObj(index -> new Field(from.field(index), to.field(index), conversion))
             .toList();
     Members members = new Members();
     NestedBuilder built = new NestedBuilder();
@@ -78,8 +85,8 @@ public final class NestedCasts {
     private final Vector[] before;
     private final Vector after;
 
-    Field(Type from, Type to) {
-      cast = Casts.ofRow(from, to);
+    Field(Type from, Type to, BiFunction<Type, Type, ScalarFunction.OfRow> conversion) {
+      cast = conversion.apply(from, to);
       before = new Vector[] {new Vector(from)};
       after = new Vector(to);
     }

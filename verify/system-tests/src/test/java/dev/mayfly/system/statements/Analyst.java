@@ -1,0 +1,48 @@
+package dev.mayfly.system.statements;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** One user's statements in one schema. */
+record Analyst(Statements statements, Session session) {
+  static Analyst inNewSchema(TestCluster cluster, String schema) throws IOException {
+    Analyst analyst =
+        new Analyst(new Statements(cluster.client()), Session.DEFAULT.inSchema(schema));
+    analyst.run("CREATE SCHEMA " + schema);
+    return analyst;
+  }
+
+  Analyst withKey(String key) {
+    return new Analyst(statements, session.withKey(key));
+  }
+
+  Outcome.Finished run(String sql) throws IOException {
+    return statements.execute(sql, session);
+  }
+
+  /** Each row's values, with spaces between them. */
+  List<String> rows(String sql) throws IOException {
+    return statements.query(sql, session).rows().stream()
+        .map(
+            row ->
+                row.values().stream().map(String::valueOf).collect(Collectors.joining(" ")).strip())
+        .toList();
+  }
+
+  void assertRefused(String sql, String... phrases) {
+    assertThatThrownBy(
+            () -> {
+              var _ =
+                  statements.prepare(sql, session).changeType().isPresent() ? run(sql) : rows(sql);
+            },
+            sql)
+        .hasMessageContainingAll(phrases);
+  }
+}

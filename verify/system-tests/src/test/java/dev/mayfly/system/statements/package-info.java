@@ -1,0 +1,2 @@
+/** Statements about tables, on a running cluster. */
+package dev.mayfly.system.statements;
