@@ -2,7 +2,7 @@ package dev.mayfly.client.files;
 
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
-import dev.mayfly.storage.s3.KeyRefusals;
+import dev.mayfly.storage.minio.KeyRefusals;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 

@@ -2,7 +2,6 @@ package dev.mayfly.storage.minio;
 
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.s3.KeyRefusals;
 import dev.mayfly.storage.s3.S3Exception;
 import java.io.IOException;
 import java.util.HashMap;

@@ -6,7 +6,6 @@ import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.http.Endpoint;
 import dev.mayfly.storage.http.Retries;
 import dev.mayfly.storage.s3.AtOnce;
-import dev.mayfly.storage.s3.KeyRefusals;
 import dev.mayfly.storage.s3.LifecycleRule;
 import dev.mayfly.storage.s3.ListingPages;
 import dev.mayfly.storage.s3.S3Exception;

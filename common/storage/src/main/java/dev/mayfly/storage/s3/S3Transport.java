@@ -350,7 +350,11 @@ public final class S3Transport {
   }
 
   private Reply exchange(Try attempt) throws IOException {
-    HttpConnection idle = attempt.endpoint().takeIdle();
+    // A delete that meets a closed connection is in doubt, which bars its names.
+    HttpConnection idle =
+        attempt.request().isDelete()
+            ? attempt.endpoint().takeRecent()
+            : attempt.endpoint().takeIdle();
     if (idle != null) {
       try {
         return exchangeOn(idle, attempt);

@@ -136,6 +136,24 @@ class CloudConditionsTest {
   }
 
   @Test
+  void aDeleteIsNotSentOnAConnectionThatTheStoreMayHaveClosed() throws Exception {
+    environment.put("MAYFLY_STORAGE_KIND", "s3");
+    Set<InetSocketAddress> old = ConcurrentHashMap.newKeySet();
+    handler =
+        exchange -> {
+          if (old.add(exchange.getRemoteAddress())) {
+            reply(exchange, 200, "<DeleteResult/>");
+          }
+          exchange.close();
+        };
+    try (RemoteStore store = store()) {
+      store.get("k");
+      Thread.sleep(2_100);
+      assertThat(store.deleteCleanly(List.of("k"))).isTrue();
+    }
+  }
+
+  @Test
   void aRedirectNamesTheBucketsRegion() {
     handler =
         exchange -> {

@@ -12,7 +12,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.s3.KeyRefusals;
+import dev.mayfly.storage.minio.KeyRefusals;
 import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.time.Duration;

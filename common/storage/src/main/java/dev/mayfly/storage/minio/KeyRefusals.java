@@ -1,7 +1,8 @@
-package dev.mayfly.storage.s3;
+package dev.mayfly.storage.minio;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.storage.s3.S3Exception;
 import java.util.List;
 import java.util.stream.Stream;
 
