@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Stores an object that several leaders may write, so that no write of it lands after one has been
@@ -26,7 +28,8 @@ import java.util.Optional;
  */
 record ExclusivePut(ObjectStore store, S3Transport transport) {
   private static final String NOTES = "_mayfly/writing/";
-  private static final int MOST_ROUNDS = 5;
+  private static final int MOST_ROUNDS = 10;
+  private static final long LONGEST_PAUSE_NANOS = 10_000_000_000L;
 
   /** One process writes each of these, or the loss of one is an error by itself. */
   private static final List<String> EXEMPT =
@@ -37,17 +40,21 @@ record ExclusivePut(ObjectStore store, S3Transport transport) {
           "_mayfly/probes/",
           "_mayfly/pruning/",
           "_mayfly/puts/",
+          "_mayfly/statements/",
           "_mayfly/witnesses/",
           "_printed-",
           NOTES);
 
   static boolean isNeededFor(String key) {
-    return EXEMPT.stream().noneMatch(key::startsWith);
+    return (key.startsWith("_mayfly/") || key.contains("/manifest-"))
+        && !key.endsWith("/")
+        && EXEMPT.stream().noneMatch(key::startsWith);
   }
 
   /** Returns the ETag. */
   String put(String key, byte[] bytes) throws IOException {
     for (int round = 1; ; round++) {
+      long began = System.nanoTime();
       try {
         return attempt(key, bytes);
       } catch (IOException e) {
@@ -57,6 +64,9 @@ record ExclusivePut(ObjectStore store, S3Transport transport) {
           throw e;
         }
       }
+      // Two writers can abort each other for ever, unless one stays away for a whole attempt.
+      long longest = Math.min(LONGEST_PAUSE_NANOS, (System.nanoTime() - began) << (round + 1));
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(longest + 1));
     }
   }
 

@@ -67,7 +67,7 @@ final class HiddenObjects {
     try {
       return MinioDiskNames.matching(quorum, patterns, disks, quorum.transport::newRetries);
     } catch (S3Exception refusal) {
-      throw refusal.isDenial()
+      throw refusal.status() == 403
           ? new IOException(
               "MinIO does not list a folder that has a file's name, and this key may not look for"
                   + " one; give it admin:InspectData",

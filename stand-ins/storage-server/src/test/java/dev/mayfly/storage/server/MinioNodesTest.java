@@ -354,23 +354,23 @@ final class MinioNodesTest {
   void aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum() throws Exception {
     start(5);
     byte[] bytes = Fixtures.random(100);
-    List<String> keys = List.of("out/repeated", "out/late");
-    store.put("out/repeated", bytes);
+    List<String> keys = List.of("out/manifest-repeated", "out/manifest-late");
+    store.put("out/manifest-repeated", bytes);
     try (var relay = new ReplayingRelay(minio.endpoints.getFirst());
         var late =
             Stores.open(Fixtures.settings(relay.uri(), relay.uri()).withKind(StoreKind.MINIO))) {
-      late.put("out/late", bytes);
+      late.put("out/manifest-late", bytes);
       for (String key : keys) {
         missOnTwoDisks(key);
       }
       minio.kill(3);
       minio.kill(4);
-      Files.createFile(minio.stored(0, "out/late"));
+      Files.createFile(minio.stored(0, "out/manifest-late"));
       assertThat(relay.replay()).contains("HTTP/1.1");
     }
     var nodes = Fixtures.settings(minio.endpoints.subList(0, 3).toArray(URI[]::new));
     try (var careful = Stores.open(nodes.withKind(StoreKind.MINIO), Fixtures.BRIEF)) {
-      failToWrite(careful, "out/repeated", bytes);
+      failToWrite(careful, "out/manifest-repeated", bytes);
     }
 
     for (String key : keys) {
@@ -383,18 +383,19 @@ final class MinioNodesTest {
   void aWriteThatIsOnItsWayIsEndedBeforeAnotherIsAcknowledged() throws Exception {
     start(4);
     byte[] bytes = Fixtures.random(100);
-    ObjectStore.Upload paused = store.upload("out/manifest");
+    ObjectStore.Upload paused = store.upload("out/manifest-1");
     paused.write(bytes);
     paused.stage();
-    String notes = "_mayfly/writing/" + SigV4.sha256Hex("out/manifest".getBytes(UTF_8)) + "/";
+    String notes = "_mayfly/writing/" + SigV4.sha256Hex("out/manifest-1".getBytes(UTF_8)) + "/";
     store.put(notes + paused.id(), new byte[0]);
-    String etag = store.put("out/manifest", bytes);
+    String etag = store.put("out/manifest-1", bytes);
 
     assertThatThrownBy(paused::commit).hasMessageContaining("NoSuchUpload");
     String modified = store.list("out/").getFirst().modified();
-    assertThat(store.put("out/manifest", bytes)).isEqualTo(etag);
+    assertThat(store.put("out/manifest-1", bytes)).isEqualTo(etag);
     assertThat(store.list("out/").getFirst().modified()).isEqualTo(modified);
     assertThat(store.list(notes)).isEmpty();
+    assertThat(RacingWrites.run(store, "race/manifest-", 12).lost()).isEmpty();
   }
 
   /** One disk refuses the write's last step, as one does whose request is cut off just then. */

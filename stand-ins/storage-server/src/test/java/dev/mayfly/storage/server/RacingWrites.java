@@ -22,29 +22,34 @@ final class RacingWrites {
 
   /** Returns the acknowledged keys that then can't be read, and how many writes were cut off. */
   static Outcome run(ObjectStore store, int keys) throws Exception {
+    return run(store, "race/", keys);
+  }
+
+  static Outcome run(ObjectStore store, String prefix, int keys) throws Exception {
     List<Future<Integer>> writers = new ArrayList<>();
     // Interrupting a virtual thread closes the socket that it waits on.
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int writer = 0; writer < WRITERS; writer++) {
         int first = writer;
-        writers.add(threads.submit(() -> race(store, threads, first, keys)));
+        writers.add(threads.submit(() -> race(store, prefix, threads, first, keys)));
       }
       int cut = 0;
       for (Future<Integer> writer : writers) {
         cut += writer.get();
       }
-      return new Outcome(lost(store, keys), cut);
+      return new Outcome(lost(store, prefix, keys), cut);
     }
   }
 
   record Outcome(List<String> lost, int cutOff) {}
 
-  private static int race(ObjectStore store, ExecutorService threads, int first, int keys)
+  private static int race(
+      ObjectStore store, String prefix, ExecutorService threads, int first, int keys)
       throws Exception {
     Random random = new Random(first);
     int cut = 0;
     for (int number = first; number < keys; number += WRITERS) {
-      String key = "race/" + number;
+      String key = prefix + number;
       Callable<String> put = () -> store.put(key, BYTES);
       CompletionService<String> answers = new ExecutorCompletionService<>(threads);
       List<Future<String>> both = List.of(answers.submit(put), answers.submit(put));
@@ -57,11 +62,11 @@ final class RacingWrites {
     return cut;
   }
 
-  private static List<String> lost(ObjectStore store, int keys) {
+  private static List<String> lost(ObjectStore store, String prefix, int keys) {
     List<String> lost = new ArrayList<>();
     for (int number = 0; number < keys; number++) {
       try {
-        if (!Arrays.equals(store.get("race/" + number), BYTES)) {
+        if (!Arrays.equals(store.get(prefix + number), BYTES)) {
           lost.add(number + " differs");
         }
       } catch (IOException e) {
