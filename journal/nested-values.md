@@ -1,5 +1,7 @@
 # Nested values are JSON text
 
+This is how a column that is declared VARCHAR is read. Nested values have since got [types of their own](arrays-maps-and-rows.md).
+
 ## Problem
 
 Clickstream keeps most of its fields inside one nested value. Reading one of them should cost about

@@ -155,7 +155,7 @@ class OddParquetTest {
             + " 1::VARIANT AS l";
     String columns =
         "a BOOLEAN, b INTEGER, c BIGINT, d BIGINT, e DECIMAL(20,0), f DECIMAL(30,4), g DOUBLE, h"
-            + " DATE, i TIMESTAMP, j VARCHAR, k VARCHAR, l VARCHAR";
+            + " DATE, i TIMESTAMP, j VARCHAR, k ARRAY(INTEGER), l VARCHAR";
     MemoryTable table = table(columns, query, "");
     assertThat(StoredColumns.of(table.files().files().getFirst(), table))
         .map(column -> column.name() + " " + column.type())
