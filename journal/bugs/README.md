@@ -85,6 +85,7 @@ An entry may name more tests than this one.
 
 | Bug | Test |
 |---|---|
+| [Lists, structs and JSON were taken for their text](nested-values-taken-for-text.md) | `NestedAsTextTest` |
 | [A glob or a folder that has lost its files reads outputs](empty-export-turns-a-glob-into-an-output.md) | `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput` |
 | [Eleven ways in which 0.4.0 misread or refused a file](../what-a-file-says.md) | `WrappedFilesTest`, `WideValuesTest`, `DeclaredOptionsTest` |
 | [`substr` with a negative start gives the whole text](../trinos-dialect.md#substr) | `TrinoDialectTest` |
