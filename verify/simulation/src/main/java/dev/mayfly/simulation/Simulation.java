@@ -4,12 +4,14 @@ import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.simulation.check.Oracle;
 import dev.mayfly.simulation.client.Loader;
 import dev.mayfly.simulation.client.Reader;
+import dev.mayfly.simulation.client.Statement;
 import dev.mayfly.simulation.client.Submission;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.scheduler.Cluster;
 import dev.mayfly.simulation.scheduler.ManyDisks;
 import dev.mayfly.simulation.scheduler.Rewind;
 import dev.mayfly.simulation.scheduler.Surroundings;
+import dev.mayfly.simulation.scheduler.TableLosses;
 import dev.mayfly.simulation.scheduler.WrongDisk;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.worker.Platform;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: jobs under a storm of faults, then a calm in which everything must come to rest. */
 public final class Simulation {
+  /** From this seed on, clients send statements about tables, and not jobs with output paths. */
+  public static final long FIRST_SEED_WITH_TABLES = 1_000_000_000;
+
   private static final Duration PATIENCE = Duration.ofMinutes(20);
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
@@ -42,6 +47,8 @@ public final class Simulation {
   private final Cluster cluster;
   private final List<Submission> submissions = new ArrayList<>();
   private final List<Loader> loaders = new ArrayList<>();
+
+  private final List<Statement> statements = new ArrayList<>();
 
   private Simulation(World world) {
     this.world = world;
@@ -66,7 +73,7 @@ public final class Simulation {
     World world = new World(seed, trace);
     Result.Breach breach = null;
     try {
-      new Simulation(world).run();
+      new Simulation(world).run(seed >= FIRST_SEED_WITH_TABLES);
     } catch (Violation violation) {
       breach = new Result.Breach(violation.invariant(), String.valueOf(violation.getMessage()));
     } catch (RuntimeException thrown) {
@@ -78,16 +85,23 @@ public final class Simulation {
         seed, world.events(), simulated, world.fingerprint(), world.reached(), breach);
   }
 
-  private void run() {
+  private void run(boolean tables) {
     world.note(conditions::toString);
-    startClients();
+    if (tables) {
+      startStatements();
+    } else {
+      startClients();
+    }
     new Storm(world, cluster, platform, bucket, oracle.output(), conditions.skewMs()).start();
     world.runUntil(world.between(0, (int) world.calmAtMs()));
     Rewind.Backup old = backUp();
     world.runUntil(world.calmAtMs());
     await(
         Invariant.JOBS_FINISH,
-        () -> submissions.stream().allMatch(Submission::isDone) && oracle.unended().isEmpty(),
+        () ->
+            submissions.stream().allMatch(Submission::isDone)
+                && statements.stream().allMatch(Statement::isDone)
+                && oracle.unended().isEmpty(),
         () -> "jobs have not ended: " + oracle.unended().stream().map(cluster::status).toList());
     await(
         Invariant.JOBS_FINISH,
@@ -112,6 +126,10 @@ public final class Simulation {
     // A crash that the storm has put off may strike from now on, and leave no member current.
     byte[] last = cluster.anyState();
     Supplier<Rewind.Backup> now = () -> new Rewind.Backup(last, bucket.copy());
+    if (tables) {
+      TableLosses.run(around, old, now.get());
+      return;
+    }
     Rewind.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());
     WrongDisk.run(around, now.get());
     ManyDisks.run(around, old, now.get());
@@ -119,6 +137,18 @@ public final class Simulation {
 
   private Rewind.Backup backUp() {
     return new Rewind.Backup(cluster.anyState(), bucket.copy());
+  }
+
+  /** They come in bursts, so that they race. */
+  private void startStatements() {
+    int atMs = 0;
+    for (int number = world.between(8, 24); number > 0; number--) {
+      Statement statement = new Statement(world, cluster, bucket, oracle, number);
+      statements.add(statement);
+      atMs +=
+          world.chance(0.25) ? world.between(0, (int) world.calmAtMs() / 5) : world.between(0, 300);
+      world.after(atMs, statement::start);
+    }
   }
 
   private void startClients() {

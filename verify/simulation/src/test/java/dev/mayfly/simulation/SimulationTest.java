@@ -6,26 +6,34 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEEDS = 3000;
+  private static final int SEEDS_WITH_TABLES = 300;
 
   @Test
   void fixedSeedsKeepEveryInvariantAndReachEveryFaultAndBranch() {
     Campaign campaign = Campaign.run(1, SEEDS, 2);
+    Campaign tables = Campaign.run(Simulation.FIRST_SEED_WITH_TABLES, SEEDS_WITH_TABLES, 2);
 
-    assertThat(campaign.failures().stream().map(Result::describe))
+    assertThat(
+            Stream.concat(campaign.failures().stream(), tables.failures().stream())
+                .map(Result::describe))
         .as("replay one with --seed N --trace")
         .isEmpty();
     assertThat(campaign.reached())
-        .allSatisfy((mark, times) -> assertThat(times).as(mark.name()).isPositive());
+        .allSatisfy(
+            (mark, times) ->
+                assertThat(times + tables.reached().get(mark)).as(mark.name()).isPositive());
   }
 
   @Test
   void aSeedReplaysIdenticallyWithOrWithoutItsTrace() {
     Set<Long> fingerprints = new HashSet<>();
-    for (long seed = 1; seed <= 25; seed++) {
+    for (long number = 1; number <= 35; number++) {
+      long seed = number <= 25 ? number : Simulation.FIRST_SEED_WITH_TABLES + number;
       List<String> first = new ArrayList<>();
       List<String> second = new ArrayList<>();
       Result result = Simulation.run(seed, first::add);
@@ -35,6 +43,6 @@ class SimulationTest {
       assertThat(Simulation.run(seed, null)).isEqualTo(result);
       fingerprints.add(result.fingerprint());
     }
-    assertThat(fingerprints).hasSize(25);
+    assertThat(fingerprints).hasSize(35);
   }
 }

@@ -39,7 +39,9 @@ final class Accounts {
       String held = other.plan.output() + "/";
       String wanted = plan.output() + "/";
       Invariant.ALL_OR_NOTHING.require(
-          other.state.ended() || !(held.startsWith(wanted) || wanted.startsWith(held)),
+          other.state.ended()
+              || plan.output().isEmpty()
+              || !(held.startsWith(wanted) || wanted.startsWith(held)),
           () -> wanted + " was reserved while job " + other.id + " held " + held);
     }
     JobAccount job = new JobAccount(reservation.getJob(), plan);

@@ -27,6 +27,9 @@ final class JobAccount {
   boolean swept;
   boolean forgotten;
 
+  /** How many commits of the catalog had been served when it started. */
+  int servedAtStart;
+
   /** By the clock of the leader that proposed its end, counted from the start of the run. */
   long endedAtMs;
 

@@ -18,6 +18,7 @@ import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.Violation;
 import dev.mayfly.simulation.world.World;
 import java.util.List;
+import java.util.Objects;
 
 /** Follows the committed log, and passes each record to the checks that it concerns. */
 public final class Oracle {
@@ -43,6 +44,10 @@ public final class Oracle {
 
   public AttemptChecks attempts() {
     return attempts;
+  }
+
+  public TableChecks tables() {
+    return output.tables;
   }
 
   public PutChecks puts() {
@@ -112,13 +117,19 @@ public final class Oracle {
     for (JobAccount job : accounts.all()) {
       Job held = job.state == JobState.RUNNING ? state.job(job.id) : null;
       if (held != null && held.failure() != null) {
-        failed(job, record, held.failure());
+        failed(job, record, held);
         return;
       }
     }
     if (applied.outcome() == Outcome.DONE) {
       accepted(record, applied.token(), term, state);
+    } else if (record.hasCatalog()) {
+      tables().refused(record.getCatalog(), state);
     } else if (record.hasCommit()) {
+      world.reachIf(
+          applied.outcome() == Outcome.FENCED
+              && record.getCommit().getCommit().getCheckpoint().hasStaged(),
+          Branch.ZOMBIE_COMMITTER_FENCED);
       world.reach(
           switch (applied.outcome()) {
             case FENCED -> Branch.ZOMBIE_FENCED;
@@ -139,10 +150,12 @@ public final class Oracle {
           puts.reserved(record.getReserve().getOutput(), record.getAtMs());
         }
       }
+      case CATALOG -> tables().accepted(record, state);
       case PUT -> puts.accepted(record.getPut(), record.getAtMs());
       case SUBMIT -> {
         inState(record.getSubmit().getJob(), JobState.RESERVED).start();
         maxTasks = record.getSubmit().getMaxTasks();
+        accounts.job(record.getSubmit().getJob()).servedAtStart = tables().served();
       }
       case GRANT -> attempts.granted(record.getGrant(), token, term);
       case COMMIT -> {
@@ -190,7 +203,7 @@ public final class Oracle {
         world.reach(Branch.JOB_FORGOTTEN);
       }
       case VOUCH, BILL -> {}
-      case FAIL, ADOPT, CATALOG, RAISE_LEVEL, CHANGE_NOT_SET ->
+      case FAIL, ADOPT, RAISE_LEVEL, CHANGE_NOT_SET ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
     }
@@ -211,7 +224,8 @@ public final class Oracle {
   }
 
   /** A job may fail only for a cause that the oracle has seen too. */
-  private void failed(JobAccount job, LogRecord record, JobFailure failure) {
+  private void failed(JobAccount job, LogRecord record, Job held) {
+    JobFailure failure = Objects.requireNonNull(held.failure());
     boolean badInput = record.getEndLease().getFailure().getCause() == Failure.Cause.BAD_INPUT;
     boolean justified =
         switch (record.getChangeCase()) {
@@ -226,13 +240,16 @@ public final class Oracle {
                 : !byStorage && task.fruitlessGrants >= FEWEST_TRIES && task.fruitlessInStorm;
           }
           case SEAL -> output.isBarred(job);
+          case CATALOG -> tables().justifies(job, held.rejection());
           case FAIL -> failure.getMessage().contains("wait to plan more") && competesToPlan(job);
           default -> false;
         };
     Invariant.JOBS_FINISH.require(
         justified, () -> "job " + job.id + " failed without cause: " + failure.getMessage());
     job.end(JobState.FAILED, record);
-    world.reach(badInput ? Branch.JOB_FAILED_BY_ITS_INPUT : Branch.JOB_FAILED_BY_FAULTS);
+    world.reachIf(
+        !record.hasCatalog(),
+        badInput ? Branch.JOB_FAILED_BY_ITS_INPUT : Branch.JOB_FAILED_BY_FAULTS);
   }
 
   /** Two jobs that each lack room for their later stages would wait for each other for ever. */
@@ -254,6 +271,7 @@ public final class Oracle {
         () -> "a client was told that job " + job.id + " is " + status.state());
     Invariant.ALL_OR_NOTHING.require(
         status.state() != JobState.SUCCEEDED
+            || plan.spec().hasTransaction()
             || String.valueOf(job.manifest).equals(status.manifest()),
         () -> "a client was sent to " + status.manifest() + ", not " + job.manifest);
   }

@@ -2,6 +2,7 @@ package dev.mayfly.simulation.check;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
@@ -37,7 +38,10 @@ public final class OutputChecks implements Bucket.Watcher {
   /** For each path, the manifest of the job that last succeeded there. */
   private final Map<String, ManifestKey> succeeded = new HashMap<>();
 
+  final TableChecks tables;
+
   OutputChecks(World world, Accounts accounts, Bucket bucket) {
+    tables = new TableChecks(world, accounts, this, bucket);
     this.world = world;
     this.accounts = accounts;
     this.bucket = bucket;
@@ -119,6 +123,10 @@ public final class OutputChecks implements Bucket.Watcher {
       JobState state = accounts.job(key.substring(key.lastIndexOf('-') + 1)).state;
       Invariant.ALL_OR_NOTHING.require(
           state == JobState.SUCCEEDED, () -> key + " appeared while its job was " + state);
+      return;
+    }
+    if (key.startsWith(CatalogObjects.COPIES) || key.startsWith(CatalogObjects.MARKS)) {
+      tables.putting(key);
       return;
     }
     if (key.startsWith(ReceiptKey.PREFIX)) {
@@ -228,7 +236,7 @@ public final class OutputChecks implements Bucket.Watcher {
     world.reach(Branch.OUTPUT_READ);
   }
 
-  private void requireExact(JobAccount job, Collection<String> files) {
+  void requireExact(JobAccount job, Collection<String> files) {
     List<Integer> values = new ArrayList<>();
     for (String file : files) {
       Optional<ByteString> bytes = bucket.get(file);

@@ -1,10 +1,12 @@
 package dev.mayfly.simulation.job;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.MergeSpec;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.storage.Outputs;
 import dev.mayfly.simulation.world.World;
@@ -53,6 +55,36 @@ public record Plan(
                 : List.of(
                     key, Outputs.SHARED + "/" + key, "by-" + analyst, "shared", "shared/nested"));
     return new Plan(key, analyst, output, world.chance(0.8), spec.build(), jar);
+  }
+
+  /**
+   * A job that writes rows in one stage and commits them in a second, or only changes definitions.
+   */
+  public static Plan ofTransaction(
+      World world, String key, String analyst, TransactionSpec transaction) {
+    JobSpec.Builder spec = JobSpec.newBuilder().setName(key).setTransaction(transaction);
+    if (transaction.getWrites(0).getStaged()) {
+      StageCode code =
+          new StageCode(
+              StageCode.Holding.SEGMENTS, 2, world.pick(List.of(20, 400, 1500)), false, -1, false);
+      // The payload is the version of the first table that the statement has read, if it has.
+      String read =
+          transaction.getReadsCount() == 0 ? "" : "" + transaction.getReads(0).getVersion();
+      spec.addStages(drawStage(world, List.of(), world.between(3, 10)))
+          .addStages(
+              StageSpec.newBuilder()
+                  .setName("commit")
+                  .setCommits(true)
+                  .setCode(code.encode())
+                  .addInputs(0)
+                  .addTasks(
+                      TaskSpec.newBuilder()
+                          .setEnd(code.positions())
+                          .setPayload(Blob.newBuilder().setInline(ByteString.copyFromUtf8(read)))));
+    } else {
+      spec.addStages(StageSpec.getDefaultInstance());
+    }
+    return new Plan(key, analyst, "", false, spec.build(), ByteString.EMPTY);
   }
 
   /** Whether it removes the output at its path. */
@@ -141,7 +173,7 @@ public record Plan(
 
   /** The output of a single-machine run, sorted. */
   public List<Integer> expected() {
-    return valuesOf(spec.getStagesCount() - 1).sorted().toList();
+    return valuesOf(spec.hasTransaction() ? 0 : spec.getStagesCount() - 1).sorted().toList();
   }
 
   private Stream<Integer> valuesOf(int index) {

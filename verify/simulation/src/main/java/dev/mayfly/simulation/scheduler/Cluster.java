@@ -3,6 +3,7 @@ package dev.mayfly.simulation.scheduler;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.simulation.log.Group;
 import dev.mayfly.simulation.world.Connection;
 import dev.mayfly.simulation.world.World;
@@ -50,6 +51,11 @@ public final class Cluster {
   /** What a member that believes it leads says of a job. */
   public Optional<JobStatus> status(String job) {
     return anyLeader().process().status(job);
+  }
+
+  /** The catalog that some member would serve, which may be behind. */
+  public Entries anyCatalog() {
+    return anyLeader().process().catalog();
   }
 
   /** What some member has applied, as a snapshot. */

@@ -12,6 +12,7 @@ import dev.mayfly.simulation.world.Node;
 import dev.mayfly.simulation.world.World;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One core that is its own log, for what follows a run, where the oracle's history ends. */
@@ -48,12 +49,28 @@ final class LoneLeader {
   }
 
   boolean isVouchedFor(Event.Vouch.Kind kind) {
-    ask(kind);
+    return answerTo(number -> new Event.Vouch(number, kind)) instanceof Effect.Vouched;
+  }
+
+  Effect answerTo(LongFunction<Event> question) {
+    answer = null;
+    Event asked = question.apply(++request);
+    core.handle(asked, now());
     for (int ticks = 0; answer == null; ticks++) {
-      Invariant.JOBS_FINISH.require(ticks < 100, () -> kind + " is never answered");
+      Invariant.JOBS_FINISH.require(ticks < 100, () -> asked + " is never answered");
       tick();
     }
-    return answer instanceof Effect.Vouched;
+    return answer;
+  }
+
+  /** Long enough for a first sweep, a last one, and for jobs to be forgotten. */
+  void letSweep() {
+    for (int round = 0; round < 3; round++) {
+      for (int ticks = 0; ticks < 6; ticks++) {
+        tick();
+      }
+      skip(Duration.ofDays(8));
+    }
   }
 
   void tick() {
@@ -82,6 +99,7 @@ final class LoneLeader {
       case Effect.Applied applied ->
           world.reachIf(applied.record().hasAdopt(), Branch.MANIFEST_ADOPTED);
       case Effect.Vouched(long number) when number == request -> answer = effect;
+      case Effect.KeyAnswer(long number, _) when number == request -> answer = effect;
       case Effect.Refuse(long number, _) when number == request -> answer = effect;
       default -> {}
     }

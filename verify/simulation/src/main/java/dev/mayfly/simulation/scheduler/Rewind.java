@@ -15,7 +15,6 @@ import dev.mayfly.simulation.storage.Listing;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.World;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +64,7 @@ public final class Rewind implements Bucket.Watcher {
           case OLD_BUCKET_NOTICED -> new Rewind(around, Cluster.ID, old.bucket());
           case EMPTY_BUCKET_NOTICED -> new Rewind(around, Cluster.ID, new Bucket(world));
           case COPIED_BUCKET_NOTICED ->
-              new Rewind(around, Cluster.ID, copyInPart(world, now.bucket()));
+              new Rewind(around, Cluster.ID, copyInPart(world, now.bucket(), 0.8));
           case FOREIGN_BUCKET_NOTICED -> new Rewind(around, "other", now.bucket());
           default -> new Rewind(around, Cluster.ID, now.bucket());
         };
@@ -85,10 +84,10 @@ public final class Rewind implements Bucket.Watcher {
   }
 
   /** What a tool that copies objects has stored so far. The markers are among it. */
-  private static Bucket copyInPart(World world, Bucket bucket) {
+  static Bucket copyInPart(World world, Bucket bucket, double share) {
     Bucket copy = new Bucket(world);
     for (String key : bucket.list("")) {
-      if (key.startsWith(MarkerKey.PREFIX) || world.chance(0.8)) {
+      if (key.startsWith(MarkerKey.PREFIX) || world.chance(share)) {
         copy.put(key, bucket.get(key).orElseThrow());
       }
     }
@@ -124,7 +123,7 @@ public final class Rewind implements Bucket.Watcher {
     if (noticed) {
       world.reach(loss);
       mustHoldStill = true;
-      letSweep();
+      leader.letSweep();
       mustHoldStill = false;
       Invariant.LOSS_IS_NOTICED.require(
           leader.isVouchedFor(Event.Vouch.Kind.ACCEPT_LOSS), () -> "the loss cannot be accepted");
@@ -143,7 +142,7 @@ public final class Rewind implements Bucket.Watcher {
             () -> "job " + job.id() + " is shown as succeeded, but its result was lost");
       }
     }
-    letSweep();
+    leader.letSweep();
     leader.stop();
   }
 
@@ -158,16 +157,6 @@ public final class Rewind implements Bucket.Watcher {
             job ->
                 Invariant.ALL_OR_NOTHING.require(
                     known.contains(job), () -> "job " + job + " has published, and is unknown"));
-  }
-
-  /** Long enough for a first sweep, a last one, and for jobs to be forgotten. */
-  private void letSweep() {
-    for (int round = 0; round < 3; round++) {
-      for (int ticks = 0; ticks < 6; ticks++) {
-        leader.tick();
-      }
-      leader.skip(Duration.ofDays(8));
-    }
   }
 
   @Override

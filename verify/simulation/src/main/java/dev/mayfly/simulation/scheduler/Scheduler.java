@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.simulation.check.Oracle;
 import dev.mayfly.simulation.log.Disk;
 import dev.mayfly.simulation.log.Entry;
@@ -180,6 +181,10 @@ final class Scheduler implements StateMachine {
     if (driver != null) {
       driver.request(request, reply);
     }
+  }
+
+  Entries catalog() {
+    return core.state().catalog().served();
   }
 
   Optional<JobStatus> status(String job) {

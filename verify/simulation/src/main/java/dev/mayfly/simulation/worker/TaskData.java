@@ -8,11 +8,14 @@ import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SegmentList;
+import dev.mayfly.proto.StagedCommit;
+import dev.mayfly.proto.StagedTable;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.job.Blobs;
 import dev.mayfly.simulation.job.LaterStages;
 import dev.mayfly.simulation.job.Row;
 import dev.mayfly.simulation.job.StageCode;
+import dev.mayfly.simulation.job.TableHead;
 import dev.mayfly.simulation.world.Branch;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -50,6 +53,8 @@ final class TaskData {
   private final Map<Integer, List<Row>> inputByRoute = new HashMap<>();
   private final List<ObjectRef> kept;
   private List<Row> held = new ArrayList<>();
+  private final List<TableHead> newHeads = new ArrayList<>();
+  private List<String> inputKeys = List.of();
   private int names;
 
   TaskData(Platform platform, Grant grant, String worker) {
@@ -69,6 +74,7 @@ final class TaskData {
     for (int i = 0; i < grant.getInputsCount(); i++) {
       List<ObjectRef> segments = segmentsIn(grant.getInputs(i));
       List<String> keys = segments.stream().map(ObjectRef::getKey).toList();
+      inputKeys = keys;
       platform.checks.reading(grant.getLease().getToken(), i, keys);
       for (Row row : rowsOf(segments)) {
         inputByRoute
@@ -79,9 +85,22 @@ final class TaskData {
       }
     }
     held = Row.decode(read(grant.getHead().getState()));
+    newHeads.clear();
+    grant
+        .getBasesList()
+        .forEach(
+            base ->
+                newHeads.add(
+                    (base.hasHead()
+                            ? TableHead.decode(read(base.getHead().getKey(), _ -> true))
+                            : TableHead.EMPTY)
+                        .with(inputKeys)));
   }
 
   void step(int position) {
+    if (!newHeads.isEmpty()) {
+      return;
+    }
     if (code.merges()) {
       held.addAll(inputByRoute.getOrDefault(position, List.of()));
       return;
@@ -128,7 +147,9 @@ final class TaskData {
         }
       }
     }
-    if (finished && !grant.getPayload().getInline().isEmpty()) {
+    if (finished && !newHeads.isEmpty()) {
+      commit(checkpoint, objects);
+    } else if (finished && !grant.getPayload().getInline().isEmpty()) {
       ByteString bytes = ByteString.copyFromUtf8("a payload from " + attemptFolder);
       ObjectRef pack = write(bytes, ".payloads", objects);
       Blob stored = Blobs.stored(pack.getKey().substring(jobFolder.length()), bytes);
@@ -137,6 +158,24 @@ final class TaskData {
           LaterStages.plan(platform.world, grant.getPayload().getInline(), stored));
     }
     return new Snapshot(checkpoint.addAllKept(kept).build(), objects);
+  }
+
+  private void commit(Checkpoint.Builder result, Map<String, ByteString> objects) {
+    String read = grant.getPayload().getInline().toStringUtf8();
+    boolean conflict = !read.isEmpty() && Long.parseLong(read) != grant.getBases(0).getVersion();
+    StagedCommit.Builder staged =
+        StagedCommit.newBuilder().setConflict(conflict ? "it has moved" : "");
+    for (int i = 0; i < newHeads.size(); i++) {
+      StagedTable.Builder table =
+          StagedTable.newBuilder().setBaseVersion(grant.getBases(i).getVersion());
+      if (!conflict) {
+        ObjectRef head = write(newHeads.get(i).encode(), ".head", objects);
+        result.addSegments(head);
+        table.setHead(head.getKey()).addAllAdded(inputKeys);
+      }
+      staged.addTables(table);
+    }
+    result.setStaged(staged);
   }
 
   private ObjectRef write(ByteString bytes, String suffix, Map<String, ByteString> objects) {

@@ -13,6 +13,11 @@ public enum Invariant {
   TABLES_STAY_THEIR_OWNERS,
   /** No put changes a key after a later put has, or while a job holds its place. */
   PUTS_TAKE_TURNS,
+  /** The tables are what a single machine makes of the sealed transactions, one after the other. */
+  WRITES_ARE_SERIALIZABLE,
+  A_KEY_COMMITS_ONCE,
+  /** Nothing is sealed without its right, and no loss undoes a revocation that the log has. */
+  RIGHTS_HOLD,
   OWN_CODE_RUNS_ALONE,
   MEMBERS_AGREE,
   NOTHING_NEEDED_IS_DELETED,

@@ -1,0 +1,149 @@
+package dev.mayfly.simulation.check;
+
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.simulation.job.TableHead;
+import dev.mayfly.simulation.storage.Bucket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The catalog as a single machine would have it, after some transactions in turn.
+ *
+ * @param job the one whose transaction came last, or nothing
+ * @param tables by name. The schema has the empty one
+ * @param spent by key
+ */
+public record TableModel(String job, Map<String, Table> tables, Map<String, Spent> spent) {
+  static final TableModel EMPTY = new TableModel("", Map.of(), Map.of());
+
+  /**
+   * @param writers the jobs whose rows it holds
+   * @param granted whether a user other than its owner may insert
+   */
+  public record Table(
+      String id, long version, TableHead head, Set<String> writers, boolean granted) {}
+
+  /**
+   * @param written the ids of the tables to which its rows went
+   */
+  public record Spent(String job, String statementHash, List<String> written) {}
+
+  /**
+   * Whether a name has changed its meaning, or a table that the transaction relies on has moved.
+   */
+  boolean conflictsWith(TransactionSpec transaction) {
+    for (WriteSpec write : transaction.getWritesList()) {
+      Table table = tables.get(write.getName().getName());
+      boolean reliedOn =
+          write.getAction() == WriteSpec.Action.ALTER
+              || transaction.getReadsList().stream()
+                  .anyMatch(read -> read.getId().equals(write.getId()));
+      if (!write.getId().equals(table == null ? "" : table.id())
+          || (table != null && reliedOn && table.version() != write.getVersion())
+          || (write.hasNewName() && tables.containsKey(write.getNewName().getName()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean denies(JobAccount by) {
+    return !by.plan.analyst().equals("ana")
+        && tables.values().stream()
+            .anyMatch(
+                table ->
+                    !table.granted()
+                        && by.plan.spec().getTransaction().getWritesList().stream()
+                            .anyMatch(write -> write.getId().equals(table.id())));
+  }
+
+  /** The job whose commit a statement under this key repeats, if it is not new or refused. */
+  public Optional<String> repeatedBy(CommitKey key) {
+    return Optional.ofNullable(spent.get(key.key()))
+        .filter(commit -> commit.statementHash().equals(key.statementHash()))
+        .filter(
+            commit ->
+                commit.written().stream()
+                    .allMatch(
+                        id ->
+                            tables.values().stream()
+                                .anyMatch(
+                                    table ->
+                                        table.id().equals(id)
+                                            && table.writers().contains(commit.job()))))
+        .map(Spent::job);
+  }
+
+  TableModel after(JobAccount next, Set<String> files) {
+    TransactionSpec transaction = next.plan.spec().getTransaction();
+    Map<String, Table> after = new TreeMap<>(tables);
+    List<String> written = new ArrayList<>();
+    for (WriteSpec write : transaction.getWritesList()) {
+      Table old =
+          Objects.requireNonNullElse(
+              after.remove(write.getName().getName()),
+              new Table("", 0, TableHead.EMPTY, Set.of(), false));
+      Table table =
+          switch (write.getAction()) {
+            case CREATE -> new Table(next.id + "-0", 1, TableHead.EMPTY, Set.of(), old.granted());
+            case ALTER ->
+                new Table(old.id(), old.version() + 1, TableHead.EMPTY, Set.of(), old.granted());
+            case COMMIT ->
+                new Table(old.id(), old.version() + 1, old.head(), old.writers(), old.granted());
+            case GRANT, REVOKE ->
+                new Table(
+                    old.id(),
+                    old.version(),
+                    old.head(),
+                    old.writers(),
+                    write.getAction() == WriteSpec.Action.GRANT);
+            default -> old;
+          };
+      if (write.getStaged()) {
+        Set<String> writers = new TreeSet<>(table.writers());
+        writers.add(next.id);
+        table =
+            new Table(
+                table.id(), table.version(), table.head().with(files), writers, table.granted());
+        written.add(table.id());
+      }
+      if (write.getAction() != WriteSpec.Action.DROP) {
+        after.put((write.hasNewName() ? write.getNewName() : write.getName()).getName(), table);
+      }
+    }
+    Map<String, Spent> keys = new TreeMap<>(spent);
+    if (!transaction.getKey().isEmpty()) {
+      keys.put(transaction.getKey(), new Spent(next.id, transaction.getStatementHash(), written));
+    }
+    return new TableModel(next.id, after, keys);
+  }
+
+  /**
+   * Whether a catalog has exactly these tables, and a reader finds all their rows in the bucket.
+   */
+  public boolean matches(Entries entries, Bucket bucket) {
+    return entries.all().size() == tables.size()
+        && entries.all().stream()
+            .allMatch(
+                entry -> {
+                  Table table = tables.get(entry.getName().getName());
+                  return table != null
+                      && table.id().equals(entry.getId())
+                      && (!entry.hasHead()
+                          || bucket
+                              .get(entry.getHead().getKey())
+                              .equals(Optional.of(table.head().encode())))
+                      && table.head().files().stream()
+                          .allMatch(file -> bucket.get(file).isPresent());
+                });
+  }
+}

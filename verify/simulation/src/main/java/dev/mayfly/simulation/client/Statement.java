@@ -1,0 +1,214 @@
+package dev.mayfly.simulation.client;
+
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.NameSpec;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.proto.ReadSpec;
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.UploadSpec;
+import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.proto.WriteSpec.Action;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.simulation.check.Oracle;
+import dev.mayfly.simulation.job.Blobs;
+import dev.mayfly.simulation.job.Plan;
+import dev.mayfly.simulation.job.TableHead;
+import dev.mayfly.simulation.scheduler.Cluster;
+import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.world.Fault;
+import dev.mayfly.simulation.world.World;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/**
+ * One statement's client. It plans from what some leader shows, and plans again after a conflict.
+ */
+public final class Statement {
+  /** The keys that statements share. */
+  public static final List<String> KEYS =
+      List.of("monday", "tuesday", "wednesday", "thursday", "friday");
+
+  private static final List<String> TABLES = List.of("a", "a", "a", "b");
+  private static final NameSpec SCHEMA = Entries.schemaNamed("s");
+  private static final int TIMEOUT_MS = 2000;
+  private static final int MOST_TRIES = 6;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Bucket bucket;
+  private final Oracle oracle;
+  private final int number;
+  private int tries;
+  private boolean done;
+
+  public Statement(World world, Cluster cluster, Bucket bucket, Oracle oracle, int number) {
+    this.world = world;
+    this.cluster = cluster;
+    this.bucket = bucket;
+    this.oracle = oracle;
+    this.number = number;
+  }
+
+  public boolean isDone() {
+    return done;
+  }
+
+  /** Plans, reserves, uploads and submits, and then watches the job. */
+  public void start() {
+    TransactionSpec.Builder transaction = draw(cluster.anyCatalog());
+    boolean prepares = transaction.getWrites(0).getId().isEmpty();
+    String analyst =
+        transaction.getWrites(0).getAction() == Action.COMMIT && world.chance(0.3) ? "bo" : "ana";
+    var caller = new Event.Caller(analyst, false);
+    if (world.chance(prepares ? 0.1 : 0.5)) {
+      var key = new CommitKey(world.pick(KEYS), world.chance(0.85) ? "usual" : "other");
+      transaction.setKey(key.key()).setStatementHash(key.statementHash());
+      cluster.request(
+          request -> new Event.AskKey(request, caller, key),
+          reply -> oracle.tables().toldOfKey(key, reply));
+    }
+    Plan plan =
+        Plan.ofTransaction(
+            world, "statement-" + number + "-" + ++tries, analyst, transaction.build());
+    oracle.planned(plan);
+    ReserveRequest body =
+        ReserveRequest.of(plan.key(), "hash", World.EPOCH_MS + world.nowMs(), "").build();
+    call(
+        plan,
+        request -> new Event.Reserve(request, caller, body, PublishedVersion.getDefaultInstance()),
+        job -> {
+          bucket.put(Layout.jobFolder(job) + emptyHead().getName(), TableHead.EMPTY.encode());
+          call(
+              plan,
+              request -> new Event.Submit(request, caller, job, plan.submitted()),
+              _ -> poll(plan, job, prepares));
+        });
+  }
+
+  private TransactionSpec.Builder draw(Entries catalog) {
+    TransactionSpec.Builder transaction = TransactionSpec.newBuilder();
+    if (catalog.byName(SCHEMA) == null) {
+      return transaction.addWrites(
+          WriteSpec.newBuilder().setName(SCHEMA).setKind(WriteSpec.Kind.SCHEMA));
+    }
+    NameSpec name = SCHEMA.toBuilder().setName(world.pick(TABLES)).build();
+    NameSpec otherName = name.toBuilder().setName(name.getName().equals("a") ? "b" : "a").build();
+    CatalogRecord table = catalog.byName(name);
+    CatalogRecord other = catalog.byName(otherName);
+    if (table == null) {
+      return transaction.addWrites(
+          WriteSpec.newBuilder().setName(name).setHead(emptyHead()).setStaged(world.chance(0.2)));
+    }
+    int choice = world.between(0, 19);
+    if (choice >= 15) {
+      transaction.addReads(
+          ReadSpec.newBuilder().setId(table.getId()).setVersion(table.getVersion()));
+    }
+    transaction.addWrites(
+        switch (choice) {
+          case 0, 1, 2, 3 ->
+              write(table.getGrantsCount() == 0 ? Action.GRANT : Action.REVOKE, table)
+                  .setUser("bo")
+                  .addPrivileges(Right.SELECT)
+                  .addPrivileges(Right.INSERT);
+          case 4 ->
+              other == null
+                  ? write(Action.RENAME, table).setNewName(otherName)
+                  : write(Action.DROP, table);
+          case 5, 6 -> write(Action.ALTER, table).setHead(emptyHead()).setRolledBackTo(0);
+          case 15 -> write(Action.CREATE, table).setHead(emptyHead());
+          default -> write(Action.COMMIT, table);
+        });
+    if (other != null && (choice == 7 || choice == 8 || choice == 16)) {
+      transaction.addWrites(write(Action.COMMIT, other));
+    }
+    return transaction;
+  }
+
+  private static WriteSpec.Builder write(Action action, CatalogRecord table) {
+    WriteSpec.Builder write =
+        WriteSpec.newBuilder()
+            .setAction(action)
+            .setName(table.getName())
+            .setId(table.getId())
+            .setVersion(table.getVersion());
+    return action == Action.COMMIT ? write.setStaged(true).addPrivileges(Right.INSERT) : write;
+  }
+
+  private static UploadSpec emptyHead() {
+    ObjectRef head = Blobs.object(Layout.uploadName("head"), TableHead.EMPTY.encode());
+    return UploadSpec.newBuilder()
+        .setName(head.getKey())
+        .setSize(head.getSize())
+        .setCrc32C(head.getCrc32C())
+        .build();
+  }
+
+  private void poll(Plan plan, String job, boolean prepares) {
+    Optional<JobStatus> status = cluster.status(job);
+    status.ifPresent(known -> oracle.told(plan, known));
+    if (oracle.unended().contains(job)) {
+      world.after(world.between(100, 1500), () -> poll(plan, job, prepares));
+    } else if (tries < MOST_TRIES
+        && (prepares
+            || status
+                .map(JobStatus::commit)
+                .filter(commit -> commit.outcome() == CommitStatus.Outcome.CONFLICT)
+                .isPresent())) {
+      start();
+    } else {
+      done = true;
+    }
+  }
+
+  private void call(Plan plan, LongFunction<Event> request, Consumer<String> then) {
+    new Call(plan, request, then).send();
+  }
+
+  private final class Call {
+    private final Plan plan;
+    private final LongFunction<Event> request;
+    private final Consumer<String> then;
+    private boolean settled;
+
+    Call(Plan plan, LongFunction<Event> request, Consumer<String> then) {
+      this.plan = plan;
+      this.request = request;
+      this.then = then;
+    }
+
+    void send() {
+      if (!settled) {
+        cluster.request(request, this::replied);
+        world.after(TIMEOUT_MS, this::send);
+      }
+    }
+
+    private void replied(Effect reply) {
+      if (settled || world.strikes(Fault.LOST_REPLY)) {
+        return;
+      }
+      if (reply instanceof Effect.Answer(_, JobStatus status)) {
+        settled = true;
+        oracle.told(plan, status);
+        then.accept(status.id());
+      } else if (reply instanceof Effect.Refuse(_, Refusal refusal)
+          && refusal.retryAfterSeconds() == 0) {
+        settled = true;
+        done = true;
+      }
+    }
+  }
+}

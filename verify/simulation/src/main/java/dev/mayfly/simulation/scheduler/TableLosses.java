@@ -1,0 +1,184 @@
+package dev.mayfly.simulation.scheduler;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.simulation.check.TableModel;
+import dev.mayfly.simulation.client.Statement;
+import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.world.Branch;
+import dev.mayfly.simulation.world.Invariant;
+import dev.mayfly.simulation.world.World;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * After a run with tables, the log or the bucket goes back, is emptied or is copied in part. The
+ * catalog must then be what a single machine had after some commit, with that machine's keys. It
+ * must stay so when the lost copies arrive late and the log is lost again.
+ */
+public final class TableLosses implements Bucket.Watcher {
+  private final Surroundings around;
+  private final World world;
+  private final List<TableModel> history;
+  private final Bucket bucket;
+
+  /** What the disk's copies named at first. */
+  private final Set<String> named = new HashSet<>();
+
+  private LoneLeader leader;
+
+  private TableLosses(Surroundings around, Bucket bucket) {
+    this.around = around;
+    this.bucket = bucket;
+    world = around.world();
+    history = around.oracle().tables().history();
+    leader = new LoneLeader(around, Cluster.ID, bucket);
+    for (String key : bucket.list(CatalogObjects.COPIES)) {
+      CatalogObjects.copy(CatalogObjects.commitAt(key).orElseThrow(), bucket.get(key).orElseThrow())
+          .ifPresent(
+              copy -> CatalogObjects.addedBy(copy).forEach(object -> named.add(object.getKey())));
+    }
+    bucket.watch(this);
+  }
+
+  /** Draws a log and a disk. */
+  public static void run(Surroundings around, Rewind.Backup old, Rewind.Backup now) {
+    World world = around.world();
+    Bucket partial = Rewind.copyInPart(world, now.bucket(), 0.95);
+    Bucket disk =
+        world.pick(
+            List.of(
+                now.bucket().copy(),
+                now.bucket().copy(),
+                old.bucket(),
+                partial,
+                new Bucket(world)));
+    TableLosses losses = new TableLosses(around, disk);
+    byte[] empty = losses.leader.core.snapshot();
+    losses
+        .play(world.pick(List.of(old.state(), now.state(), empty)), !disk.equals(partial))
+        .ifPresent(
+            model -> {
+              for (String key : now.bucket().list(Layout.ROOT)) {
+                if (!key.startsWith(MarkerKey.PREFIX)) {
+                  disk.put(key, now.bucket().get(key).orElseThrow());
+                }
+              }
+              losses.restart(empty);
+              losses.accept();
+              losses.require(model);
+            });
+    losses.leader.stop();
+  }
+
+  /** Returns the catalog after the loss, if there was one. */
+  private Optional<TableModel> play(byte[] log, boolean whole) {
+    int copies = bucket.list(CatalogObjects.COPIES).size();
+    restart(log);
+    Catalog logged = new Catalog(leader.core.state().catalog().save());
+    if (leader.isVouchedFor(Kind.LOOK)) {
+      Invariant.LOSS_IS_NOTICED.require(
+          !whole
+              || (logged.lastServed().getSequence() <= copies
+                  && copies <= logged.lastSealed().getSequence()),
+          () ->
+              "a log with %s commits goes on beside %s copies"
+                  .formatted(logged.lastServed().getSequence(), copies));
+      leader.letSweep();
+      return Optional.empty();
+    }
+    if (world.chance(0.5)) {
+      leader.ask(Kind.ACCEPT_LOSS);
+      world.runUntil(world.nowMs() + world.between(0, 1500));
+      restart(leader.core.snapshot());
+    }
+    accept();
+    Catalog catalog = leader.core.state().catalog();
+    int kept = (int) catalog.eras().getFirst().getLast();
+    Invariant.DURABLE_JOBS.require(
+        !whole || kept == copies,
+        () -> "of %s whole commits, %s were kept".formatted(copies, kept));
+    world.reachIf(kept > logged.lastSealed().getSequence(), Branch.CATALOG_REBUILT);
+    world.reachIf(kept < logged.lastServed().getSequence(), Branch.COMMITS_GIVEN_UP);
+    for (CatalogRecord entry : catalog.served().all()) {
+      CatalogRecord known = logged.sealed().byId(entry.getId());
+      boolean revoked =
+          kept < logged.lastSealed().getSequence()
+              && (known == null || known.getGrantsCount() == 0);
+      boolean granted =
+          history.get(kept).tables().values().stream()
+              .anyMatch(table -> table.id().equals(entry.getId()) && table.granted());
+      Invariant.RIGHTS_HOLD.require(
+          entry.getGrantsCount() > 0 ? granted && !revoked : !granted || revoked || !whole,
+          () -> "after a loss, the grants are wrong: " + entry.getId());
+      world.reachIf(granted && revoked, Branch.REVOKE_OUTLIVED_ITS_COPY);
+    }
+    require(history.get(kept));
+    return Optional.of(history.get(kept));
+  }
+
+  private void restart(byte[] log) {
+    leader.stop();
+    leader = new LoneLeader(around, Cluster.ID, bucket);
+    leader.core.restore(log);
+    leader.lead();
+  }
+
+  private void accept() {
+    Invariant.LOSS_IS_NOTICED.require(
+        leader.isVouchedFor(Kind.ACCEPT_LOSS), () -> "the loss cannot be accepted");
+  }
+
+  private void require(TableModel model) {
+    List<String> committed =
+        history.subList(1, history.indexOf(model) + 1).stream().map(TableModel::job).toList();
+    for (Job job : leader.core.state().jobs()) {
+      Invariant.ALL_OR_NOTHING.require(
+          (job.state() == JobState.SUCCEEDED)
+              == (committed.contains(job.id())
+                  || committed.contains(job.commit().getId().getJob())),
+          () -> "after a loss, job " + job.id() + " is " + job.state());
+    }
+    leader.letSweep();
+    Invariant.ALL_OR_NOTHING.require(
+        model.matches(leader.core.state().catalog().served(), bucket),
+        () -> "after a loss, the tables are not " + model.tables());
+    for (String name : Statement.KEYS) {
+      var key = new CommitKey(name, "usual");
+      Effect reply =
+          leader.answerTo(
+              request -> new Event.AskKey(request, new Event.Caller("ana", false), key));
+      Optional<String> repeated =
+          reply instanceof Effect.KeyAnswer answer
+              ? Optional.ofNullable(answer.status().repeat()).map(CommitStatus::job)
+              : Optional.empty();
+      Invariant.A_KEY_COMMITS_ONCE.require(
+          repeated.equals(model.repeatedBy(key))
+              && (repeated.isPresent() || reply instanceof Effect.Refuse)
+                  == model.spent().containsKey(name),
+          () -> "after a loss, the key " + name + " is answered with " + reply);
+    }
+  }
+
+  @Override
+  public void putting(String key, ByteString bytes) {}
+
+  @Override
+  public void deleting(String key) {
+    Invariant.NOTHING_NEEDED_IS_DELETED.require(
+        !named.contains(key), () -> key + " was deleted, though a copy names it");
+  }
+}

@@ -1,0 +1,112 @@
+package dev.mayfly.system.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.client.Parallel;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
+import dev.mayfly.system.fixture.Audit;
+import dev.mayfly.system.fixture.Folders;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Racing writers, repeated keys and lost disks leave each table with its rows exactly once. */
+class CatalogTest {
+  private static final String STORAGE = "storage-1";
+  private static final Session SESSION = Session.DEFAULT.inSchema("s");
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static Statements statements;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+    statements = new Statements(cluster.client());
+    statements.execute("CREATE SCHEMA s", SESSION);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void racingInsertsAllSucceedAndEachKeyCommitsOnce() throws IOException {
+    statements.execute("CREATE TABLE raced (n BIGINT)", SESSION);
+    List<Integer> twice = IntStream.range(0, 16).mapToObj(each -> 1 << (each / 2)).toList();
+
+    List<Outcome.Finished> outcomes =
+        Parallel.map(twice, twice.size(), value -> insert("raced", value));
+
+    assertThat(outcomes).filteredOn(Outcome.Finished::repeat).hasSize(8);
+    assertThat(outcomes).extracting(Outcome.Finished::rows).containsOnly(1L);
+    assertThat(sum("raced")).isEqualTo(255L);
+    statements.execute("DROP TABLE raced", SESSION);
+    assertThatThrownBy(() -> insert("raced", 1)).hasMessageContaining("dropped or replaced");
+  }
+
+  @Test
+  void anEmptiedLogGetsItsTablesAndKeysBack() throws IOException {
+    statements.execute("CREATE TABLE kept (n BIGINT)", SESSION);
+    String job = insert("kept", 1).job();
+
+    Path disk = kill(TestCluster.SCHEDULER);
+    Folders.delete(disk);
+    Files.delete(Path.of(disk + Audit.EXTENSION));
+    acceptLossAfterStarting(TestCluster.SCHEDULER, "log is older");
+
+    assertThat(insert("kept", 1)).extracting("repeat", "job").containsExactly(true, job);
+    assertThat(insert("kept", 10).repeat()).isFalse();
+    assertThat(sum("kept")).isEqualTo(11L);
+  }
+
+  @Test
+  void anOldBucketLosesACommitTogetherWithItsKey() throws IOException {
+    statements.execute("CREATE TABLE cut (n BIGINT)", SESSION);
+    insert("cut", 1);
+    Folders.copy(kill(STORAGE), folder.resolve("old"));
+    cluster.nodes().start(STORAGE);
+    insert("cut", 10);
+
+    Folders.copy(folder.resolve("old"), kill(STORAGE));
+    acceptLossAfterStarting(STORAGE, "bucket is older");
+
+    assertThat(sum("cut")).isEqualTo(1L);
+    assertThat(insert("cut", 1).repeat()).isTrue();
+    assertThat(insert("cut", 10).repeat()).isFalse();
+    assertThat(sum("cut")).isEqualTo(11L);
+  }
+
+  private static Path kill(String node) throws IOException {
+    cluster.nodes().kill(node);
+    return cluster.nodes().folder(node);
+  }
+
+  private static void acceptLossAfterStarting(String node, String problem) throws IOException {
+    cluster.nodes().start(node);
+    cluster.nodes().leader();
+    assertThatThrownBy(() -> statements.query("SHOW TABLES", SESSION))
+        .hasMessageContaining(problem);
+    cluster.client().api().acceptLoss();
+  }
+
+  private static Outcome.Finished insert(String table, int value) throws IOException {
+    return statements.execute(
+        "INSERT INTO %s VALUES (%d)".formatted(table, value), SESSION.withKey(table + value));
+  }
+
+  private static Object sum(String table) throws IOException {
+    return statements.query("SELECT sum(n) FROM " + table, SESSION).rows().getFirst().get(0);
+  }
+}
