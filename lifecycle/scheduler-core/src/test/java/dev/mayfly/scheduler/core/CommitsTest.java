@@ -1,0 +1,177 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.Rig.idOf;
+import static dev.mayfly.scheduler.core.Rig.refusalOf;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.NameSpec;
+import dev.mayfly.proto.ReadSpec;
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.UploadSpec;
+import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.proto.WriteSpec.Action;
+import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The edges of a commit of the catalog that the simulator does not reach. */
+class CommitsTest {
+  private static final NameSpec SCHEMA = Entries.schemaNamed("s");
+  private static final NameSpec TABLE = SCHEMA.toBuilder().setName("t").build();
+  private static final UploadSpec HEAD = UploadSpec.newBuilder().setName("upload/head").build();
+
+  private final Rig rig = new Rig(4);
+  private final String first =
+      commit(
+          TransactionSpec.newBuilder()
+              .addWrites(WriteSpec.newBuilder().setName(SCHEMA).setKind(WriteSpec.Kind.SCHEMA))
+              .addWrites(create("t")));
+
+  @Test
+  void definitionsChangeWithoutAWorkerAndAllOrNone() {
+    String clash =
+        commit(TransactionSpec.newBuilder().addWrites(create("u")).addWrites(create("t")));
+
+    assertThat(rig.status(first).commit().outcome()).isEqualTo(CommitStatus.Outcome.COMMITTED);
+    assertThat(rig.status(clash).commit().outcome()).isEqualTo(CommitStatus.Outcome.CONFLICT);
+    assertThat(served()).containsExactly("t");
+    assertThat(rig.invocations).isEmpty();
+  }
+
+  @Test
+  void aCommitWhoseCopyCannotBeWrittenIsNeitherServedNorFailed() {
+    rig.storageFails =
+        work -> work instanceof Effect.Put put && put.key().startsWith(CatalogObjects.COPIES);
+    String job = commit(keyed("u"));
+    rig.failOver();
+    rig.passSeconds(60);
+
+    assertThat(refusalOf(rig.request(number -> new Event.Cancel(number, ANA, job))).message())
+        .contains("too late");
+    assertThat(rig.status(job).waitingFor()).contains("SlowDown");
+    assertThat(served()).containsExactly("t");
+
+    rig.storageFails = _ -> false;
+    rig.passSeconds(6);
+    assertThat(served()).containsExactly("t", "u");
+  }
+
+  @Test
+  void aKeyThatWasSoughtOnAnOldDiskIsSoughtAgain() {
+    String mark = spendAndForget();
+    rig.storageFails = work -> work instanceof Effect.FindKey;
+    String again = commit(keyed("v"));
+    Set<String> markers = Set.copyOf(rig.markers);
+    rig.markers.clear();
+    rig.objects.remove(mark);
+    rig.storageFails = _ -> false;
+    rig.passSeconds(1);
+    assertThat(rig.core.loss()).isPresent();
+
+    rig.markers.addAll(markers);
+    rig.objects.add(mark);
+    rig.passSeconds(6);
+
+    assertThat(rig.status(again).commit().outcome()).isEqualTo(CommitStatus.Outcome.REPEAT);
+    assertThat(served()).containsExactly("t", "u");
+  }
+
+  @Test
+  void aKeyWithADamagedMarkIsRefused() {
+    rig.written.computeIfPresent(
+        spendAndForget(), (_, bytes) -> bytes.substring(0, bytes.size() - 5));
+
+    assertThat(rig.status(commit(keyed("v"))).failure().message()).contains("not known whether");
+  }
+
+  @Test
+  void aQueryWhoseRightIsRevokedWhileItRunsPublishesNothing() {
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.GRANT)));
+    TransactionSpec.Builder reads =
+        TransactionSpec.newBuilder().addReads(ReadSpec.newBuilder().setId(first + "-1"));
+    String query =
+        idOf(
+            rig.plan(
+                BO,
+                idOf(rig.reserve(BO, "out")),
+                JobSpec.newBuilder().setTransaction(reads),
+                stage(1)));
+    ScriptedWorker worker = rig.dial();
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.REVOKE)));
+
+    worker.finish();
+
+    assertThat(rig.status(query).commit().outcome()).isEqualTo(CommitStatus.Outcome.DENIED);
+    assertThat(rig.manifests).isEmpty();
+  }
+
+  @Test
+  void aFullCatalogRefusesToGrowUntilAnEntryIsDropped() {
+    IntStream.range(2, 50_000)
+        .mapToObj(number -> create("t" + number).build())
+        .gather(Gatherers.windowFixed(1000))
+        .forEach(writes -> commit(TransactionSpec.newBuilder().addAllWrites(writes)));
+
+    assertThat(rig.status(commit(keyed("u"))).failure().message()).contains("the catalog is full");
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.DROP)));
+    assertThat(rig.status(commit(keyed("u"))).commit().outcome())
+        .isEqualTo(CommitStatus.Outcome.COMMITTED);
+  }
+
+  /** Returns the key of the mark. */
+  private String spendAndForget() {
+    String job = commit(keyed("u"));
+    rig.now = rig.now.plus(Duration.ofDays(8));
+    rig.passSeconds(5);
+    assertThat(rig.core.job(job)).isEmpty();
+    return CatalogObjects.markKey("key", 0);
+  }
+
+  private String commit(TransactionSpec.Builder transaction) {
+    String job = idOf(rig.reserve(ANA, ""));
+    rig.objects.add(Layout.jobFolder(job) + HEAD.getName());
+    return idOf(rig.plan(ANA, job, JobSpec.newBuilder().setTransaction(transaction), stage(0)));
+  }
+
+  private WriteSpec.Builder onTable(Action action) {
+    return WriteSpec.newBuilder()
+        .setAction(action)
+        .setName(TABLE)
+        .setId(first + "-1")
+        .setUser("bo")
+        .addPrivileges(Right.SELECT);
+  }
+
+  private static TransactionSpec.Builder keyed(String table) {
+    return TransactionSpec.newBuilder()
+        .setKey("key")
+        .setStatementHash("hash")
+        .addWrites(create(table));
+  }
+
+  private static WriteSpec.Builder create(String table) {
+    return WriteSpec.newBuilder().setName(SCHEMA.toBuilder().setName(table)).setHead(HEAD);
+  }
+
+  private List<String> served() {
+    return rig.core
+        .state()
+        .catalog()
+        .served()
+        .in("s")
+        .map(entry -> entry.getName().getName())
+        .toList();
+  }
+}
