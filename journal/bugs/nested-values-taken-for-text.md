@@ -18,7 +18,7 @@ Testers, which were models, found these in 0.4.0.
 
 1. They are [types of their own](../arrays-maps-and-rows.md). For a column that is still read as VARCHAR, `TextUses` follows it through the plan, and
    the reader refuses a nested value if a step orders it or takes it apart. The order that only breaks ties, or picks `any_value`, does not count.
-   An object in JSON Lines has no order of its own, so it still sorts as text. Uses inside a lambda are not followed.
+   An object in JSON Lines has no order of its own, so it still sorts as text. A field that is declared VARCHAR inside a ROW is plain text too.
 2. Text that `CASE`, `coalesce`, `greatest`, `least` or `UNION` mixes with JSON must be JSON.
 3. A shared step gets the uses of all its readers.
 

@@ -56,6 +56,7 @@ final class NestedAsTextTest {
       textBlock =
           """
           CONTAINS;     SELECT id FROM t WHERE contains(tags, 'vip')
+          CONTAINS;     SELECT any_match(ARRAY['vip'], x -> contains(tags, x)) FROM t
           LENGTH;       SELECT length(x) FROM (SELECT coalesce(tags, '') x FROM t UNION SELECT 'a')
           REVERSE;      SELECT reverse(lag(tags) OVER (ORDER BY id)) FROM t
           ||;           SELECT a.tags || b.tags FROM t a JOIN t b USING (id)

@@ -148,6 +148,15 @@ final class TextUses {
     } else if (expr instanceof Expr.Compare compare && Comparing.orders(compare.comparison())) {
       note(TextUse.ORDER, "a comparison", all);
     } else if (expr instanceof Expr.Call call) {
+      for (int at = 0; at < operands.size(); at++) {
+        if (call.arguments().get(at) instanceof Expr.Lambda(List<Type> parameters, Expr body)) {
+          follow(
+              body,
+              Plans.concat(
+                  Collections.nCopies(parameters.size(), Set.of()),
+                  operands.subList(at + 1, operands.size())));
+        }
+      }
       String shown = call.name().toUpperCase(Locale.ROOT);
       switch (call.name()) {
         case "contains", "length", "reverse", "||" -> note(TextUse.PARTS, shown, all);
