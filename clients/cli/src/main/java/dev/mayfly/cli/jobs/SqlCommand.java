@@ -189,6 +189,7 @@ public final class SqlCommand extends SubmittingCommand {
       throw new IllegalArgumentException("--dialect is mayfly or trino, not '" + dialect + "'");
     }
     return SqlSettings.DEFAULT
+        .inSchema(schema)
         .withParameters(parameters)
         .inDialect(Dialect.valueOf(dialect.toUpperCase(Locale.ROOT)));
   }

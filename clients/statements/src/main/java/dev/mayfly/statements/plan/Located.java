@@ -16,7 +16,7 @@ final class Located {
     } catch (BadInputException e) {
       SqlException located =
           place.error(SqlException.Code.GENERIC_USER_ERROR, String.valueOf(e.getMessage()));
-      located.initCause(e);
+      located.addSuppressed(e);
       throw located;
     }
   }

@@ -101,6 +101,9 @@ final class CreateReader {
     refuseConstraints("LIKE|PRIMARY|FOREIGN|CONSTRAINT");
     Identifier name = names.column();
     Type type = ColumnTypes.read(tokens);
+    if (tokens.peek().is("WITH") && tokens.peek(1).is("TIME")) {
+      throw tokens.unsupported("A type WITH TIME ZONE");
+    }
     boolean required = tokens.skip("NOT", "NULL");
     refuseConstraints("PRIMARY|UNIQUE|DEFAULT|CHECK|REFERENCES");
     return new Statement.Column(name, type, required, commentIfAny());
