@@ -1,5 +1,7 @@
 package dev.mayfly.gateway.session;
 
+import java.util.regex.Pattern;
+import java.util.Optional;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -90,7 +92,19 @@ final class JdbcTables {
                   + "column_name #data_type #column_size #decimal_digits #num_prec_radix"
                   + " column_usage remarks #char_octet_length is_nullable"));
 
+  private static final Pattern NULL_COLUMN = Pattern.compile(" +CAST\\(NULL AS (varchar|smallint)\\) ([A-Z_]+),?");
+  private static final Pattern NO_KEYS = Pattern.compile("SELECT(?:" + NULL_COLUMN.pattern() + "){1,20} WHERE false");
+
   private JdbcTables() {}
+
+  /** Trino has no primary or foreign keys, so its driver asks for them by a query of no rows. */
+  static Optional<Schema> columnsOfNoKeys(String sql) {
+    if (!NO_KEYS.matcher(sql).matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(new Schema(NULL_COLUMN.matcher(sql).results()
+        .map(column -> new Schema.Column(column.group(2), column.group(1).equals("varchar") ? Type.VARCHAR : Type.INTEGER)).toList()));
+  }
 
   /**
    * A column is a number if its name follows {@code #}, a boolean after {@code ?}, or else text.

@@ -1,5 +1,6 @@
 package dev.mayfly.gateway.session;
 
+import dev.mayfly.api.data.Type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Batch;
@@ -59,6 +60,10 @@ record SessionStatements(
     var tokens = new Tokens(sql, Map.of());
     if (tokens.skip("PREPARE")) {
       return Optional.of(prepare(tokens, sql));
+    }
+    Optional<Schema> noKeys = JdbcTables.columnsOfNoKeys(sql);
+    if (noKeys.isPresent()) {
+      return Optional.of(contentOf(noKeys.get(), List.of()));
     }
     Content content = read(tokens);
     if (content != null) {
