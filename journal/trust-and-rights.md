@@ -1,0 +1,39 @@
+# Users who are not trusted
+
+## The problem
+
+A gateway hides the bucket's keys, but in 0.4.0 a token could submit a plan to the scheduler directly, and a plan is code that runs with those keys. A token also
+showed every job, with its SQL and with errors that quote rows. So grants that only the gateway checked would have guarded nothing.
+
+## How a gateway acts for a user
+
+| Option | |
+|---|---|
+| Forward the token alone | The scheduler can't tell a gateway's plan from one that the user made |
+| A gateway's own token, and the user's name | Gateways need the users file, and a removed user lasts as long as their copy |
+| **The user's token and the gateways' secret together** | Chosen. The scheduler checks both on every call, and neither starts a job alone |
+
+The secret is derived from the cluster's, so a folder of 0.4.0 needs no new one, and a gateway can neither sign tickets nor join the log. The routes that
+an untrusted token reaches are a list of what is allowed, so a route that is added later is closed. The word in `users` is `untrusted`: old lines keep their
+meaning, and 0.4.0 rejects a new line instead of trusting it.
+
+## Decisions about rights
+
+One class, `Rights`, judges a transaction at admission and at the seal, and also says what a listing shows.
+
+- **A schema's owner controls all that is in it.** People expect `GRANT SELECT ON SCHEMA` to cover its tables, and an owner who can grant that can read them anyway.
+- **So only a trusted user names a schema.** The first plan let anyone, for dbt's sake. But then a user could take `sales`, grant `CREATE` to everyone, and
+  read what a colleague put there after `CREATE SCHEMA IF NOT EXISTS`.
+- **A view names what it reads by name.** The first records had ids, which would break every view when its table is replaced. Rights are judged at each
+  read, so late binding gives nothing away.
+- **Nobody can give a view to another user,** or alter one that reads with another's rights.
+- **A hidden table is denied, not missing.** That shows that its name exists, and tells a user whom to ask.
+- **A grant records no grantor,** so only owners revoke, and a revocation does not cascade. Views, which are the dangerous case, stop at once.
+
+## Errors leak what a view hides
+
+A task that can't cast a value quotes it, and that may be in a column or a row which the view hides. Keeping a reader's conditions above every view would cost
+pruning, and would not cover the view's own expressions. Instead the scheduler marks a job whose untrusted user may not read all of its tables directly, and
+hides its causes from that user in statuses, lists, totals and timelines. The mark is stored with the job, since its transaction is dropped at its end.
+
+Whether a query fails, and its counts of rows and bytes, still tell a patient reader something about hidden rows.
