@@ -175,6 +175,8 @@ The testers are models.
 
 | Entry | Decision |
 |---|---|
+| [the-gateway](the-gateway.md) | A statement's state is in its client's next URI, and planning is in child processes |
+| [trust-and-rights](trust-and-rights.md) | A plan needs a trusted user or a gateway, and errors hide what a view hides |
 | [command-start-up](command-start-up.md) | The command loads little, and has a start-up cache |
 | [leaving-a-paused-leader](leaving-a-paused-leader.md) | How a client tells a paused leader from a busy one |
 | [python-and-printed-results](python-and-printed-results.md) | The Python package calls the command |

@@ -1,6 +1,5 @@
 package dev.mayfly.gateway.flow;
 
-import dev.mayfly.statements.Outcome;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.gateway.planning.PlanAnswer;

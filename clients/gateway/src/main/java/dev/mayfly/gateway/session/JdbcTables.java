@@ -1,7 +1,5 @@
 package dev.mayfly.gateway.session;
 
-import java.util.regex.Pattern;
-import java.util.Optional;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -18,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +92,10 @@ final class JdbcTables {
                   + "column_name #data_type #column_size #decimal_digits #num_prec_radix"
                   + " column_usage remarks #char_octet_length is_nullable"));
 
-  private static final Pattern NULL_COLUMN = Pattern.compile(" +CAST\\(NULL AS (varchar|smallint)\\) ([A-Z_]+),?");
-  private static final Pattern NO_KEYS = Pattern.compile("SELECT(?:" + NULL_COLUMN.pattern() + "){1,20} WHERE false");
+  private static final Pattern NULL_COLUMN =
+      Pattern.compile(" +CAST\\(NULL AS (varchar|smallint)\\) ([A-Z_]+),?");
+  private static final Pattern NO_KEYS =
+      Pattern.compile("SELECT(?:" + NULL_COLUMN.pattern() + "){1,20} WHERE false");
 
   private JdbcTables() {}
 
@@ -102,8 +104,17 @@ final class JdbcTables {
     if (!NO_KEYS.matcher(sql).matches()) {
       return Optional.empty();
     }
-    return Optional.of(new Schema(NULL_COLUMN.matcher(sql).results()
-        .map(column -> new Schema.Column(column.group(2), column.group(1).equals("varchar") ? Type.VARCHAR : Type.INTEGER)).toList()));
+    return Optional.of(
+        new Schema(
+            NULL_COLUMN
+                .matcher(sql)
+                .results()
+                .map(
+                    column ->
+                        new Schema.Column(
+                            column.group(2),
+                            column.group(1).equals("varchar") ? Type.VARCHAR : Type.INTEGER))
+                .toList()));
   }
 
   /**

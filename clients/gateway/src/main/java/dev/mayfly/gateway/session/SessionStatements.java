@@ -1,6 +1,5 @@
 package dev.mayfly.gateway.session;
 
-import dev.mayfly.api.data.Type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Batch;
