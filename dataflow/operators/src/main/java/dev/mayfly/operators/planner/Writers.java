@@ -6,7 +6,7 @@ import dev.mayfly.operators.sort.Sort;
 /** Ends a job with the stages that bring its rows to their {@link Destination}. */
 record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
   /** A key's rows are shared among tasks only in pieces of this weight, so that files are large. */
-  private static final long LEAST_PIECE = 128 << 20;
+  private static final long LEAST_PIECE = 64 << 20;
 
   void close(Flow rows, Plan plan, Destination destination) {
     Flow flow = destination.arrangement().map(wanted -> arrange(rows, plan, wanted)).orElse(rows);
@@ -14,15 +14,22 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
     destination.after(writers).ifPresent(stages.planned()::add);
   }
 
+  /** Only a measure shows a hot key, so it takes one wherever there may be enough for several pieces. */
+  private Flow exchange(Flow flow, Exchanges.Shuffle shuffle) {
+    boolean cheap = exchanges.isCheap(flow, shuffle) && shuffle.estimate() < 4 * LEAST_PIECE;
+    Exchanges.Sent sent = exchanges.sendByKeys(flow, shuffle, cheap);
+    if (!exchanges.measures(!cheap)) {
+      return exchanges.readGuessed(sent);
+    }
+    // The number of pieces is rounded down, so a key with two slots' share would otherwise stay whole.
+    return exchanges.readMeasured(sent, Measured::heapBytes, null).spreadOver(2 * sizes.slots(), LEAST_PIECE);
+  }
+
   /** The flow stays splittable, since a split costs only one more file for some keys. */
   private Flow arrange(Flow rows, Plan plan, Destination.Arrangement wanted) {
     Flow flow = rows.then(wanted.keying(), wanted.types());
     if (!wanted.keys().isEmpty() && !sizes.staysInOneTask(flow)) {
-      var shuffle = new Exchanges.Shuffle(wanted.keys(), sizes.bytes(plan), null);
-      flow =
-          exchanges
-              .shuffle(flow, shuffle, Measured::heapBytes)
-              .spreadOver(sizes.slots(), LEAST_PIECE);
+      flow = exchange(flow, new Exchanges.Shuffle(wanted.keys(), sizes.bytes(plan), null));
     }
     return flow.then(
             new Sort.Spec(wanted.types(), wanted.order(), 0, Plan.Sort.NO_LIMIT), wanted.types())

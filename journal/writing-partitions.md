@@ -1,0 +1,31 @@
+# Writing partitions, and changing rows
+
+One job may write thousands of partitions, with most rows in one. A checkpoint must end every open file.
+
+| Option | Verdict |
+|---|---|
+| Each task keeps a file open for each partition | Not built. The files number tasks × partitions × checkpoints, and each open one holds a row group |
+| Exchange by partition, and give each to one task | Not built. A night's rows are mostly of one day, which one worker would write |
+| **Exchange, cut large partitions into pieces, and sort in each task** | Chosen. One file is open, and the sort already spills and checkpoints |
+
+Unlike other sorts, this one's task may be split, since that costs only one more file for some partitions.
+
+These are single runs on four workers that shared four cores with their cluster, with lives of 15 s and 5% of invocations going wrong.
+The input was 16 million rows in 881 MB of CSV, half of them in one day.
+
+| | Writing stage | Files |
+|---|---|---|
+| All rows, by day, with an unmeasured exchange | 12.7 s | 22 for 16 days |
+| The same, measured so that the large day is cut from the start | 10.7 and 10.9 s | |
+| The nightly result, 1.4 million rows by day and 100 buckets | 3.7 s | About one for each partition |
+
+The whole command took 4.5 s with no partitions, against 16 s with them. So the exchange and the sort cost over twice what parsing and writing do, and
+there is room. Two things have not been tried: merging runs of equal keys whole, and skipping both steps where the partition is a constant.
+
+## Changing rows
+
+`DELETE`, `UPDATE` and `MERGE` are one plan. A query gives the changed rows' files and positions. The table is scanned again, and joined with those to keep the other rows of the
+changed files. That scan is planned before those files are known, so it reads the footer of every candidate, and the row groups of only the changed ones. Planning it on a worker
+would spare the footers, but needs Iceberg's library there.
+
+The names of the replaced files reach the commit as rows of the same plan. So they are checkpointed, rolled back and counted once, with no mechanism of their own.
