@@ -68,6 +68,7 @@ final class RowChanges {
                 /* exprs= */ conditions, /* definitions= */ project.exprs()) ->
             conditions.replaceAll(each -> Exprs.inline(each, project.exprs()));
         case Plan.Scan scan when scan.index() instanceof SnapshotIndex index -> {
+          conditions.replaceAll(each -> Plans.renumber(each, scan.columns()::get));
           return new Commit.Deleted(new Wanted(index.fields(), Exprs.and(conditions)));
         }
         default -> {

@@ -14,15 +14,21 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
     destination.after(writers).ifPresent(stages.planned()::add);
   }
 
-  /** Only a measure shows a hot key, so it takes one wherever there may be enough for several pieces. */
+  /**
+   * Only a measure shows a hot key, so it takes one wherever there may be enough for several
+   * pieces.
+   */
   private Flow exchange(Flow flow, Exchanges.Shuffle shuffle) {
     boolean cheap = exchanges.isCheap(flow, shuffle) && shuffle.estimate() < 4 * LEAST_PIECE;
     Exchanges.Sent sent = exchanges.sendByKeys(flow, shuffle, cheap);
     if (!exchanges.measures(!cheap)) {
       return exchanges.readGuessed(sent);
     }
-    // The number of pieces is rounded down, so a key with two slots' share would otherwise stay whole.
-    return exchanges.readMeasured(sent, Measured::heapBytes, null).spreadOver(2 * sizes.slots(), LEAST_PIECE);
+    // The number of pieces is rounded down, so a key with two slots' share would otherwise stay
+    // whole.
+    return exchanges
+        .readMeasured(sent, Measured::heapBytes, null)
+        .spreadOver(2 * sizes.slots(), LEAST_PIECE);
   }
 
   /** The flow stays splittable, since a split costs only one more file for some keys. */

@@ -1,5 +1,6 @@
 package dev.mayfly.sql.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableWrite;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,16 @@ class EvolutionTest {
     assertThatThrownBy(() -> table.scanAsOf(Instant.EPOCH))
         .hasMessageContaining("has no snapshot from 1970");
     assertThatThrownBy(() -> table.scanVersion(5)).hasMessageContaining("has no snapshot 5");
+  }
+
+  @Test
+  void aTableThatAFastClockDefinedTakesRows() throws IOException {
+    String head = new String(Lake.define("t", Schema.parse("n INTEGER")).metadata(), UTF_8);
+    long later = Instant.now().plus(Duration.ofHours(1)).toEpochMilli();
+    String ahead = head.replaceFirst("(?<=\"last-updated-ms\":)\\d+", Long.toString(later));
+    assertThat(ahead).isNotEqualTo(head);
+    lake.store("t", ahead.getBytes(UTF_8));
+    assertThat(lake.insert("t", "VALUES (1)")).isEqualTo(1);
   }
 
   @Test

@@ -71,7 +71,10 @@ final class Lake {
   }
 
   void store(String name, Table table) throws IOException {
-    byte[] bytes = table.metadata();
+    store(name, table.metadata());
+  }
+
+  void store(String name, byte[] bytes) throws IOException {
     String key = "heads/" + UUID.randomUUID() + ".metadata.json";
     store.put(key, bytes);
     CRC32C crc = new CRC32C();
