@@ -33,6 +33,10 @@ The testers are models.
 | [log-and-bucket](log-and-bucket.md) | Numbered markers show when the log or the bucket has gone back in time |
 | [replacing-a-member](replacing-a-member.md) | A scheduler at a new address gets a key of its own |
 | [declining-an-upgrade](declining-an-upgrade.md) | A new version reads the log without opening it, and declines while old jobs run |
+| [translating-an-old-log](translating-an-old-log.md) | The outcomes of 0.4.0's records are read from their sequels, and the result is logged |
+| [levels](levels.md) | One number names all formats, and one record raises it |
+| [sizes-of-worker](sizes-of-worker.md) | Each size has its own queue and its part of the slots |
+| [one-clock-for-a-job](one-clock-for-a-job.md) | Followers keep the leader's time |
 
 ## Leases and failures
 

@@ -8,4 +8,4 @@
 
 **Fix.** That answer is reported as what it means, with the step to take. A higher version in the handshake would have been as obscure, since 0.3.0 words that refusal too.
 
-**Test.** `WireTest.aMemberOfAnEarlierReleaseIsSaidToBeOne`.
+**Test.** None now: the handshake refuses any member from before levels.

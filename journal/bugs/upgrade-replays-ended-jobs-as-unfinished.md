@@ -10,7 +10,7 @@ refused, and every lease token after them shifted.
 
 **Fix.** The job's plan format says which release it is from. A field's default can't.
 
-**Test.** `EarlierJobsTest.aJobOfTheSecondReleaseThatAllowedNoBadRecordStillFailsOnReplay`.
+**Test.** `UpgradeTest.anOlderReleaseMustGoByWayOfTheLast`, since only 0.4.0 replays such a log now.
 
 **What is not mended.** A cluster that went through this under 0.3.0 has lost those jobs. If it has taken no snapshot since, its log holds entries that were answered from the wrong state, and no
 replay can agree with both releases. This one agrees with 0.2.0.
