@@ -132,7 +132,8 @@ The testers are models.
 | [scan-width](scan-width.md) | A scan gets the workers that its share of requests keeps busy |
 | [wide-logs](wide-logs.md) | Text keys are numbered by themselves, and stored once in an exchange |
 | [reading-into-the-next-task](reading-into-the-next-task.md) | A hint lets a worker read for its next task |
-| [nested-values](nested-values.md) | Nested values are JSON text |
+| [nested-values](nested-values.md) | Nested values as JSON text |
+| [arrays-maps-and-rows](arrays-maps-and-rows.md) | Arrays, maps and rows are canonical bytes |
 | [hidden-files](hidden-files.md) | The catalog decides which files are data |
 | [misleading-files](misleading-files.md) | Input with two readings is refused, and an option chooses |
 | [what-stored-values-mean](what-stored-values-mean.md) | The same rule for VARIANT, old calendars and commit markers |
