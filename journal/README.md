@@ -159,6 +159,9 @@ The testers are models.
 |---|---|
 | [damage-before-the-seal](damage-before-the-seal.md) | Committed ETags are compared with a listing before the seal |
 | [checking-published-input](checking-published-input.md) | A manifest has a checksum for each block |
+| [checksums-of-tables](checksums-of-tables.md) | A data file's checksums are a bound in its manifest, and a manifest's is in its name |
+| [committing-with-icebergs-library](committing-with-icebergs-library.md) | Only the commit stage loads the library, which commits to memory |
+| [writing-partitions](writing-partitions.md) | Rows are exchanged and sorted by partition, and a change of rows is one plan |
 | [tables-and-outputs](tables-and-outputs.md) | An append names the version that it read, and files hide the outputs among them |
 | [owners-of-folders](owners-of-folders.md) | A folder of outputs has an owner, and a removal publishes a tombstone |
 | [manifest-pruning](manifest-pruning.md) | A prune puts a copy of each manifest aside first |
