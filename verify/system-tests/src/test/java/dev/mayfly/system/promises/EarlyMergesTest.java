@@ -72,12 +72,22 @@ class EarlyMergesTest {
   void aLostMergeGivesWayToItsInputsWithoutARescan() throws Exception {
     RunningJob job = holdAfterAMerge();
 
-    // No later merge has read the newest.
-    cluster.store().delete(results(job, MERGING_STAGE).getLast().segments());
+    loseAMergeThatNoOtherHasRead(job);
     gates.openAll();
 
     assertThat(awaitExact(job).counts().rollbacks()).isPositive();
     assertThat(results(job, 0)).extracting(Audit.Entry::task).doesNotHaveDuplicates();
+  }
+
+  /** The leader may plan another merge at any moment, which could read the newest in time. */
+  private static void loseAMergeThatNoOtherHasRead(RunningJob job) throws Exception {
+    List<Audit.Entry> merged;
+    JobStatus after;
+    do {
+      merged = results(job, MERGING_STAGE);
+      cluster.store().delete(merged.getLast().segments());
+      after = job.await("merging has paused", each -> hasMergedAllThatItCan(each) || each.counts().rollbacks() > 0);
+    } while (after.counts().rollbacks() == 0 && after.stages().get(MERGING_STAGE).finished() > merged.size());
   }
 
   private RunningJob holdAfterAMerge() throws Exception {
