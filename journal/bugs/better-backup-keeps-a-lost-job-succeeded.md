@@ -15,4 +15,5 @@ Comparing the times of seals was weighed, but a clock that is wrong would then c
 **Cost.** At first only a job that could be a step of an append left a receipt, so another job still showed as succeeded if its rival had been pruned. Now every job with an output leaves one
 (`ChangedDiskTest.soIsOneThatWasNoRetry`). That is one more write before each manifest, which was not timed. A lost log also gets all those jobs back.
 
-**What is left.** A job of 0.3.0 has no receipt, and none can be made for it, so it still shows as succeeded in that case. `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` marks this.
+**Jobs of 0.3.0** have no receipt, and none can be made for them. Calling such a job failed would let its key run again though its result was only pruned. So once its result is gone, its status says
+`unverified` (`ChangedDiskTest.oneThatLeftNoReceiptIsUnverifiedOnceItsRivalWasPruned`). It says so after an ordinary prune too, since the log does not keep why a result is gone.

@@ -46,6 +46,9 @@ function cancelButtons(buttons) {
 
 /** The command names the version, since the path may hold a newer one by now. */
 function result(job) {
+  if (job.unverified) {
+    return card('result', 'Result', `This result is gone from ${job.output}, and may be lost.`);
+  }
   if (job.pruned) {
     return card('result', 'Result', `This result was pruned or removed from ${job.output}.`);
   }

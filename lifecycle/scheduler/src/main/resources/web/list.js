@@ -38,7 +38,7 @@ function lists(jobs, filters, narrowed, showMore) {
     [prose(jobLink(job.id, job.name || job.id, { id: `link-${job.id}` })), el('code', {}, job.id)],
     prose(job.analyst),
     badge(job.state),
-    prose(job.pruned ? `${job.output} (pruned)` : job.output),
+    prose(job.pruned ? `${job.output} (${job.unverified ? 'unverified' : 'pruned'})` : job.output),
     prose(moment(job.reservedAt)),
     elapsed(job),
     dollars(job.cost.dollars),

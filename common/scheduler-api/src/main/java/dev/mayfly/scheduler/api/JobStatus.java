@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cancelledBy the user who cancelled it
  * @param manifest the key of its manifest, once it has succeeded
  * @param pruned whether its result has since been deleted
+ * @param unverified whether its result is gone and it left no receipt, as jobs of 0.3.0 did not. Nothing then shows whether that result was pruned, or lost with the bucket
  * @param repeat whether this answers a submit whose key had already started the job
  * @param commit what came of its transaction, once it has committed, repeated or been rejected
  */
@@ -34,7 +35,7 @@ public record JobStatus(
     @Nullable String cancelledBy,
     @Nullable Failure failure,
     @Nullable String manifest,
-    boolean pruned,
+    boolean pruned, boolean unverified,
     boolean repeat,
     Counts counts,
     Cost cost,
@@ -76,8 +77,7 @@ public record JobStatus(
         cancelledBy,
         cause,
         manifest,
-        pruned,
-        isRepeat,
+        pruned, unverified, isRepeat,
         counts,
         cost,
         commit);

@@ -1,4 +1,9 @@
 package dev.mayfly.scheduler.core;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import dev.mayfly.proto.SavedState;
+import dev.mayfly.proto.SavedJob;
 
 import static dev.mayfly.scheduler.api.OnChange.KEEP;
 import static dev.mayfly.scheduler.api.OnChange.RERUN;
@@ -169,15 +174,25 @@ class ChangedDiskTest {
   }
 
   @Test
-  void soIsOneThatLeftNoReceiptThoughItsRivalWasPruned() {
-    JobState state = stateOfAnEarlierVersionsJob(true);
-    KnownBug.shows(
-        "better-backup-keeps-a-lost-job-succeeded",
-        "SUCCEEDED",
-        () -> assertThat(state).isEqualTo(JobState.FAILED));
-  }
+  void oneThatLeftNoReceiptIsUnverifiedOnceItsRivalWasPruned() throws IOException {
+assertThat(stateOfAnEarlierVersionsJob(true)).isEqualTo(JobState.SUCCEEDED);
+assertThat(rig.core.key("ana", "latest/4").job().unverified()).isFalse();
+dropMarkersOfSeals();
 
-  /** 0.3.0 runs day 4 in the other history, and the better disk is accepted after the upgrade. */
+assertThat(rig.core.key("ana", "latest/4").job().unverified()).isTrue(); }
+
+/** The seals of 0.3.0 name no marker, and so no receipt. */
+private void dropMarkersOfSeals() throws IOException {
+var old = new ByteArrayInputStream(rig.core.snapshot());
+var changed = new ByteArrayOutputStream();
+SavedState.parseDelimitedFrom(old).writeDelimitedTo(changed);
+while (old.available() > 0) {
+SavedJob.Builder job = SavedJob.parseDelimitedFrom(old).toBuilder();
+job.setSeal(job.getSeal().toBuilder().clearMarker()).build().writeDelimitedTo(changed); }
+rig.core.restore(changed.toByteArray());
+rig.failOver(); }
+
+/** 0.3.0 runs day 4 in the other history, and the better disk is accepted after the upgrade. */
   private JobState stateOfAnEarlierVersionsJob(boolean pruned) {
     flow.retry = false;
     Runnable betterDisk = branchOffAndKeepTheBetterDisk(pruned);

@@ -1,4 +1,5 @@
 package dev.mayfly.scheduler.core.report;
+import dev.mayfly.protocol.Layout;
 
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
@@ -46,7 +47,7 @@ public final class Reports {
         job.state() == JobState.SUCCEEDED && job.seal().getVersion() > 0
             ? job.manifest().toString()
             : null,
-        job.pruned(),
+        job.pruned(), job.pruned() && !job.removes() && !job.output().startsWith(Layout.PRINTED) && !job.seal().hasMarker(),
         false,
         counts(job),
         JobCosts.of(job, nowMs),
