@@ -11,7 +11,6 @@ Many of these are fixed in part, and the table names the part that is left. Each
 
 | What is left | What was tried | Test |
 |---|---|---|
-| [A lost job of 0.3.0 shows as succeeded on a backup of another history](better-backup-keeps-a-lost-job-succeeded.md) | Every job now has a receipt, but none can be made for those of 0.3.0 | `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` |
 | [A MinIO node that Mayfly does not start believes an old disk](minio-node-on-an-old-disk-gives-a-wrong-count.md) | Mayfly marks the disks of its own nodes, and can't see others' | None |
 
 ### Beyond any engine

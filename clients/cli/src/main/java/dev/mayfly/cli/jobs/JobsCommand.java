@@ -28,7 +28,8 @@ public final class JobsCommand extends ReportingCommand {
           Amounts.moment(job.reservedAt()),
           JobText.time(job),
           Amounts.dollars(job.cost().dollars()),
-          job.output() + (job.unverified() ? " (gone, unverified)" : job.pruned() ? " (pruned)" : ""));
+          job.output()
+              + (job.unverified() ? " (gone, unverified)" : job.pruned() ? " (pruned)" : ""));
     }
     report(jobs, table.lines());
     return true;

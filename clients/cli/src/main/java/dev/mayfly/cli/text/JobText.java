@@ -146,8 +146,12 @@ public final class JobText {
   public static String output(JobStatus job) {
     if (job.output().equals(Submission.NO_OUTPUT)) {
       return CommitText.of(job);
-    } else if (job.unverified()) { return "output: gone from " + job.output() + "; the job left no receipt, so whether it was pruned or lost can't be verified"; }
-if (job.pruned()) {
+    } else if (job.unverified()) {
+      return "output: gone from "
+          + job.output()
+          + "; the job left no receipt, so whether it was pruned or lost can't be verified";
+    }
+    if (job.pruned()) {
       return "output: pruned or removed from " + job.output();
     }
     return "output: " + (job.manifest() == null ? job.output() : job.manifest());
@@ -159,7 +163,9 @@ if (job.pruned()) {
         "this is a repeat: the key already names job %s of %s, so nothing new was started%s",
         job.id(),
         Instant.ofEpochMilli(job.reservedAt()).truncatedTo(ChronoUnit.SECONDS),
-        job.unverified() ? "; its result is gone, and may have been lost" : job.pruned() ? "; its result has since been pruned or removed" : "");
+        job.unverified()
+            ? "; its result is gone, and may have been lost"
+            : job.pruned() ? "; its result has since been pruned or removed" : "");
   }
 
   /** What went wrong and where, or nothing. */

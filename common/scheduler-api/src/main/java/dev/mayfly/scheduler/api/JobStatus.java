@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param cancelledBy the user who cancelled it
  * @param manifest the key of its manifest, once it has succeeded
  * @param pruned whether its result has since been deleted
- * @param unverified whether its result is gone and it left no receipt, as jobs of 0.3.0 did not. Nothing then shows whether that result was pruned, or lost with the bucket
+ * @param unverified whether its result is gone and it left no receipt, as jobs of 0.3.0 did not.
+ *     Nothing then shows whether that result was pruned, or lost with the bucket
  * @param repeat whether this answers a submit whose key had already started the job
  * @param commit what came of its transaction, once it has committed, repeated or been rejected
  */
@@ -35,7 +36,8 @@ public record JobStatus(
     @Nullable String cancelledBy,
     @Nullable Failure failure,
     @Nullable String manifest,
-    boolean pruned, boolean unverified,
+    boolean pruned,
+    boolean unverified,
     boolean repeat,
     Counts counts,
     Cost cost,
@@ -77,7 +79,9 @@ public record JobStatus(
         cancelledBy,
         cause,
         manifest,
-        pruned, unverified, isRepeat,
+        pruned,
+        unverified,
+        isRepeat,
         counts,
         cost,
         commit);

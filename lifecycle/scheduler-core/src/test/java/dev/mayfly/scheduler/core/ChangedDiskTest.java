@@ -1,9 +1,4 @@
 package dev.mayfly.scheduler.core;
-import java.io.ByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import dev.mayfly.proto.SavedState;
-import dev.mayfly.proto.SavedJob;
 
 import static dev.mayfly.scheduler.api.OnChange.KEEP;
 import static dev.mayfly.scheduler.api.OnChange.RERUN;
@@ -11,12 +6,17 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.SavedJob;
 import dev.mayfly.proto.SavedResult;
+import dev.mayfly.proto.SavedState;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.testports.KnownBug;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,24 +175,27 @@ class ChangedDiskTest {
 
   @Test
   void oneThatLeftNoReceiptIsUnverifiedOnceItsRivalWasPruned() throws IOException {
-assertThat(stateOfAnEarlierVersionsJob(true)).isEqualTo(JobState.SUCCEEDED);
-assertThat(rig.core.key("ana", "latest/4").job().unverified()).isFalse();
-dropMarkersOfSeals();
+    assertThat(stateOfAnEarlierVersionsJob(true)).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.core.key("ana", "latest/4").job().unverified()).isFalse();
+    dropMarkersOfSeals();
 
-assertThat(rig.core.key("ana", "latest/4").job().unverified()).isTrue(); }
+    assertThat(rig.core.key("ana", "latest/4").job().unverified()).isTrue();
+  }
 
-/** The seals of 0.3.0 name no marker, and so no receipt. */
-private void dropMarkersOfSeals() throws IOException {
-var old = new ByteArrayInputStream(rig.core.snapshot());
-var changed = new ByteArrayOutputStream();
-SavedState.parseDelimitedFrom(old).writeDelimitedTo(changed);
-while (old.available() > 0) {
-SavedJob.Builder job = SavedJob.parseDelimitedFrom(old).toBuilder();
-job.setSeal(job.getSeal().toBuilder().clearMarker()).build().writeDelimitedTo(changed); }
-rig.core.restore(changed.toByteArray());
-rig.failOver(); }
+  /** The seals of 0.3.0 name no marker, and so no receipt. */
+  private void dropMarkersOfSeals() throws IOException {
+    var old = new ByteArrayInputStream(rig.core.snapshot());
+    var changed = new ByteArrayOutputStream();
+    SavedState.parseDelimitedFrom(old).writeDelimitedTo(changed);
+    while (old.available() > 0) {
+      SavedJob.Builder job = SavedJob.parseDelimitedFrom(old).toBuilder();
+      job.setSeal(job.getSeal().toBuilder().clearMarker()).build().writeDelimitedTo(changed);
+    }
+    rig.core.restore(changed.toByteArray());
+    rig.failOver();
+  }
 
-/** 0.3.0 runs day 4 in the other history, and the better disk is accepted after the upgrade. */
+  /** 0.3.0 runs day 4 in the other history, and the better disk is accepted after the upgrade. */
   private JobState stateOfAnEarlierVersionsJob(boolean pruned) {
     flow.retry = false;
     Runnable betterDisk = branchOffAndKeepTheBetterDisk(pruned);

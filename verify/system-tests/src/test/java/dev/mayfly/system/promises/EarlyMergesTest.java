@@ -86,8 +86,12 @@ class EarlyMergesTest {
     do {
       merged = results(job, MERGING_STAGE);
       cluster.store().delete(merged.getLast().segments());
-      after = job.await("merging has paused", each -> hasMergedAllThatItCan(each) || each.counts().rollbacks() > 0);
-    } while (after.counts().rollbacks() == 0 && after.stages().get(MERGING_STAGE).finished() > merged.size());
+      after =
+          job.await(
+              "merging has paused",
+              each -> hasMergedAllThatItCan(each) || each.counts().rollbacks() > 0);
+    } while (after.counts().rollbacks() == 0
+        && after.stages().get(MERGING_STAGE).finished() > merged.size());
   }
 
   private RunningJob holdAfterAMerge() throws Exception {

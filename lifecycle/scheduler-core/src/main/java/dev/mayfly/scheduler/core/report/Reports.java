@@ -1,8 +1,8 @@
 package dev.mayfly.scheduler.core.report;
-import dev.mayfly.protocol.Layout;
 
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -47,7 +47,11 @@ public final class Reports {
         job.state() == JobState.SUCCEEDED && job.seal().getVersion() > 0
             ? job.manifest().toString()
             : null,
-        job.pruned(), job.pruned() && !job.removes() && !job.output().startsWith(Layout.PRINTED) && !job.seal().hasMarker(),
+        job.pruned(),
+        job.pruned()
+            && !job.removes()
+            && !job.output().startsWith(Layout.PRINTED)
+            && !job.seal().hasMarker(),
         false,
         counts(job),
         JobCosts.of(job, nowMs),
