@@ -360,7 +360,7 @@ An entry may name more tests than this one.
 | [A roll-back that left nothing to run never started publishing again](roll-back-leaves-a-job-unpublished.md) | `MergeTest.aRollBackThatLeavesNothingToRunStillPublishes` |
 | [A constant key of a subtotal was no longer null inside expressions](rollup-of-a-constant-is-not-null-in-totals.md) | `NamesAndLabelsTest` |
 | [A later day's folder still ran an earlier day again if the location was a URL](s3-url-still-reruns-an-earlier-day.md) | `CleanedUpInputTest.aDayOutlastsLaterFoldersAndTheLossOfItsOwn` |
-| [A 0.4.0 scheduler among those of 0.3.0 said "Index 5 out of bounds"](scheduler-among-older-ones-gives-no-reason.md) | `WireTest.aMemberOfAnEarlierReleaseIsSaidToBeOne` |
+| [A 0.4.0 scheduler among those of 0.3.0 said "Index 5 out of bounds"](scheduler-among-older-ones-gives-no-reason.md) | None now: the handshake refuses any member from before levels |
 | [A sealed job was weighed twice, and another job failed for it](sealed-job-is-weighed-twice.md) | `MemoryWatchTest.aJobTakesNoMoreRoomForBeingSealed` |
 | [Jobs stayed failed on the disk that held their results](second-accept-loss-leaves-kept-jobs-failed.md) | `ChangedDiskTest.prunedJobsHaveSucceededAgainOnceTheRightDiskIsAccepted` |
 | [A second host in the same folder deleted the first one's sandboxes](second-host-deletes-sandboxes.md) | `HostsTest.aSecondHostInTheSameFolderIsRefused` |
@@ -422,7 +422,7 @@ An entry may name more tests than this one.
 | [`up` left no room to replace a frozen worker](up-leaves-no-room-for-a-frozen-worker.md) | `RoomForLostWorkersTest` |
 | [An `up` that `down` overtook said "ready" and exited 0](up-that-down-overtakes-says-ready.md) | `RacingStartsTest.theLastCheckOfUpWaitsForADownThatHasOvertakenIt` |
 | [After an upgrade, the copy of what 0.3.0 had staged dropped a later append](upgrade-loses-the-base-of-a-staged-append.md) | `RetriedAppendTest` |
-| [One failed job in a log of 0.2.0 made the upgrade lose later jobs](upgrade-replays-ended-jobs-as-unfinished.md) | `EarlierJobsTest.aJobOfTheSecondReleaseThatAllowedNoBadRecordStillFailsOnReplay` |
+| [One failed job in a log of 0.2.0 made the upgrade lose later jobs](upgrade-replays-ended-jobs-as-unfinished.md) | `UpgradeTest.anOlderReleaseMustGoByWayOfTheLast` |
 | [The upgrade took an append that storage had lost under 0.3.0 for applied](upgrade-takes-a-lost-append-for-applied.md) | `RetryModelTest` |
 | [`user add` lost the token if the profile could not be written](user-add-loses-the-token.md) | `CommandLineIT.aTokenIsPrintedEvenIfItsProfileCannotBeWritten` |
 | [A byte order mark was missed](utf8-mark-under-encoding.md) | `RoundTripTest` |
