@@ -401,7 +401,7 @@ final class Rig {
                 .collect(toMap(key -> key, key -> storedAgain.contains(key) ? 9000L : 1000L)));
       }
       case Effect.BesideWitness(String witness, Effect.StorageWork change) -> {
-        return objects.contains(witness) ? work(change) : new Event.OtherDisk();
+        return holderOf(witness).contains(witness) ? work(change) : new Event.OtherDisk();
       }
       case Effect.FindManifest find -> {
         return manifests.stream()

@@ -8,6 +8,7 @@ import dev.mayfly.proto.MarkSwept;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -15,6 +16,7 @@ import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Markers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -111,12 +113,17 @@ final class Janitor {
     for (Map.Entry<Job, Long> turn : new LinkedHashMap<>(sweepingSinceMs).entrySet()) {
       Job job = turn.getKey();
       if (context.since(turn.getValue()) > TURN_MS && chores.problem(job).isPresent()) {
-        sweepingSinceMs.remove(job);
-        busy.remove(job);
-        sweptSinceEnd.remove(job);
-        putBack.add(job);
+        putBack(job);
       }
     }
+  }
+
+  /** Ends a sweep, which starts again when its turn comes. */
+  private void putBack(Job job) {
+    sweepingSinceMs.remove(job);
+    busy.remove(job);
+    sweptSinceEnd.remove(job);
+    putBack.add(job);
   }
 
   /** This needs no storage, so it does not wait behind sweeps that keep failing. */
@@ -227,13 +234,27 @@ final class Janitor {
 
   /** An object that a manifest or a commit's copy names is not dead, whatever the log says. */
   private void deleteUnpublished(Job job, BooleanSupplier turn, List<String> keys, Runnable then) {
+    Markers markers = context.state.markers();
+    MarkerKey witness = markers.era() == 0 ? null : markers.confirmed();
     findPublished(
         job,
         turn,
         keys,
         published -> {
           List<String> dead = keys.stream().filter(key -> !published.contains(key)).toList();
-          chores.run(job, new Effect.Delete(dead), turn, _ -> then.run());
+          // Once a loss has been accepted, what is dead on this disk may be published on another.
+          Effect.Delete delete = new Effect.Delete(dead);
+          chores.run(
+              job,
+              witness == null ? delete : new Effect.BesideWitness(witness.toString(), delete),
+              turn,
+              result -> {
+                if (result instanceof Event.OtherDisk) {
+                  putBack(job);
+                } else {
+                  then.run();
+                }
+              });
         });
   }
 
