@@ -18,7 +18,9 @@ record Conditions(Settings settings, int skewMs, int quota, boolean reportsEnds)
     Settings settings =
         new Settings(
             slots,
-            List.of("a", "b", "c").subList(0, 1 + slots % 3),
+            slots % 4 == 2
+                ? List.of("a", "b", "larger=4GB", "largest=8GB")
+                : List.of("a", "b", "c").subList(0, 1 + slots % 3),
             Duration.ofSeconds(1),
             Duration.ofSeconds(world.between(3, 10)),
             Duration.ofSeconds(world.between(12, 45)),

@@ -26,6 +26,7 @@ public final class Oracle {
   private static final int FEWEST_TRIES = 3;
 
   private final World world;
+  private final ClassChecks classes;
   private final Accounts accounts = new Accounts();
   private final Agreement agreement = new Agreement();
   private final AttemptChecks attempts;
@@ -36,6 +37,7 @@ public final class Oracle {
 
   public Oracle(World world, Bucket bucket) {
     this.world = world;
+    classes = new ClassChecks(world);
     attempts = new AttemptChecks(world, accounts, bucket);
     merges = new MergeChecks(world, accounts);
     output = new OutputChecks(world, accounts, bucket);
@@ -123,6 +125,7 @@ public final class Oracle {
     }
     if (applied.outcome() == Outcome.DONE) {
       accepted(record, applied.token(), term, state);
+      classes.accepted(record, applied.token(), state);
     } else if (record.hasCatalog()) {
       tables().refused(record.getCatalog(), state);
     } else if (record.hasCommit()) {
@@ -202,8 +205,8 @@ public final class Oracle {
         ended(record.getForget().getJob()).forgotten = true;
         world.reach(Branch.JOB_FORGOTTEN);
       }
-      case VOUCH, BILL -> {}
-      case FAIL, ADOPT, RAISE_LEVEL, CHANGE_NOT_SET ->
+      case VOUCH, BILL, RAISE_LEVEL -> {}
+      case FAIL, ADOPT, CHANGE_NOT_SET ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
     }

@@ -11,7 +11,7 @@ import dev.mayfly.protocol.Tickets;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.FunctionSpec;
 import dev.mayfly.simulation.world.Connection;
 import dev.mayfly.simulation.world.World;
 import java.time.Instant;
@@ -115,7 +115,7 @@ final class LeaderDriver {
       case Effect.Propose(LogRecord record) -> propose(record);
       case Effect.Send(long number, ToWorker message) -> send(number, message);
       case Effect.Close(long number) -> close(number);
-      case Effect.Invoke(long invocation, _, _) -> invoke(invocation);
+      case Effect.Invoke(long invocation, String function, _) -> invoke(invocation, function);
       case Effect.Answer answer -> reply(answer.request(), answer);
       case Effect.KeyAnswer answer -> reply(answer.request(), answer);
       case Effect.PutAnswer answer -> reply(answer.request(), answer);
@@ -139,10 +139,7 @@ final class LeaderDriver {
     while (!over && !proposals.isEmpty()) {
       List<LogRecord> batch = proposals.subList(0, world.between(1, proposals.size()));
       scheduler.replica.append(
-          LogEntry.newBuilder()
-              .setFormatVersion(SchedulerCore.LOG_FORMAT)
-              .addAllRecords(batch)
-              .build());
+          LogEntry.newBuilder().setFormatVersion(scheduler.level()).addAllRecords(batch).build());
       batch.clear();
     }
   }
@@ -165,7 +162,12 @@ final class LeaderDriver {
     }
   }
 
-  private void invoke(long invocation) {
+  private void invoke(long invocation, String function) {
+    FunctionSpec spec =
+        around.settings().functionSpecs().stream()
+            .filter(each -> each.name().equals(function))
+            .findFirst()
+            .orElseThrow();
     Instant expires = scheduler.now().plus(around.settings().dialTimeout());
     List<String> addresses = new ArrayList<>(Cluster.ADDRESSES);
     Collections.rotate(addresses, -scheduler.id);
@@ -173,6 +175,7 @@ final class LeaderDriver {
         .invoker()
         .invoke(
             new Invocation(TICKETS.sign(new Tickets.Ticket(invocation, expires)), addresses),
+            spec.workerClass().memoryMb(),
             result ->
                 scheduler.node.after(
                     world.latencyMs(),

@@ -5,6 +5,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
@@ -31,7 +32,14 @@ final class LoneLeader {
     world = around.world();
     node = new Node(world);
     chores = new Chores(world, bucket, node, () -> false);
-    core = new SchedulerCore(around.settings(), cluster, world.newRandom(), this::perform);
+    core =
+        new SchedulerCore(
+            around.settings(),
+            new Remedies(),
+            Scheduler.RELEASE,
+            cluster,
+            world.newRandom(),
+            this::perform);
   }
 
   void lead() {

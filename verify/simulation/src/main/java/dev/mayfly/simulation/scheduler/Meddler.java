@@ -3,6 +3,8 @@ package dev.mayfly.simulation.scheduler;
 import dev.mayfly.proto.DropMerge;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.PlanMerge;
+import dev.mayfly.proto.RaiseLevel;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.State;
@@ -15,9 +17,18 @@ import java.util.Optional;
  * segments too small to merge, and the promises must not rest on its good sense.
  */
 final class Meddler {
+  /** It also raises the level now and then. */
+  private static final int GRANTS_PER_LEVEL = 10;
+
   private Meddler() {}
 
   static Optional<LogRecord.Builder> draw(World world, State state) {
+    if (state.level() < Release.CURRENT.level()
+        && state.lastToken() >= (long) GRANTS_PER_LEVEL * state.level()) {
+      return Optional.of(
+          LogRecord.newBuilder()
+              .setRaiseLevel(RaiseLevel.newBuilder().setLevel(state.level() + 1)));
+    }
     List<Stage> sources =
         state.activeJobs().stream()
             .flatMap(job -> job.stages().stream())

@@ -3,11 +3,13 @@ package dev.mayfly.simulation.scheduler;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Redirect;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.simulation.check.Oracle;
 import dev.mayfly.simulation.log.Disk;
@@ -35,6 +37,11 @@ final class Scheduler implements StateMachine {
   /** Comparing whole states after every entry would double the time of a run. */
   private static final int ENTRIES_PER_COMPARISON = 16;
 
+  /**
+   * It knows lower levels than any real release, so that the level can rise to that of its jobs.
+   */
+  static final Release RELEASE = new Release("simulated", 1, Release.CURRENT.level());
+
   final Node node;
   final Replica replica;
   final int id;
@@ -54,13 +61,24 @@ final class Scheduler implements StateMachine {
     world = around.world();
     oracle = around.oracle();
     node = new Node(world);
-    core = new SchedulerCore(around.settings(), Cluster.ID, world.newRandom(), this::perform);
+    core =
+        new SchedulerCore(
+            around.settings(),
+            new Remedies(),
+            RELEASE,
+            Cluster.ID,
+            world.newRandom(),
+            this::perform);
     replica = new Replica(world, group, id, node, disk, this);
     replica.start();
   }
 
   Instant now() {
     return Instant.ofEpochMilli(World.EPOCH_MS + world.nowMs() + clockErrorMs.getAsLong());
+  }
+
+  int level() {
+    return core.state().level();
   }
 
   boolean leads() {

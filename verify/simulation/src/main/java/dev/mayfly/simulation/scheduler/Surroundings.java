@@ -17,6 +17,6 @@ public record Surroundings(
     World world, Settings settings, Bucket bucket, Oracle oracle, Invoker invoker) {
   /** The platform's side of an invocation. */
   public interface Invoker {
-    void invoke(Invocation payload, Consumer<Event.InvocationResult> ended);
+    void invoke(Invocation payload, int memoryMb, Consumer<Event.InvocationResult> ended);
   }
 }

@@ -75,7 +75,7 @@ public final class Platform implements Surroundings.Invoker {
   }
 
   @Override
-  public void invoke(Invocation payload, Consumer<Event.InvocationResult> ended) {
+  public void invoke(Invocation payload, int memoryMb, Consumer<Event.InvocationResult> ended) {
     if (workers.size() + starting >= profile.quota() || world.strikes(Fault.THROTTLED_INVOCATION)) {
       ended.accept(Event.InvocationResult.THROTTLED);
       return;
@@ -88,19 +88,20 @@ public final class Platform implements Surroundings.Invoker {
     if (world.strikes(Fault.DROPPED_INVOCATION)) {
       return;
     }
-    start(payload, world.strikes(Fault.LATE_INVOCATION), report);
+    start(payload, memoryMb, world.strikes(Fault.LATE_INVOCATION), report);
     if (world.strikes(Fault.DUPLICATED_INVOCATION)) {
-      start(payload, world.chance(0.5), _ -> {});
+      start(payload, memoryMb, world.chance(0.5), _ -> {});
     }
   }
 
-  private void start(Invocation payload, boolean late, Consumer<Event.InvocationResult> ended) {
+  private void start(
+      Invocation payload, int memoryMb, boolean late, Consumer<Event.InvocationResult> ended) {
     starting++;
     world.after(
         late ? world.between(2000, 40_000) : world.between(20, 600),
         () -> {
           starting--;
-          Worker worker = new Worker(this, payload, ended);
+          Worker worker = new Worker(this, payload, memoryMb, ended);
           worker.cutOff(cutUntilMs - world.nowMs());
           workers.add(worker);
         });

@@ -57,7 +57,8 @@ public final class Worker {
   private long wakeAtMs = ASLEEP;
   private int spins;
 
-  Worker(Platform platform, Invocation payload, Consumer<Event.InvocationResult> ended) {
+  Worker(
+      Platform platform, Invocation payload, int memoryMb, Consumer<Event.InvocationResult> ended) {
     this.platform = platform;
     this.ended = ended;
     world = platform.world;
@@ -69,7 +70,7 @@ public final class Worker {
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     random.nextBytes(secret);
     host = world.pick(Platform.HOSTS);
-    Identity identity = new Identity(payload, ByteString.copyFrom(secret), host, 2048);
+    Identity identity = new Identity(payload, ByteString.copyFrom(secret), host, memoryMb);
     id = identity.workerId();
     keeper = new LeaseKeeper(identity, platform.profile.lifetime(), random, this::perform);
     world.after(platform.profile.lifetime().toMillis(), this::reachCap);
