@@ -65,9 +65,9 @@ Each is one run, and Trino was not measured beside it.
 - That a driver's parameters are literals which Mayfly reads. JDBC writes `INTEGER '-2'`, which Calcite's grammar lacks, so those become casts. They are put in
   by tokens and in brackets, because `1-?` with `-2` would otherwise start a comment.
 - That the fence could reserve with no id for its try. The scheduler then returned the abandoned job for ever, and a denied `CREATE SCHEMA` gave two minutes of 503.
+- That bounding the pages being made bounds their memory. A page that its client does not read stays until the connection times out, so those have a budget too.
 
 ## Still open
 
 - A query whose client has gone runs to its end. No gateway can know that nobody polls another.
 - Each small query takes a place in the history of jobs.
-- A page that a client does not read stays in the gateway's memory for up to two minutes, and nothing bounds the sum of those.

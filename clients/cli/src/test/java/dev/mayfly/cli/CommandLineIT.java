@@ -301,7 +301,7 @@ class CommandLineIT {
     assertThat(mayfly.refused("jobs")).contains("is down");
     assertThat(mayfly.refused("doctor")).contains("is down");
     JsonNode after = mayfly.json("up", "--workers", "2", "--json");
-    assertThat(after.findValues("address")).hasSize(6).isEqualTo(before.findValues("address"));
+    assertThat(after.findValues("address")).hasSize(7).isEqualTo(before.findValues("address"));
     assertThat(mayfly.json("status", job, "--json").get("state").asString()).isEqualTo("SUCCEEDED");
     mayfly.expectNightlyResult("kept");
   }

@@ -16,10 +16,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,14 +32,14 @@ final class Reception implements RequestHandler {
   private static final int BODY_BYTES = 3 * ClientStatement.MOST_CHARACTERS;
 
   private static final int BUDGET_BYTES = 128 << 20;
-  private static final int USER_BUDGET_BYTES = BUDGET_BYTES / 8;
   private static final int REQUEST_BYTES = 32 << 10;
   private static final Pattern CREDENTIALS = Pattern.compile("(?i)(Bearer|Basic) +(\\S+) *");
 
   private final Cluster cluster;
   private final Routes routes;
   private final Semaphore budget = new Semaphore(BUDGET_BYTES);
-  private final Map<String, Semaphore> userBudgets = new ConcurrentHashMap<>();
+  private final Budget requests = new Budget(BUDGET_BYTES);
+  private final Budget unread = new Budget(512 << 20);
 
   Reception(Cluster cluster, Routes routes) {
     this.cluster = cluster;
@@ -67,6 +65,7 @@ final class Reception implements RequestHandler {
     private long length;
     private int held;
     private boolean overloaded;
+    private Runnable sent = () -> {};
 
     Arrival(Exchange exchange) {
       this.exchange = exchange;
@@ -99,10 +98,12 @@ final class Reception implements RequestHandler {
       Thread.startVirtualThread(
           () -> {
             try {
+              Response response = answer();
               exchange.respond(
-                  answer()
+                  response
                       .withHeader("Cache-Control", "no-store")
-                      .withHeader("X-Content-Type-Options", "nosniff"));
+                      .withHeader("X-Content-Type-Options", "nosniff"),
+                  sent);
             } finally {
               abort();
             }
@@ -136,16 +137,21 @@ final class Reception implements RequestHandler {
     }
 
     private Response answer(User user) throws IOException, InterruptedException {
-      Semaphore own =
-          userBudgets.computeIfAbsent(user.name(), _ -> new Semaphore(USER_BUDGET_BYTES));
-      if (!own.tryAcquire(held)) {
+      if (!requests.tryTake(user.name(), held)) {
         return unavailable(user.name() + " has too many requests open");
       }
+      Response response;
       try {
-        return routes.answer(user, exchange, length > BODY_BYTES ? null : body.toByteArray());
+        response = routes.answer(user, exchange, length > BODY_BYTES ? null : body.toByteArray());
       } finally {
-        own.release(held);
+        requests.giveBack(user.name(), held);
       }
+      long bytes = response.body().length() > REQUEST_BYTES ? response.body().length() : 0;
+      if (!unread.tryTake(user.name(), bytes)) {
+        return unavailable("too many pages are waiting for their clients to read them");
+      }
+      sent = () -> unread.giveBack(user.name(), bytes);
+      return response;
     }
   }
 

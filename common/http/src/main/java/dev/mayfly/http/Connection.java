@@ -91,7 +91,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (phase == Phase.HANDLING) {
       keepAlive = false; // A pipelined request. HTTP has the client repeat it after the close.
     } else if (message.decoderResult().isFailure()) {
-      write(Response.text(400, "The request is malformed or its headers are too long.\n"), false);
+      write(
+          Response.text(400, "The request is malformed or its headers are too long.\n"),
+          false,
+          () -> {});
     } else if (message instanceof HttpRequest request) {
       begin(request);
     } else if (message instanceof HttpContent content && current != null) {
@@ -123,7 +126,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       exchange = new Exchange(this, request);
     } catch (IllegalArgumentException e) {
-      write(Response.text(400, "The URL has a broken percent escape.\n"), false);
+      write(Response.text(400, "The URL has a broken percent escape.\n"), false, () -> {});
       return;
     }
     current = exchange;
@@ -203,14 +206,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     handler.refusedAsTooLarge(exchange);
   }
 
-  void send(Exchange exchange, Response response) {
+  void send(Exchange exchange, Response response, Runnable freed) {
     boolean headOnly = exchange.method().equals("HEAD");
-    if (!execute(() -> write(response, headOnly))) {
+    if (!execute(() -> write(response, headOnly, freed))) {
+      freed.run();
       ResponseWriter.discard(response.body());
     }
   }
 
-  private void write(Response response, boolean headOnly) {
+  private void write(Response response, boolean headOnly, Runnable freed) {
     boolean requestComplete = phase == Phase.HANDLING;
     boolean reuse = requestComplete && keepAlive;
     phase = reuse ? Phase.IDLE : Phase.CLOSING;
@@ -221,9 +225,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     progressed();
     writing = true;
     try {
-      writer.write(response, headOnly, reuse).addListener(_ -> written(requestComplete && !reuse));
+      writer
+          .write(response, headOnly, reuse)
+          .addListener(_ -> freed.run())
+          .addListener(_ -> written(requestComplete && !reuse));
     } catch (IOException | RuntimeException e) {
       LOG.error("Cannot send a response", e);
+      freed.run();
       ResponseWriter.discard(response.body());
       close();
     }

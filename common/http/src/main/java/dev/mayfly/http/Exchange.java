@@ -98,11 +98,17 @@ public final class Exchange {
    *     no proof that the client got it.
    */
   public boolean respond(Response response) {
+    return respond(response, () -> {});
+  }
+
+  /** The same, and runs an action once the server no longer holds the answer, sent or not. */
+  public boolean respond(Response response, Runnable freed) {
     if (!answered.compareAndSet(false, true)) {
+      freed.run();
       ResponseWriter.discard(response.body());
       return false;
     }
-    connection.send(this, response);
+    connection.send(this, response, freed);
     return true;
   }
 

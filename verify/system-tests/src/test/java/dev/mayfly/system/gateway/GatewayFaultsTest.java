@@ -2,6 +2,7 @@ package dev.mayfly.system.gateway;
 
 import static dev.mayfly.system.gateway.Analyst.rows;
 import static dev.mayfly.system.gateway.RawClient.errorOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,10 +10,14 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -115,6 +120,41 @@ class GatewayFaultsTest {
       assertThat(raw.as("nobody").send(1, "GET", RawClient.nextPath(response), "").statusCode())
           .isEqualTo(401);
     }
+  }
+
+  @Test
+  void pagesThatNobodyReadsHoldOnlyTheirUsersShareOfMemory() throws Exception {
+    List<JsonNode> responses =
+        raw.finish(
+            raw.post(
+                1,
+                "SELECT "
+                    + "lpad(CAST(n AS varchar), 500000, 'x'), ".repeat(24)
+                    + "n FROM s.thousand WHERE n = 1"),
+            2);
+    String page = RawClient.nextPath(responses.get(responses.size() - 2));
+    URI gateway = cluster.nodes().url("gateway-2");
+    String request =
+        "GET " + page + " HTTP/1.1\r\nHost: a\r\nAuthorization: " + ana.token() + "\r\n\r\n";
+    List<Socket> stalled = new ArrayList<>();
+    try {
+      String status = "";
+      while (!status.endsWith("503")) {
+        assertThat(stalled).hasSizeLessThan(40);
+        var socket = new Socket();
+        stalled.add(socket);
+        socket.setReceiveBufferSize(1024);
+        socket.connect(new InetSocketAddress(gateway.getHost(), gateway.getPort()));
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        status = new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+      }
+    } finally {
+      for (Socket socket : stalled) {
+        socket.close();
+      }
+    }
+
+    Eventually.until("the share is free", () -> raw.send(2, "GET", page, "").statusCode() == 200);
   }
 
   @Test

@@ -76,7 +76,8 @@ class GatewayLimitsTest {
                 ana.finish(
                     ana.post(
                         1,
-                        "SELECT t0.ordinal_position" + VAST.substring(0, VAST.indexOf("t5") + 2)),
+                        "SELECT lpad(a.column_name, 500000, b.column_name) FROM"
+                            + " information_schema.columns a, information_schema.columns b"),
                     1)))
         .isEqualTo("EXCEEDED_LOCAL_MEMORY_LIMIT");
     assertThat(bo.query("SHOW SCHEMAS")).containsExactly("information_schema");
