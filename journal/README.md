@@ -110,6 +110,7 @@ The testers are models.
 
 | Entry | Decision |
 |---|---|
+| [trinos-dialect](trinos-dialect.md) | Trino's dialect binds only listed names, and is checked against a real Trino |
 | [sql-front-end](sql-front-end.md) | Calcite builds the algebra, and sees no value or type |
 | [checkpointing-operators](checkpointing-operators.md) | Operators are pulled a batch at a time, and keep large state in spools |
 | [exact-sums](exact-sums.md) | Sums do not depend on their order |

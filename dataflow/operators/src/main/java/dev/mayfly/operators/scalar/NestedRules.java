@@ -144,7 +144,7 @@ final class NestedRules {
               + value.type()
               + (ofNull.isNested() && value.type().equals(Type.VARCHAR)
                   ? ". If that is JSON text, declare the column with its nested type, cast it, or"
-                        + " use ->>"
+                      + " use ->>"
                   : ""));
     }
     return typed;

@@ -45,17 +45,25 @@ class PruningTest {
     lake.createAs("t", values, "day(ts)");
     Map<String, Integer> expected =
         Map.of(
-            "CAST(ts AS DATE) = DATE '2027-01-04'", 1,
-            "ts >= DATE '2027-01-28'", 2,
+            "CAST(ts AS DATE) = DATE '2027-01-04'",
+            1,
+            "ts >= DATE '2027-01-28'",
+            2,
             "ts BETWEEN TIMESTAMP '2027-01-01 00:00:00' AND TIMESTAMP '2027-01-01 00:00:00' +"
                 + " INTERVAL '3' DAY",
-                3,
-            "year(ts) = 2026", 31,
-            "date_trunc('month', ts) = DATE '2027-01-01'", 29,
-            "n IN (1, 5, 500)", 2,
-            "n < 2.5 OR m > 58", 4,
-            "NOT (s <> 'k7')", 1,
-            "s IS NULL", 0);
+            3,
+            "year(ts) = 2026",
+            31,
+            "date_trunc('month', ts) = DATE '2027-01-01'",
+            29,
+            "n IN (1, 5, 500)",
+            2,
+            "n < 2.5 OR m > 58",
+            4,
+            "NOT (s <> 'k7')",
+            1,
+            "s IS NULL",
+            0);
     for (var each : expected.entrySet()) {
       String sql = "SELECT * FROM t WHERE " + each.getKey();
       assertThat(lake.files(sql)).as(sql).hasSize(each.getValue());
