@@ -7,16 +7,22 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.Right;
+import dev.mayfly.proto.StagedCommit;
+import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.UploadSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import java.time.Duration;
@@ -128,6 +134,42 @@ class CommitsTest {
     commit(TransactionSpec.newBuilder().addWrites(onTable(Action.DROP)));
     assertThat(rig.status(commit(keyed("u"))).commit().outcome())
         .isEqualTo(CommitStatus.Outcome.COMMITTED);
+  }
+
+  @Test
+  void aTableRemembersThatItsRowsCameFromAnOutput() {
+    rig.plan(ANA, idOf(rig.reserve(ANA, "out")), stage(1));
+    rig.dial().finish();
+
+    CatalogRecord direct = createWithRows("direct", List.of("out"), first + "-1");
+    assertThat(direct.getMadeFromOutput()).isTrue();
+    assertThat(createWithRows("indirect", List.of(), direct.getId()).getMadeFromOutput()).isTrue();
+    assertThat(createWithRows("raw", List.of(), first + "-1").getMadeFromOutput()).isFalse();
+  }
+
+  private CatalogRecord createWithRows(String table, List<String> outputsRead, String tableRead) {
+    String job =
+        idOf(
+            rig.reserve(
+                ANA,
+                ReserveRequest.of(table, "hash", rig.now.toEpochMilli(), "")
+                    .reads(outputsRead)
+                    .build()));
+    TransactionSpec.Builder transaction =
+        TransactionSpec.newBuilder()
+            .addReads(ReadSpec.newBuilder().setId(tableRead))
+            .addWrites(create(table).clearHead().setStaged(true));
+    rig.plan(ANA, job, JobSpec.newBuilder().setTransaction(transaction), stage(1).setCommits(true));
+    ScriptedWorker worker = rig.workers.getFirst();
+    Commit.Builder result = worker.prepare(Commit.Kind.FINISHED, worker.grant.getEnd());
+    StagedTable.Builder head =
+        StagedTable.newBuilder().setHead(result.getCheckpoint().getSegments(0).getKey());
+    worker.send(
+        result.setCheckpoint(
+            result.getCheckpoint().toBuilder()
+                .setStaged(StagedCommit.newBuilder().addTables(head))));
+    assertThat(rig.status(job).state()).as("%s", rig.status(job)).isEqualTo(JobState.SUCCEEDED);
+    return rig.core.state().catalog().served().byId(job + "-0");
   }
 
   /** Returns the key of the mark. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param version starts at 1, and rises by one with each new head
  * @param head null for a schema or a role that was given none
  * @param viewReads the names that a view reads, whatever they mean when it is read
+ * @param madeFromOutput whether it has ever been given rows that may have come from an output
  */
 public record CatalogEntry(
     String id,
@@ -19,4 +20,19 @@ public record CatalogEntry(
     long version,
     @Nullable Head head,
     List<Grant> grants,
-    List<EntryName> viewReads) {}
+    List<EntryName> viewReads,
+    boolean madeFromOutput) {
+
+  /** One that was made from no output. */
+  public CatalogEntry(
+      String id,
+      EntryName name,
+      EntryKind kind,
+      String owner,
+      long version,
+      @Nullable Head head,
+      List<Grant> grants,
+      List<EntryName> viewReads) {
+    this(id, name, kind, owner, version, head, grants, viewReads, false);
+  }
+}

@@ -44,7 +44,8 @@ public final class ApiForms {
                 grant ->
                     new Grant(grant.getGrantee(), of(grant.getPrivilege()), grant.getGrantOption()))
             .toList(),
-        entry.getViewReadsList().stream().map(ApiForms::of).toList());
+        entry.getViewReadsList().stream().map(ApiForms::of).toList(),
+        entry.getMadeFromOutput());
   }
 
   public static Transaction of(TransactionSpec spec) {

@@ -1,11 +1,13 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.CatalogCommit;
+import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CatalogStep;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.RejectJob;
 import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.RestoreCatalog;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The records by which the catalog changes, and by which the jobs that change it end. */
@@ -105,7 +108,7 @@ final class CommitRules {
     Proposal proposal = job.proposal();
     CatalogCommit commit;
     try {
-      commit = Draft.of(catalog.sealed(), proposal);
+      commit = notingOutputs(job, Draft.of(catalog.sealed(), proposal));
       requireRoom(job, commit, seal);
     } catch (Obstacle obstacle) {
       stopAt(obstacle, job, proposal, at);
@@ -123,6 +126,31 @@ final class CommitRules {
     job.files = CatalogObjects.addedBy(commit);
     changes.accept(new Change.Sealed(job));
     return Verdict.DONE;
+  }
+
+  /**
+   * Marks the tables that get rows from an output. A source that has been dropped may have had
+   * some.
+   */
+  private CatalogCommit notingOutputs(Job job, CatalogCommit commit) {
+    boolean fromOutput =
+        job.sources.length > 0
+            || job.reservation.getReadsCut()
+            || job.transaction().getReadsList().stream()
+                .map(read -> state.catalog.sealed().byId(read.getId()))
+                .anyMatch(source -> source == null || source.getMadeFromOutput());
+    Set<String> written =
+        commit.getSummary().getWrittenList().stream()
+            .map(ReadSpec::getId)
+            .collect(Collectors.toSet());
+    CatalogCommit.Builder noted = commit.toBuilder().clearChanged();
+    for (CatalogRecord entry : commit.getChangedList()) {
+      noted.addChanged(
+          fromOutput && written.contains(entry.getId())
+              ? entry.toBuilder().setMadeFromOutput(true).build()
+              : entry);
+    }
+    return noted.build();
   }
 
   /** A full catalog still takes rows, and whatever makes it smaller. */
