@@ -397,6 +397,7 @@ An entry may name more tests than this one.
 | [A struct's field took the values of later rows](struct-field-shifted.md) | `ParquetValuesTest.aTaskMayStartAmongTheNullsOfAStructsField` |
 | [A struct with the fields `e` and `E` was refused once a file lacked one](struct-fields-apart-by-case-are-refused.md) | `DriftingFilesTest.fieldsThatOneStructHasSideBySideAreNoSpellingsOfEachOther` |
 | [A worker that outlived the log ignored its next task](surviving-worker-ignores-grants-after-a-lost-log.md) | `LeaseKeeperTest.anIdleWorkerThatIsGrantedAnOldTokenLeavesAndSaysSo` |
+| [A sweep that began on an old disk deleted a result on the current one](sweep-reaches-another-disk.md) | `SweepOnAnotherDiskTest` |
 | [A late copy dropped a later day if the table's first version had read a lookup](table-in-a-lookups-loop-drops-a-day.md) | `RetriedAppendTest` |
 | [A table's options changed the values of a published output](table-options-rewrite-published-outputs.md) | `PublishedFilesTest.optionsForTextApplyOnlyWhereTextIsReadAsAnotherType` |
 | [A correction that was taken back ran a day's third step over a later day](taken-back-correction-reruns-a-third-step.md) | `CleanedUpInputTest.aCorrectionThatIsTakenBackDoesNotRunADaysThirdStepAgain` |
