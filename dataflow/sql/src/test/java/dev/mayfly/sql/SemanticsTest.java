@@ -58,6 +58,7 @@ final class SemanticsTest {
     'ΟΔΟΣ' ILIKE '%ς' => true BOOLEAN
     'a\\b' LIKE 'a\\_' => true BOOLEAN
     substring('hello', 0, 3) => he VARCHAR
+    ROW(1, 2) IN (SELECT 1, 2) => true BOOLEAN
     substring('hello', -2) => lo VARCHAR
     substring('hello' FROM -2) => hello VARCHAR
     split_part('a.b.c', '.', -1) => c VARCHAR

@@ -28,6 +28,7 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 
 /** Replaces an expression's constants and operators with opaque ones, and refuses unknown ones. */
 final class ExpressionMask {
@@ -353,12 +354,14 @@ final class ExpressionMask {
     return call.getOperator()
         .createCall(
             call.getParserPosition(),
-            in && left.getKind() == SqlKind.ROW ? row((SqlCall) left) : mask(left),
+            in && left instanceof SqlCall row && lower(row.getOperator().getName()).equals("row")
+                ? row(row)
+                : mask(left),
             queries.apply(right));
   }
 
   SqlNode row(SqlCall row) {
-    return row.getOperator().createCall(row.getParserPosition(), mask(row.getOperandList()));
+    return SqlStdOperatorTable.ROW.createCall(row.getParserPosition(), mask(row.getOperandList()));
   }
 
   private static boolean isConcatenation(SqlNode node) {
