@@ -147,4 +147,9 @@ class TrinoDialectTest {
     assertThat(values(plan("SELECT " + expression, Dialect.MAYFLY)).get(0).asString())
         .isEqualTo(value);
   }
+
+  @Test
+  void aColumnWithNoNameIsNumberedFromZero() throws IOException {
+    assertThat(plan("SELECT 1 AS a, 2", Dialect.TRINO).schema().name(1)).isEqualTo("_col1");
+  }
 }

@@ -163,7 +163,10 @@ public final class Analyzer {
       RelRoot root =
           new Converter(validator, catalog, cluster)
               .convertQuery(validator.validate(query), false, true);
-      return new Analysis(root, names.headings(root.validatedRowType.getFieldNames()), settings);
+      return new Analysis(
+          root,
+          names.headings(root.validatedRowType.getFieldNames(), settings.dialect()),
+          settings);
     } catch (RuntimeException | AssertionError e) {
       throw explain(e, parsed);
     }

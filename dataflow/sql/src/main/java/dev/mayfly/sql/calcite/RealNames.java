@@ -1,6 +1,7 @@
 package dev.mayfly.sql.calcite;
 
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.Dialect;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -96,14 +97,16 @@ final class RealNames {
   }
 
   /** The names of the result's columns. One that has none is called by its position. */
-  List<String> headings(List<String> columns) {
+  List<String> headings(List<String> columns, Dialect dialect) {
     Set<String> taken = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     taken.addAll(columns);
     return IntStream.range(0, columns.size())
         .mapToObj(
             at ->
                 isUnnamed(columns.get(at))
-                    ? lengthen("column" + (at + 1), taken::contains)
+                    ? lengthen(
+                        dialect == Dialect.TRINO ? "_col" + at : "column" + (at + 1),
+                        taken::contains)
                     : columns.get(at))
         .toList();
   }
