@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.cli.jobs.PrintedResult.Style;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.http.GatewayClient;
@@ -180,7 +181,16 @@ public final class SqlCommand extends SubmittingCommand {
   }
 
   private PlannedTransaction plan(Request request, StoreCatalog catalog) throws IOException {
-    return request.sql().plan(catalog, plan -> output(plan, request));
+    try {
+      return request.sql().plan(catalog, plan -> output(plan, request));
+    } catch (SqlException e) {
+      // A table that has gone is a missing input, so a retry is told if its key has succeeded.
+      if (e.code() == SqlException.Code.TABLE_NOT_FOUND
+          || e.code() == SqlException.Code.INVALID_VIEW) {
+        throw new BadInputException(request.text().origin() + ", " + e.getMessage(), e);
+      }
+      throw e;
+    }
   }
 
   private SqlSettings settings() {

@@ -1,5 +1,6 @@
 package dev.mayfly.client.input;
 
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.BadInputException;
@@ -17,7 +18,7 @@ import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.OutputPaths;
-import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
@@ -181,9 +182,18 @@ public final class StoreCatalog implements Catalog {
     return outputsRead.areCut();
   }
 
-  /** Notes the entries of the catalog of tables that the plan reads. */
-  public void willRead(List<Read> entries) {
-    entries.forEach(filesRead::found);
+  /** Notes what a name in the plan stands for. A table's version covers all its files. */
+  public void willRead(CatalogEntry entry) {
+    String name = entry.name().schema() + "\0" + entry.name().name();
+    filesRead.foundInCatalog(name + "\0" + entry.id() + "@" + entry.version());
+    if (entry.madeFromOutput()) {
+      outputsRead.foundUnnamed();
+    }
+  }
+
+  /** Notes rows of the plan that describe the catalog of tables. */
+  public void willRead(List<Row> description) {
+    filesRead.foundInCatalog(description.toString());
   }
 
   @Override

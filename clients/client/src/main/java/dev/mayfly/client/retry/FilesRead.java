@@ -8,7 +8,6 @@ import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.InputListing;
-import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.storage.BucketKey;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ public final class FilesRead {
 
   private final Queue<Found> found = new ConcurrentLinkedQueue<>();
 
-  /** The catalog's entries, each with its version. */
+  /** What the plan took from the catalog of tables. */
   private final NavigableSet<String> entries = new ConcurrentSkipListSet<>();
 
   private record Found(String location, List<InputFile> files) {}
@@ -53,9 +52,9 @@ public final class FilesRead {
     found.add(new Found(location, table.files()));
   }
 
-  /** Notes an entry of the catalog, whose version stands for all its files. */
-  public void found(Read entry) {
-    entries.add(entry.id() + "@" + entry.version());
+  /** Notes an answer of the catalog, such as the version that a name stands for. */
+  public void foundInCatalog(String answer) {
+    entries.add(hash(Stream.of(answer)));
   }
 
   private static String entry(InputFile file) {

@@ -27,7 +27,10 @@ public final class OutputsRead {
   /** The paths that any scan reads, by location, for those whose scans are known. */
   private final Map<String, Predicate<String>> scanned = new ConcurrentSkipListMap<>();
 
+  private volatile boolean unnamed;
+
   public void clear() {
+    unnamed = false;
     found.clear();
     scanned.clear();
   }
@@ -39,6 +42,11 @@ public final class OutputsRead {
             .sorted(Comparator.comparingLong(Manifest::sealedAt).reversed())
             .map(Manifest::key)
             .toList());
+  }
+
+  /** Notes rows of outputs that can't be named, since they have passed through a table. */
+  public void foundUnnamed() {
+    unnamed = true;
   }
 
   /** Notes a scan that reads the files of some folders. */
@@ -79,7 +87,8 @@ public final class OutputsRead {
 
   /** Whether {@link #keys} leaves some out. */
   public boolean areCut() {
-    return byLocation().stream().flatMap(List::stream).distinct().count() > keys().size();
+    return unnamed
+        || byLocation().stream().flatMap(List::stream).distinct().count() > keys().size();
   }
 
   private List<List<ManifestKey>> byLocation() {

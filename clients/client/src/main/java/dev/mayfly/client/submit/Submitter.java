@@ -173,7 +173,6 @@ public final class Submitter {
   private static EncodedJob encode(Submission submission, StoreCatalog catalog) throws IOException {
     try (JobJar jar = submission.jar() == null ? null : new JobJar(submission.jar())) {
       PlannedTransaction planned = plan(submission.work(), jar, catalog);
-      catalog.willRead(planned.transaction().reads());
       return new EncodedJob(planned, jar);
     } catch (NoClassDefFoundError e) {
       throw new BadInputException(

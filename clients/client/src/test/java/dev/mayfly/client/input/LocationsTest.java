@@ -141,6 +141,25 @@ class LocationsTest {
     assertThatThrownBy(() -> resolve("{logs,daily/*/*}")).hasMessageContaining("/manifest-*");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"by_shop/*", "by_shop/berlin/*", "**"})
+  void aGlobThatFindsOnlyOutputsIsRefusedAndNotTakenForEmpty(String location) throws IOException {
+    publish("by_shop/berlin", 1);
+
+    assertThatThrownBy(() -> resolve(location)).hasMessageContaining("/manifest-*");
+  }
+
+  /** Keys are known for good, so other hashes would refuse the retry of every earlier one. */
+  @Test
+  void aListingHasTheHashesThatEarlierReleasesStored() throws IOException {
+    store.put("logs/a.csv", new byte[1]);
+    store.put("logs/b.csv", new byte[2]);
+    StoreCatalog catalog = new StoreCatalog(store, 1);
+
+    assertThat(catalog.resolve("logs")).hasSize(2);
+    assertThat(catalog.inputListing().text()).startsWith("045eb111f4538067.8304b9a6a92a46d1.");
+  }
+
   /** That cause is what lets a retried task return its earlier job. */
   @ParameterizedTest
   @ValueSource(strings = {"gone", "marked", "s3://other/gone", "s3://other/marked"})

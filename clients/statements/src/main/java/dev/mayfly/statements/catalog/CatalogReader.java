@@ -1,8 +1,8 @@
 package dev.mayfly.statements.catalog;
 
-import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
@@ -33,7 +33,7 @@ public final class CatalogReader {
   public static final String EVERYONE = "public";
 
   private final Entries entries;
-  private final Catalog storage;
+  private final StoreCatalog storage;
   private final String bucket;
   private final SystemTables system;
   private final Map<CatalogRequest, List<CatalogEntry>> listings = new HashMap<>();
@@ -41,7 +41,7 @@ public final class CatalogReader {
   /** A write finds its conflicts from the reads of the very same object. */
   private final Map<Read, Table> tables = new ConcurrentHashMap<>();
 
-  public CatalogReader(Entries entries, Catalog storage, String bucket, SystemTables system) {
+  public CatalogReader(Entries entries, StoreCatalog storage, String bucket, SystemTables system) {
     this.entries = entries;
     this.storage = storage;
     this.bucket = bucket;
@@ -52,7 +52,7 @@ public final class CatalogReader {
     return TableName.of(entry.name().schema(), entry.name().name());
   }
 
-  public Catalog storage() {
+  public StoreCatalog storage() {
     return storage;
   }
 

@@ -1,5 +1,6 @@
 package dev.mayfly.statements.catalog;
 
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
@@ -90,7 +91,9 @@ public final class SystemTables {
     CatalogContents contents =
         new CatalogContents(reader, new NameFilter(table, condition), entries);
     try {
-      return new Plan.Values(table.columns(), table.source().rows(contents).toList());
+      List<Row> rows = table.source().rows(contents).toList();
+      reader.storage().willRead(rows);
+      return new Plan.Values(table.columns(), rows);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -130,6 +130,7 @@ final class Binder {
     } else {
       reads.putIfAbsent(entry.id(), Read.throughView(entry));
     }
+    catalog.storage().willRead(entry);
     String suffix = name.table().substring(entry.name().name().length());
     if (table.asOf() != null && (entry.kind() != EntryKind.TABLE || !suffix.isEmpty())) {
       throw table

@@ -49,8 +49,11 @@ public final class StatementPlanner {
         yield binder.plans(query);
       }
       case Statement.Show show -> show(show);
-      case Statement.ShowCreate(Target target) ->
-          Stream.of(CreateText.of(target, binder.resolve(target).require(target), catalog));
+      case Statement.ShowCreate(Target target) -> {
+        CatalogEntry entry = binder.resolve(target).require(target);
+        catalog.storage().willRead(entry);
+        yield Stream.of(CreateText.of(target, entry, catalog));
+      }
       case Statement.Change _ -> throw new IllegalStateException("a change has no rows");
     };
   }

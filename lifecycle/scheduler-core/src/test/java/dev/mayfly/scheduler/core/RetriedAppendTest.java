@@ -131,6 +131,28 @@ class RetriedAppendTest {
   }
 
   @Test
+  void norDoesOneWhoseJobCouldNotNameAllThatItRead() {
+    flow.readsCut = true;
+    assertThat(flow.run("add/1", null, "staged/1", 0, 1)).isEqualTo(DONE);
+    assertThat(flow.run("direct", null, "total", 0, 1)).contains("is not known", "--allow-loop");
+    flow.readsCut = false;
+    flow.rig.failOver();
+
+    assertThat(copy(1)).contains("history of version 1 of 'staged/1' is not known");
+    assertThat(flow.days("total")).containsExactly(0);
+  }
+
+  @Test
+  void anAppendThatWasNoRetryIsReturnedToOne() {
+    flow.retry = false;
+    flow.run("direct", "total", "total", 1);
+    flow.retry = true;
+
+    assertThat(flow.run("direct", "total", "total", 1)).isEqualTo(DONE);
+    assertThat(flow.days("total")).containsExactly(0, 1);
+  }
+
+  @Test
   void aNightlyReportOutlastsTheStartOfItsTotalsHistory() {
     for (int day = 1; day <= 20; day++) {
       append(day);

@@ -201,6 +201,18 @@ class RetriedKeyTest {
     assertRunsAgainOnlyIfAsked(job, "monday");
   }
 
+  @Test
+  void aRerunFailsAtItsSealIfAnotherVersionHasAppearedSinceItWasJudged() {
+    succeed(attempt("query", "monday", null));
+    onChange = OnChange.RERUN;
+    String rerun = start(attempt("query", "late data", null));
+    rig.published = newestAt("daily").toBuilder().setVersion(2).build();
+    rig.nextAttempt("host").finish();
+
+    assertThat(rig.manifests).hasSize(1);
+    assertThat(rig.status(rerun).failure().message()).contains("was to replace version 1");
+  }
+
   private void assertRunsAgainOnlyIfAsked(String job, String input) {
     assertThat(refusalOf(rig.reserve(ANA, attempt("query", input, null))).message()).contains(job);
     onChange = OnChange.RERUN;

@@ -44,6 +44,9 @@ final class Workflow {
 
   boolean allowLoop;
 
+  /** Whether tasks read more outputs than they can name. */
+  boolean readsCut;
+
   /** How often a tool has given the files other ETags. */
   int copies;
 
@@ -93,6 +96,7 @@ final class Workflow {
             .allowLoop(allowLoop)
             .inputHash(files + copies + keys)
             .reads(keys)
+            .readsCut(readsCut)
             .plannedAfter(rig.core.key("ana", key).stamp())
             .inputListing(new InputListing(names, "etags" + copies, 1, files.length()))
             .build(),

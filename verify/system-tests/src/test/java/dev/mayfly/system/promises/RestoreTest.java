@@ -72,15 +72,19 @@ class RestoreTest {
       assertThat(cluster.lines("total")).containsExactly("n", "0");
       mayfly("get", "bill", folder.resolve("bill")).assertFailedWith("bill");
 
-      latest(1).assertSucceeded();
+      latest(1).assertFailedWith("another key has replaced");
+      latest(1, "--on-change=keep").assertSucceeded();
       latest(2).assertSucceeded();
       assertThat(cluster.lines("latest")).containsExactly("n", "2");
 
       mayfly("prune", "total").assertSucceeded();
       mayfly(bill).assertSucceeded();
-      for (int day : List.of(1, 2, 1, 2)) {
-        append(day).assertSucceeded();
+      for (int day : List.of(1, 2)) {
+        append(day).assertFailedWith("storage has lost");
+        append(day, "--on-change=rerun").assertSucceeded();
       }
+      append(1).assertSucceeded();
+      append(2, "--on-change=rerun").assertSucceeded();
       assertThat(cluster.lines("bill")).containsExactly("n", "7");
       assertThat(mayfly("sql", TOTAL + " ORDER BY n").assertSucceeded().lines())
           .containsExactly("n", "0", "1", "2");
@@ -195,7 +199,8 @@ class RestoreTest {
       first.get().assertFailedWith("has not finished");
       assertThat(cluster.keys("latest/")).hasSize(2);
       mayfly("accept-loss").assertSucceeded();
-      latest(1).assertSucceeded();
+      latest(1).assertFailedWith("another key has replaced");
+      latest(1, "--on-change=keep").assertSucceeded();
       assertThat(cluster.lines("latest")).containsExactly("n", "2");
     }
   }
@@ -245,7 +250,8 @@ class RestoreTest {
       mayfly("accept-loss").assertSucceeded();
       assertThat(cluster.lines("latest")).containsExactly("n", "1");
       latest(2).assertFailedWith("storage has lost", "--on-change rerun");
-      latest(2, "rerun").assertSucceeded();
+      latest(2, "--on-change=keep").assertFailedWith("storage has lost");
+      latest(2, "--on-change=rerun").assertSucceeded();
       assertThat(cluster.lines("latest")).containsExactly("n", "2");
     }
   }
@@ -282,32 +288,20 @@ class RestoreTest {
     cluster.nodes().leader();
   }
 
-  private Command latest(int day) throws Exception {
-    return latest(day, "keep");
+  private Command latest(int day, String... options) throws Exception {
+    return task("SELECT " + day + " AS n", "latest", "latest/" + day, options);
   }
 
-  private Command latest(int day, String onChange) throws Exception {
-    String query = "SELECT " + day + " AS n";
-    return mayfly(
-        "sql",
-        query,
-        "--output=latest",
-        "--replace",
-        "--key=latest/" + day,
-        "--retry",
-        "--on-change=" + onChange);
+  private Command append(int day, String... options) throws Exception {
+    return task(
+        TOTAL + " UNION ALL SELECT CAST(" + day + " AS BIGINT)", "total", "day/" + day, options);
   }
 
-  private Command append(int day) throws Exception {
-    String query = TOTAL + " UNION ALL SELECT CAST(" + day + " AS BIGINT)";
-    return mayfly(
-        "sql",
-        query,
-        "--output=total",
-        "--replace",
-        "--key=day/" + day,
-        "--retry",
-        "--on-change=rerun");
+  private Command task(String query, String output, String key, String... options)
+      throws Exception {
+    Stream<String> words =
+        Stream.of("sql", query, "--output=" + output, "--replace", "--key=" + key, "--retry");
+    return mayfly(Stream.concat(words, Stream.of(options)).toArray());
   }
 
   private Command mayfly(Object... arguments) throws Exception {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ReceiptKey;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
@@ -13,6 +15,7 @@ import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -108,6 +111,88 @@ class RetryOptionsTest {
     Command.run(cluster.folder(), "sql", "SELECT 1", "--output=x", "--allow-loop")
         .assertFailedWith("--retry");
     task("SELECT 1", "x", "--on-change=maybe").assertFailedWith("keep or rerun");
+  }
+
+  @Test
+  void tablesThatSwapTheirNamesAreAChange() throws Exception {
+    String query = "SELECT n FROM swap.a EXCEPT SELECT n FROM swap.b";
+    execute(
+        "CREATE SCHEMA swap",
+        "CREATE TABLE swap.a AS SELECT 1 AS n",
+        "CREATE TABLE swap.b AS SELECT 2 AS n");
+    task(query, "swapped").assertSucceeded();
+    task(query, "swapped").assertSucceeded();
+    execute(
+        "ALTER TABLE swap.a RENAME TO x",
+        "ALTER TABLE swap.b RENAME TO a",
+        "ALTER TABLE swap.x RENAME TO b");
+
+    task(query, "swapped").assertFailedWith("a table has been", "--on-change rerun");
+    task(query, "swapped", RERUN).assertSucceeded();
+    assertThat(cluster.lines("swapped")).containsExactly("n", "2");
+  }
+
+  @Test
+  void aRetrySaysThatItsKeyHasSucceededOnceTheTableUnderItsViewHasChangedOrGone() throws Exception {
+    String query = "SELECT n FROM gone.v";
+    execute(
+        "CREATE SCHEMA gone",
+        "CREATE TABLE gone.t (n BIGINT)",
+        "CREATE VIEW gone.v AS SELECT n FROM gone.t");
+    task(query, "viewed").assertSucceeded();
+
+    for (String change :
+        List.of("INSERT INTO gone.t VALUES (1)", "DROP TABLE gone.t", "DROP VIEW gone.v")) {
+      execute(change);
+      task(query, "viewed").assertFailedWith("has succeeded", "--on-change keep");
+    }
+  }
+
+  @Test
+  void whatAQueryIsToldOfTheCatalogIsItsInput() throws Exception {
+    Map<String, String> queries =
+        Map.of("described", "DESCRIBE told.t", "shown", "SHOW CREATE TABLE told.t");
+    execute("CREATE SCHEMA told", "CREATE TABLE told.t (n BIGINT)");
+    for (String output : List.of("described", "shown", "described", "shown")) {
+      task(queries.get(output), output).assertSucceeded();
+    }
+    execute("ALTER TABLE told.t ADD COLUMN m BIGINT");
+
+    for (String output : queries.keySet()) {
+      task(queries.get(output), output).assertFailedWith("--on-change rerun");
+    }
+  }
+
+  @Test
+  void aLateCopyOfADayThatWasStagedInATableIsRefused() throws Exception {
+    task("SELECT CAST(0 AS BIGINT) AS n", "total").assertSucceeded();
+    execute(
+        "CREATE SCHEMA staged",
+        rowsOf("total").replace("SELECT", "CREATE TABLE staged.monday AS SELECT")
+            + " UNION ALL SELECT 1");
+    Command.run(
+            cluster.folder(),
+            "sql",
+            rowsOf("total") + " UNION ALL SELECT 2",
+            "--output=total",
+            "--replace")
+        .assertSucceeded();
+
+    task("SELECT n FROM staged.monday", "exported").assertSucceeded();
+    task("SELECT n FROM staged.monday", "exported").assertSucceeded();
+    for (String copy : List.of("SELECT n FROM staged.monday", rowsOf("exported"))) {
+      Command.run(
+              cluster.folder(), "sql", copy, "--output=total", "--replace", "--key=copy", "--retry")
+          .assertFailedWith("is not known", "--allow-loop");
+    }
+
+    assertThat(cluster.lines("total")).contains("2");
+  }
+
+  private static void execute(String... statements) throws IOException {
+    for (String statement : statements) {
+      var _ = new Statements(cluster.client()).execute(statement, Session.DEFAULT);
+    }
   }
 
   private static String rowsOf(String location) {

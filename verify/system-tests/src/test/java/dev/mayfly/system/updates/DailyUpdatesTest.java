@@ -3,6 +3,7 @@ package dev.mayfly.system.updates;
 import static dev.mayfly.system.updates.Run.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,6 +62,7 @@ class DailyUpdatesTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Random random = randomOf(shape, seed);
       Run run = new Run(cluster, shape, "seed " + seed);
+      run.onChange = OnChange.REFUSE;
       run.allowLoop = shape.chains().size() > 1;
       for (int day = 1; day <= DAYS; day++) {
         List<Integer> turns = new ArrayList<>();
@@ -76,6 +78,8 @@ class DailyUpdatesTest {
         }
         int[] next = new int[shape.chains().size()];
         for (int chain : turns) {
+          run.mustPass(chain, day, next[chain]);
+          // Its workflow missed the answer, and tries again.
           run.mustPass(chain, day, next[chain]++);
         }
       }

@@ -33,6 +33,7 @@ final class Run {
   private record Ended(int chain, int day) {}
 
   boolean allowLoop;
+  OnChange onChange = OnChange.RERUN;
 
   private final TestCluster cluster;
   private final Shape shape;
@@ -59,10 +60,7 @@ final class Run {
     }
   }
 
-  /**
-   * Runs a task with {@code --retry --on-change rerun}. Returns {@link #DONE}, or why it was
-   * refused.
-   */
+  /** Runs a task with {@code --retry}. Returns {@link #DONE}, or why it was refused. */
   String step(int chain, int day, int step) throws IOException {
     List<Task> tasks = shape.chains().get(chain);
     String answer = submit("chain " + chain + " step " + step, tasks.get(step), day);
@@ -120,7 +118,7 @@ final class Run {
                           .replacing(true)
                           .withKey(key)
                           .retrying(true)
-                          .onChange(OnChange.RERUN)
+                          .onChange(onChange)
                           .allowingLoop(allowLoop))
                   .id());
       assertThat(job.state()).as("%s", job).isEqualTo(JobState.SUCCEEDED);

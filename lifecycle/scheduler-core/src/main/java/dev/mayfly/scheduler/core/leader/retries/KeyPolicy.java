@@ -184,7 +184,7 @@ public final class KeyPolicy {
     Loops loops = new Loops(state.lineage(), request.getOutput(), inputs);
     Optional<String> problem =
         newest > 0 && request.getReplace() && !asked.allowLoop()
-            ? loops.problem(newest)
+            ? loops.problem(newest).or(this::unlistedInputs)
             : Optional.empty();
     if (problem.isPresent()) {
       return refuse(
@@ -195,10 +195,18 @@ public final class KeyPolicy {
     ReserveJob.Builder record = decided(KeyDecision.newBuilder());
     // No input can have been made from a path that never had a version.
     record.setNoLoop(loops.areNone() || newest == 0);
-    if (again || !loops.areNone()) {
+    if (again || !loops.areNone() || request.getReadsCut()) {
       record.setJudgedVersion(newest);
     }
     return whileMarksHaveRoom(record);
+  }
+
+  private Optional<String> unlistedInputs() {
+    return request.getReadsCut()
+        ? Optional.of(
+            "it reads a table that was made from an output, or more outputs than can be traced, so"
+                + " the history of its input is not known")
+        : Optional.empty();
   }
 
   private ReserveJob.Builder whileMarksHaveRoom(ReserveJob.Builder record) {
