@@ -23,6 +23,7 @@ import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import java.time.Duration;
@@ -121,6 +122,48 @@ class CommitsTest {
 
     assertThat(rig.status(query).commit().outcome()).isEqualTo(CommitStatus.Outcome.DENIED);
     assertThat(rig.manifests).isEmpty();
+  }
+
+  @Test
+  void droppingTheViewThatLedToATableDoesNotEscapeTheCheckOfItsRights() {
+    String view =
+        commit(
+                TransactionSpec.newBuilder()
+                    .addWrites(create("v").setKind(WriteSpec.Kind.VIEW).addViewReads(TABLE)))
+            + "-0";
+    NameSpec name = SCHEMA.toBuilder().setName("v").build();
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.GRANT).setName(name).setId(view)));
+    TransactionSpec.Builder reads =
+        TransactionSpec.newBuilder()
+            .addReads(ReadSpec.newBuilder().setId(view))
+            .addReads(ReadSpec.newBuilder().setId(first + "-1").setIndirect(true));
+    String query =
+        idOf(
+            rig.plan(
+                BO,
+                idOf(rig.reserve(BO, "out")),
+                JobSpec.newBuilder().setTransaction(reads),
+                stage(1)));
+    ScriptedWorker worker = rig.dial();
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.DROP).setName(name).setId(view)));
+
+    worker.finish();
+
+    assertThat(rig.manifests).isEmpty();
+    assertThat(rig.status(query).commit().outcome()).isEqualTo(CommitStatus.Outcome.CONFLICT);
+  }
+
+  @Test
+  void anotherUserLearnsOfARepeatOnlyOnceTheirRightsAreJudged() {
+    commit(keyed("u"));
+    var key = new CommitKey("key", "hash");
+
+    assertThat(rig.request(number -> new Event.AskKey(number, ANA, key)))
+        .extracting("status.repeat")
+        .isNotNull();
+    assertThat(rig.request(number -> new Event.AskKey(number, BO, key)))
+        .extracting("status.repeat")
+        .isNull();
   }
 
   @Test

@@ -8,14 +8,12 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
-import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * Tells a client that its statement is a repeat, so that it need not plan. Where that is not sure,
@@ -95,12 +93,8 @@ public final class KeyInquiries {
         });
   }
 
-  /** A count of rows says something of a table. */
-  private boolean maySee(Event.Caller caller, CommitSummary commit) {
-    CatalogView view = new CatalogView(context.state.catalog().served());
-    return commit.getAnalyst().equals(caller.analyst())
-        || commit.getWrittenList().stream()
-            .flatMap(table -> Stream.ofNullable(view.byId(table.getId())))
-            .allMatch(view.rightsOf(caller)::sees);
+  /** Anyone else submits a job, whose rights are judged before its key is looked at. */
+  private static boolean maySee(Event.Caller caller, CommitSummary commit) {
+    return caller.admin() || commit.getAnalyst().equals(caller.analyst());
   }
 }

@@ -10,12 +10,15 @@ import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.SealCommit;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
+import dev.mayfly.scheduler.core.rights.Rights;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
@@ -158,12 +161,26 @@ public final class Transactions {
   }
 
   private boolean rejectIfDenied(Job job, Entries entries) {
-    Optional<String> denial =
-        new CatalogView(entries)
-            .rightsOf(new Event.Caller(job.analyst(), job.byAdmin()))
-            .denial(ApiForms.of(job.transaction()));
-    denial.ifPresent(reason -> reject(job, Rejection.DENIED, reason));
-    return denial.isPresent();
+    Rights rights =
+        new CatalogView(entries).rightsOf(new Event.Caller(job.analyst(), job.byAdmin()));
+    Transaction transaction = ApiForms.of(job.transaction());
+    Optional<String> denial = rights.denial(transaction);
+    if (denial.isPresent()) {
+      reject(job, Rejection.DENIED, denial.get());
+      return true;
+    }
+    // A view that has gone no longer answers for what the job read through it.
+    List<Read> remaining =
+        transaction.reads().stream().filter(read -> entries.byId(read.id()) != null).toList();
+    if (remaining.size() < transaction.reads().size()
+        && rights.denial(Transaction.reading(remaining)).isPresent()) {
+      reject(
+          job,
+          new Obstacle(
+              Obstacle.Kind.CONFLICT, "a view that it reads has been dropped or replaced"));
+      return true;
+    }
+    return false;
   }
 
   /** Whether a job may run tasks and be sealed. */
