@@ -77,5 +77,6 @@ Each of ten checks of the policy was switched off in turn, and the model caught 
 ## Beyond reach
 
 - A step that reads a shared path with only new rows closes no loop. If it runs late it takes another day's rows, and its request equals that of a job which reads a daily lookup.
-- Rows that go through `get` and `put`, another bucket or a table have no lineage. The retry is refused, since its input has changed. A late first run, or a declared rerun, equals one on fresh input.
+- Rows that go through `get` and `put` or another bucket have no lineage. The retry is refused, since its input has changed. A late first run, or a declared rerun, equals one on fresh input.
+  Tables were [wrongly listed here](bugs/late-copy-from-a-table-drops-a-day.md) at first.
 - A key that 0.4.0 had already forgotten has left nothing to mark.

@@ -150,7 +150,7 @@ Models that wrote none of these changes read them.
 
 ## Replaced when retries stopped guessing
 
-These asserted an inference that [was withdrawn](declaring-what-a-retry-means.md). The model that made the change wrote this list, and a second reader has yet to check it.
+These asserted an inference that [was withdrawn](declaring-what-a-retry-means.md). The model that made the change wrote this list, and [a second reader](#the-second-reading-for-050) checked it.
 
 | Test | What it asserted | What covers it now |
 |---|---|---|
@@ -176,3 +176,38 @@ Five of the testers' scripts were replaced.
 | `retry-empties-its-day-after-a-same-bytes-upload` | Its set-up needs another ETag to count as no change | No new job, and the same rows |
 | `retry-key-skips-a-lost-job` | It passes on a refusal alone | That `keep` is refused too, and that `rerun` gives the rows |
 | `stalled-try-publishes-old-input-over-new` | Its control needs late data to run unasked | The same total with `rerun` on both tries |
+
+## The second reading for 0.5.0
+
+A model that wrote none of these changes read the list above, and the changed tests of storage and locations. Of the deleted files it read only the cases' names.
+A verdict rests on reading, unless it names a run. The tests that it tightened pass, and nobody else has read those changes.
+
+| Test | Verdict |
+|---|---|
+| `DailyUpdatesTest` | **Weaker:** every task declared `rerun`, so none showed that days in turn need no option. They now run without it, and each step is retried. Shapes of two chains still have `--allow-loop` |
+| `RestoreTest` | **Weaker:** its helpers always declared `keep` or `rerun`, and `keep` returns a job whatever has changed. It now requires the refusal before it gives an option |
+| `StaleInputsTest.aVersionThatTheLogHasLostIsJudgedAtTheSeal` | **Weaker:** it was deleted, though the seal still makes that check. `RetriedKeyTest` has such a case again, which fails with the check turned off |
+| `CopiedBucketTest` | **Weaker** in one respect: the deleted case also retried a key that was first used without `--retry`. `RetriedAppendTest` now does. The rest is as strict |
+| `FingerprintTest` | Its subject is gone. `LocationsTest` now pins the two hashes that remain, worked out from the source of 0.4.0 |
+| `LocationsTest`, `FilesTest`, and the globs of `BucketStateTest` | Justified, since a glob for outputs must now end in `/manifest-*`, and a marked case is now required. **Weaker** in that `by_shop/*` and `**` were dropped with no assertion. They must now be refused |
+| `LastVersionTest` | **Weaker, and left so.** `Publisher.advance` still fails a job that was sealed past the last version, and its test is gone. Only a job of 0.3.0 that 0.4.0 never ended can get there |
+| `SimulationTest` | **Slightly weaker, and left so.** A branch now counts as reached if the seeds with tables reach it, so the other seeds could stop reaching it unnoticed |
+| The other deleted tests of inferences, `RetriedAppendTest`, `RetriedKeyTest`, `SubmitterTest` | As strict about wrong rows, through `RetryModelTest`. They accept more refusals, as intended. No test set `readsCut`, which hid [a fault](bugs/late-copy-from-a-table-drops-a-day.md) |
+| `LateStepsTest`, `CleanedUpInputTest` | Stricter. Marked cases are now required, and refusals must name their cause |
+| `RecalledKeysTest`, `ChangedDiskTest`, `KeyedSubmitTest`, `OutputPathsTest`, `Owner`, `test_jobs.py`, the simulator's `Submission` | As strict. They still check the rows, and `rerun` is the harder case for safety |
+| `BucketStateTest`'s lost file | As strict. A put now sends it again, must leave exactly its own file, and must fail at a second loss |
+| `SemanticsTest` | Stricter. The old answer is still required of `substring(x FROM n)` |
+| `EarlyMergesTest` | As strict: no assertion or limit changed, and it may lose more merges than before. It was run once, and passed. The race that it allows for was never reproduced, so the cause of its one failure is not proved |
+| `puts.pml` | Stricter. It adds void uploads, and lets only the holder send again. Spin finds no error in 52,080 states, and each of the eight flags, `RESEND` too, still breaks it. The model checks the turn and opens the upload in one step, where the code checks before and after |
+| `MinioFoldersTest`, `MinioContractTest`, `MinioNodesTest` | Stricter, since four marked cases are now required. The late write is now a manifest, so the fix is shown only for such keys. Limited keys have gained `admin:StorageInfo`, and one without it must be refused |
+| The other tests of storage | As strict. They follow new signatures, and their stand-in servers handle MinIO's health check |
+| The five replaced scripts | As strict or stricter. Each was run, and passed |
+| The script `retried-two-job-append-loses-a-day` | **Weaker:** it passed on refusals alone. Its replacement stages by day, requires each exit status and every day once, and passed |
+
+### Seed 1506
+
+It broke `LOSS_IS_NOTICED` at `e13b9c83`, and the simulator was changed to take its last snapshot once. That also removes two random draws, so the seed's passing proved nothing.
+
+The seed was replayed at that commit. Two crashes that the storm had put off struck after the run, and `WrongDisk` was handed an empty snapshot, of 9 bytes where the current one had 952.
+Its leader rightly reported a lost log before the check took its stamp, and the check then demanded that the stamp change again. With the current snapshot and those two draws kept, the seed passes.
+So it was a flaw of the harness, and no check was loosened.
