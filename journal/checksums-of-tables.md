@@ -18,7 +18,8 @@ Bounds are a map from field ids to bytes. Every reader must already pass over id
 its bounds behind. The library copies the map whenever it rewrites an entry, and a scan reads it anyway to prune. So it costs no
 request, and four bytes for each MiB. The first byte gives the block size, so that smaller blocks need no new format.
 
-Only the chosen option was built. pyiceberg 0.11 reads such tables in every build.
+Only the chosen option was built. pyiceberg 0.11 reads such tables in every build. Trino 434 read one of 1,515 files after an update and
+two deletes. Its sums equalled Mayfly's, with a filter and without, and its `$files`, `$partitions` and `SHOW STATS` worked.
 
 ## Metadata
 
