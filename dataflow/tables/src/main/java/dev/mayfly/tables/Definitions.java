@@ -68,6 +68,7 @@ final class Definitions {
     switch (change) {
       case TableChange.AddColumn(TableColumn column) -> {
         requireFree(schema.columns(), column.name());
+        requireNoPartitionField(table, column.name(), table.lastColumnId() + 1);
         require(
             !column.required(),
             "a new column can't be NOT NULL, since earlier rows have no value in it");
@@ -83,6 +84,7 @@ final class Definitions {
           columns.deleteColumn(droppable(table, name)).commit();
       case TableChange.RenameColumn(String from, String to) -> {
         requireFree(schema.columns(), to);
+        requireNoPartitionField(table, to, column(schema, from).fieldId());
         columns.renameColumn(column(schema, from).name(), to).commit();
       }
       case TableChange.SetType(String name, Type type) -> {
@@ -164,6 +166,20 @@ final class Definitions {
     require(
         !name.isEmpty() && Table.ROW_ID.find(name) < 0, "a column can't be named '" + name + "'");
     require(find(columns, name).isEmpty(), "it would have two columns named " + name);
+  }
+
+  /**
+   * Iceberg lets a column share its name only with the partition field that holds its own values.
+   */
+  private static void requireNoPartitionField(TableMetadata table, String name, int columnId) {
+    require(
+        table.specs().stream()
+            .flatMap(spec -> spec.fields().stream())
+            .filter(field -> field.name().equals(name))
+            .allMatch(field -> field.sourceId() == columnId && field.transform().isIdentity()),
+        name
+            + " is the name of one of its partition fields, which keep their first names. Choose"
+            + " another");
   }
 
   private static void require(boolean holds, String problem) {

@@ -124,11 +124,12 @@ final class EdgeRows {
     return new Plan.Values(COLUMNS, rows);
   }
 
+  /** The ids repeat after 50 rows, since pyiceberg plans a scan for each different value. */
   static Plan.Values random(long seed, int count) {
     Random random = new Random(seed);
     List<Row> rows = new ArrayList<>();
     for (int id = 0; id < count; id++) {
-      List<Object> row = new ArrayList<>(List.of(id));
+      List<Object> row = new ArrayList<>(List.of(id % 50));
       VALUES.forEach(
           choices ->
               row.add(random.nextInt(8) == 0 ? null : choices.get(random.nextInt(choices.size()))));

@@ -116,6 +116,8 @@ class EvolutionTest {
           .hasMessageStartingWith("Can't create the table t");
     }
     lake.create("t", "n BIGINT, d DATE", "day(d)");
+    assertThatThrownBy(() -> lake.alter("t", new TableChange.RenameColumn("n", "d_day")))
+        .hasMessageContaining("d_day is the name of one of its partition fields");
     for (TableChange change :
         List.of(
             new TableChange.DropColumn("d"),

@@ -84,7 +84,7 @@ class PyicebergTest {
     lake.alter("t", new TableChange.DropColumn("l"));
     lake.alter("t", new TableChange.RenameColumn("i", "l"));
     lake.alter("t", new TableChange.AddColumn(new TableColumn("i", Type.INTEGER, false, null)));
-    lake.commit("t", lake.deleting("t", "id > 100"));
+    lake.commit("t", lake.deleting("t", "id > 1"));
     expect(lake.table("t").scan());
   }
 
