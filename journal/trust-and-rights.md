@@ -36,4 +36,16 @@ A task that can't cast a value quotes it, and that may be in a column or a row w
 pruning, and would not cover the view's own expressions. Instead the scheduler marks a job whose untrusted user may not read all of its tables directly, and
 hides its causes from that user in statuses, lists, totals and timelines. The mark is stored with the job, since its transaction is dropped at its end.
 
+## What a tester found
+
+A model that had not written the code attacked it as an untrusted user.
+
+| Find | Cause | Now |
+|---|---|---|
+| 19 denied queries gave an exact salary | Planning prunes by files' bounds, and a denied job still showed its stages | A denied or marked job shows none |
+| A view's reader saw the tables behind it | Stages are named after what they scan | The same |
+| 104 unfinished requests with no token shut a gateway | A user's share was taken only once the body had come | It is taken from the first byte, and unknown tokens have one share together |
+| 8,200 such requests of one user shut the scheduler's API | It had one budget for all | An untrusted user has 64 open requests |
+| One query over 500 views and 3,000 grants held the scheduler for 11.5 s | Each read walked the views anew, and each step converted every grant | Each view and each grant is looked at once |
+
 Whether a query fails, and its counts of rows and bytes, still tell a patient reader something about hidden rows.

@@ -16,9 +16,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -37,7 +38,12 @@ final class Reception implements RequestHandler {
 
   private final Cluster cluster;
   private final Routes routes;
-  private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+
+  /**
+   * Whose share a token's requests hold while they arrive. All unknown tokens have one together.
+   */
+  private final Map<String, String> accounts = new ConcurrentHashMap<>();
+
   private final Budget requests = new Budget(BUDGET_BYTES);
   private final Budget unread = new Budget(512 << 20);
 
@@ -62,6 +68,8 @@ final class Reception implements RequestHandler {
   private final class Arrival implements BodySink {
     private final Exchange exchange;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private final String token;
+    private final String account;
     private long length;
     private int held;
     private boolean overloaded;
@@ -69,6 +77,8 @@ final class Reception implements RequestHandler {
 
     Arrival(Exchange exchange) {
       this.exchange = exchange;
+      token = token(Objects.requireNonNullElse(exchange.header("Authorization"), ""));
+      account = accounts.getOrDefault(token, "");
       hold(
           REQUEST_BYTES
               + exchange.headerNames().stream()
@@ -78,7 +88,7 @@ final class Reception implements RequestHandler {
     }
 
     private void hold(int bytes) {
-      overloaded = overloaded || !budget.tryAcquire(bytes);
+      overloaded = overloaded || !requests.tryTake(account, bytes);
       held += overloaded ? 0 : bytes;
     }
 
@@ -112,17 +122,15 @@ final class Reception implements RequestHandler {
 
     @Override
     public void abort() {
-      budget.release(held);
+      requests.giveBack(account, held);
     }
 
     private Response answer() {
       try {
-        if (overloaded) {
-          return unavailable("the gateway has too many requests open");
-        } else if (exchange.path().equals("/v1/info")) {
+        if (exchange.path().equals("/v1/info")) {
           return Routes.info();
         }
-        Optional<User> user = signIn(exchange);
+        Optional<User> user = signIn(token);
         return user.isPresent()
             ? answer(user.get())
             : Response.text(
@@ -137,15 +145,11 @@ final class Reception implements RequestHandler {
     }
 
     private Response answer(User user) throws IOException, InterruptedException {
-      if (!requests.tryTake(user.name(), held)) {
-        return unavailable(user.name() + " has too many requests open");
+      if (overloaded) {
+        return unavailable("too many requests are open");
       }
-      Response response;
-      try {
-        response = routes.answer(user, exchange, length > BODY_BYTES ? null : body.toByteArray());
-      } finally {
-        requests.giveBack(user.name(), held);
-      }
+      Response response =
+          routes.answer(user, exchange, length > BODY_BYTES ? null : body.toByteArray());
       long bytes = response.body().length() > REQUEST_BYTES ? response.body().length() : 0;
       if (!unread.tryTake(user.name(), bytes)) {
         return unavailable("too many pages are waiting for their clients to read them");
@@ -156,14 +160,15 @@ final class Reception implements RequestHandler {
   }
 
   /** A scheduler is asked each time, so that a removed user loses access at once. */
-  private Optional<User> signIn(Exchange exchange) throws IOException {
-    String token = token(Objects.requireNonNullElse(exchange.header("Authorization"), ""));
+  private Optional<User> signIn(String token) throws IOException {
     if (!token.matches("[!-~]{1,1000}")) {
       return Optional.empty();
     }
     MayflyClient client = cluster.actingFor(token);
     try {
-      return Optional.of(new User(token, client.api().me(), client.api()));
+      var user = new User(token, client.api().me(), client.api());
+      accounts.put(token, user.name());
+      return Optional.of(user);
     } catch (RefusedException e) {
       if (e.refusal().reason() == Refusal.Reason.UNAUTHENTICATED) {
         return Optional.empty();

@@ -13,6 +13,8 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -31,6 +33,7 @@ public final class ResultPages {
   /** Bounds the memory of the pages that are being made. */
   private final Semaphore turns = new Semaphore(8, true);
 
+  private final Map<String, Semaphore> shares = new ConcurrentHashMap<>();
   private final ObjectStore store;
 
   /** Some rows, and where the rest begin, if there are more. */
@@ -43,7 +46,18 @@ public final class ResultPages {
     this.store = store;
   }
 
-  Page read(Cursor.Reading at) throws IOException, InterruptedException {
+  /** One user gets two turns at a time. */
+  Page read(String user, Cursor.Reading at) throws IOException, InterruptedException {
+    Semaphore share = shares.computeIfAbsent(user, _ -> new Semaphore(2, true));
+    share.acquire();
+    try {
+      return read(at);
+    } finally {
+      share.release();
+    }
+  }
+
+  private Page read(Cursor.Reading at) throws IOException, InterruptedException {
     turns.acquire();
     try {
       return read(Manifest.parse(at.manifest(), store.get(at.manifest())), at);

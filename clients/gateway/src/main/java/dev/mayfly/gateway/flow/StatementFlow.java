@@ -36,7 +36,7 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
       case Cursor.Planning planning -> plan(user, planning, results);
       case Cursor.Running running -> follow(user, running, results);
       case Cursor.Reading reading -> {
-        ResultPages.Page page = pages.read(reading);
+        ResultPages.Page page = pages.read(user.name(), reading);
         results.content(page.content());
         yield Optional.ofNullable(page.next());
       }

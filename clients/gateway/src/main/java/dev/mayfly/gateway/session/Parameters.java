@@ -48,7 +48,7 @@ final class Parameters {
         throw tokens.expected("a value");
       } else if (token.isName()
           && depth < typeDepth
-          && !tokens.peek(1).isString()
+          && (token.is("SELECT") || !tokens.peek(1).isString())
           && !CONSTANT_WORD.matcher(token.text()).matches()) {
         throw ErrorName.EXPRESSION_NOT_CONSTANT.because(
             "A parameter must be a literal, unlike " + token.text());

@@ -68,7 +68,7 @@ class ResultPagesTest {
             .toBytes());
     List<String> read = new ArrayList<>();
     for (var at = new Cursor.Reading("id", "manifest", 0, 0); at != null; ) {
-      ResultPages.Page page = new ResultPages(store).read(at);
+      ResultPages.Page page = new ResultPages(store).read("ana", at);
       Json.MAPPER.readTree(page.content().rows()).forEach(row -> read.add(row.get(0).asString()));
       at = page.next();
     }

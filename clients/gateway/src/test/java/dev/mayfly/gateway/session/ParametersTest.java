@@ -41,6 +41,7 @@ class ParametersTest {
         "USING 1, 2",
         "USING salary",
         "USING (SELECT 1)",
+        "USING (SELECT 'a')",
         "USING 1) OR (1",
         "USING (1",
         "USING ?"

@@ -45,23 +45,27 @@ public record JobStatus(
 
   /** The same, as the answer to a repeated key. */
   public JobStatus asRepeat() {
-    return with(waitingFor, failure, true);
+    return with(waitingFor, failure, stages, true);
   }
 
   /** The same, with another reason for waiting. */
   public JobStatus withWaitingFor(String reason) {
-    return with(reason, failure, repeat);
+    return with(reason, failure, stages, repeat);
   }
 
-  /** The same, with this in place of why it waits or has failed. */
-  public JobStatus withCausesReplacedBy(String text) {
+  /** The same with no stages, and with this in place of any cause but a verdict on its commit. */
+  public JobStatus concealed(String text) {
     return with(
         waitingFor == null ? null : text,
-        failure == null ? null : new Failure("the job failed, and " + text, null, null, null, null),
+        failure == null || commit != null
+            ? failure
+            : new Failure("the job failed, and " + text, null, null, null, null),
+        List.of(),
         repeat);
   }
 
-  private JobStatus with(@Nullable String reason, @Nullable Failure cause, boolean isRepeat) {
+  private JobStatus with(
+      @Nullable String reason, @Nullable Failure cause, List<Stage> shown, boolean isRepeat) {
     return new JobStatus(
         id,
         name,
@@ -73,7 +77,7 @@ public record JobStatus(
         endedAt,
         limits,
         progress,
-        stages,
+        shown,
         reason,
         waited,
         cancelledBy,

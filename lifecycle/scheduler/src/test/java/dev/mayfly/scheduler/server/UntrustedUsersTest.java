@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.api.Totals;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,23 @@ class UntrustedUsersTest {
 
     assertThat(uma.send("POST", "/v1/jobs/" + job + "/cancel", "").statusCode()).isEqualTo(200);
     assertThat(uma.awaitEnd(job).state()).isNotEqualTo(JobState.RESERVED);
+  }
+
+  @Test
+  void theirOpenRequestsShutNobodyElseOut() throws Exception {
+    String job = reserveThroughGateway("out-of-uma/polled");
+    var polls =
+        Stream.generate(() -> uma.start("GET", "/v1/jobs/" + job + "?wait=50000", ""))
+            .limit(80)
+            .toList();
+
+    Rig.eventually(
+        "a refusal",
+        () -> polls.stream().anyMatch(poll -> poll.isDone() && poll.join().statusCode() == 429));
+
+    assertThat(ana.as(Rig.ADMIN).send("POST", "/v1/jobs/" + job + "/cancel", "").statusCode())
+        .isEqualTo(200);
+    assertThat(polls).extracting(poll -> poll.join().statusCode()).containsOnly(200, 429);
   }
 
   @Test

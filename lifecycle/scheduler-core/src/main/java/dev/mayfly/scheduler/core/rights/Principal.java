@@ -7,20 +7,46 @@ import dev.mayfly.scheduler.api.catalog.Grant;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * A user or a role, with what they own and were granted. Owning a schema, or a grant on it, counts
- * for all that is in it.
+ * for all that is in it. It remembers its answers, since it runs on the scheduler's one thread.
  */
-record Principal(Rights.Catalog catalog, String name, boolean admin) {
+final class Principal {
   private static final String EVERYONE = "public";
+
+  private final Rights.Catalog catalog;
+  private final String name;
+  private final boolean admin;
+  private final Map<String, Boolean> actedAs = new HashMap<>();
+  private final Map<String, List<Grant>> granted = new HashMap<>();
+
+  Principal(Rights.Catalog catalog, String name, boolean admin) {
+    this.catalog = catalog;
+    this.name = name;
+    this.admin = admin;
+  }
+
+  String name() {
+    return name;
+  }
+
+  boolean admin() {
+    return admin;
+  }
 
   /** Whether this is that user, or a member of that role through any number of roles. */
   boolean actsAs(String other) {
+    return actedAs.computeIfAbsent(other, this::isWithin);
+  }
+
+  private boolean isWithin(String other) {
     Set<String> seen = new HashSet<>();
     Deque<String> pending = new ArrayDeque<>(List.of(other));
     while (!pending.isEmpty()) {
@@ -56,9 +82,12 @@ record Principal(Rights.Catalog catalog, String name, boolean admin) {
 
   private boolean holds(CatalogEntry entry, Predicate<Grant> wanted) {
     return controls(entry)
-        || withSchema(entry).stream()
-            .flatMap(each -> each.grants().stream())
-            .anyMatch(grant -> wanted.test(grant) && actsAs(grant.grantee()));
+        || withSchema(entry).stream().flatMap(each -> grantedOn(each).stream()).anyMatch(wanted);
+  }
+
+  private List<Grant> grantedOn(CatalogEntry entry) {
+    return granted.computeIfAbsent(
+        entry.id(), _ -> entry.grants().stream().filter(grant -> actsAs(grant.grantee())).toList());
   }
 
   private List<CatalogEntry> withSchema(CatalogEntry entry) {

@@ -10,8 +10,10 @@ import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event.Caller;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -40,10 +42,11 @@ public final class Rights {
 
   private final Catalog catalog;
   private final Principal user;
+  private final Map<String, Principal> owners = new HashMap<>();
 
   public Rights(Catalog catalog, Caller caller) {
-    this.catalog = catalog;
-    this.user = new Principal(catalog, caller.analyst(), caller.admin());
+    this.catalog = new RememberedCatalog(catalog);
+    this.user = new Principal(this.catalog, caller.analyst(), caller.admin());
   }
 
   /** Whether the user may know an entry's name and definition. */
@@ -126,11 +129,12 @@ public final class Rights {
 
   private Optional<String> denialToRead(List<Read> reads) {
     Set<String> reached = new HashSet<>();
+    Set<String> opened = new HashSet<>();
     boolean allFound = true;
     for (Read read : reads) {
       CatalogEntry entry = catalog.byId(read.id());
       allFound &= entry != null;
-      if (entry != null && !read.indirect() && !user.admin() && !mayRead(entry, reached)) {
+      if (entry != null && !read.indirect() && !user.admin() && !mayRead(entry, reached, opened)) {
         // What a view reads may itself be a secret.
         return denialToUse(entry, List.of(Privilege.SELECT), false)
             .or(
@@ -152,8 +156,7 @@ public final class Rights {
   }
 
   /** It does not recurse, since users choose how deep their views go. */
-  private boolean mayRead(CatalogEntry first, Set<String> reached) {
-    Set<String> opened = new HashSet<>();
+  private boolean mayRead(CatalogEntry first, Set<String> reached, Set<String> opened) {
     Deque<Reading> pending = new ArrayDeque<>(List.of(new Reading(user, first, false)));
     while (!pending.isEmpty()) {
       Reading step = pending.pop();
@@ -164,7 +167,8 @@ public final class Rights {
       reached.add(entry.id());
       boolean passedOn = step.passedOn() || !step.reader().actsAs(entry.owner());
       if (opened.add(entry.id() + " " + passedOn)) {
-        var owner = new Principal(catalog, entry.owner(), false);
+        Principal owner =
+            owners.computeIfAbsent(entry.owner(), name -> new Principal(catalog, name, false));
         named(entry.viewReads())
             .forEach(inner -> pending.push(new Reading(owner, inner, passedOn)));
       }

@@ -28,6 +28,7 @@ class RightsTest implements Rights.Catalog {
   private final Map<String, CatalogEntry> entries = new HashMap<>();
   private final CatalogEntry sales = schema("sales", "ana");
   private final CatalogEntry orders = orders();
+  private int lookUps;
 
   @Override
   public CatalogEntry byId(String id) {
@@ -36,6 +37,7 @@ class RightsTest implements Rights.Catalog {
 
   @Override
   public CatalogEntry byName(EntryName name) {
+    lookUps++;
     return entries.get(name.schema() + "." + name.name());
   }
 
@@ -216,5 +218,8 @@ class RightsTest implements Rights.Catalog {
     }
 
     assertThat(readers(top, orders)).containsExactly("ana", "bo");
+    assertThat(allowed(Transaction.reading(entries.values().stream().map(Read::of).toList())))
+        .containsExactly("ana");
+    assertThat(lookUps).isLessThan(20 * entries.size());
   }
 }

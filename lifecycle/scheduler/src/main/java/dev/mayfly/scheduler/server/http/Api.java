@@ -6,7 +6,6 @@ import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.Response;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.replication.ReplicatedLog;
-import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SignedIn;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -77,7 +75,7 @@ public final class Api implements RequestHandler, AutoCloseable {
   private final List<Route> routes;
   private final WebPage page = new WebPage();
   private final LargeBodies largeBodies = new LargeBodies();
-  private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+  private final OpenRequests budget = new OpenRequests(BUDGET_BYTES);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   public Api(Services services, Users users) throws IOException {
@@ -243,7 +241,8 @@ public final class Api implements RequestHandler, AutoCloseable {
         Matcher matcher = route.request().matcher(request);
         if (matcher.matches()) {
           String job = matcher.groupCount() == 0 ? "" : matcher.group(1);
-          return Optional.of(admit(exchange, route, body -> new Call(exchange, access, job, body)));
+          return Optional.of(
+              admit(exchange, access, route, body -> new Call(exchange, access, job, body)));
         }
       }
       throw new RefusedException(Reason.NOT_FOUND, "there is no route " + request);
@@ -253,14 +252,9 @@ public final class Api implements RequestHandler, AutoCloseable {
     }
   }
 
-  private Body admit(Exchange exchange, Route route, Function<byte[], Call> call) {
+  private Body admit(Exchange exchange, Access access, Route route, Function<byte[], Call> call) {
     int length = bodyLength(exchange, route.maxBody());
-    int cost = Math.max(length, SMALL_BODY);
-    if (!budget.tryAcquire(cost)) {
-      throw new RefusedException(
-          new Refusal(Reason.OVERLOADED, "the scheduler has too many requests open", 1));
-    }
-    Runnable release = () -> budget.release(cost);
+    Runnable release = budget.take(access, Math.max(length, SMALL_BODY));
     return new Body(
         length, body -> threads.execute(() -> run(route, call.apply(body), release)), release);
   }

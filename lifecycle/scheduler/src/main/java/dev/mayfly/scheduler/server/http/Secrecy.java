@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
@@ -47,9 +48,9 @@ record Secrecy(Driver driver) {
   }
 
   JobStatus shown(Access access, JobStatus job) {
-    // The scheduler's own verdict on a transaction quotes no rows.
-    boolean mayQuote = job.waitingFor() != null || (job.failure() != null && job.commit() == null);
-    return mayQuote && hides(access, job.id()) ? job.withCausesReplacedBy(HIDDEN) : job;
+    // A plan's shape follows from its tables' bounds, so even one that never ran tells of values.
+    boolean denied = job.commit() != null && job.commit().outcome() == CommitStatus.Outcome.DENIED;
+    return (denied && !access.trusted()) || hides(access, job.id()) ? job.concealed(HIDDEN) : job;
   }
 
   List<Attempt> shown(Access access, String job, List<Attempt> attempts) {
