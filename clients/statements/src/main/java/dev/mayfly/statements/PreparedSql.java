@@ -225,12 +225,18 @@ public final class PreparedSql {
       CommitStatus commit = job.commit();
       if (job.state() == JobState.SUCCEEDED) {
         return finished(Objects.requireNonNull(commit), started.job().repeat());
-      } else if (commit == null
-          || commit.outcome() != CommitStatus.Outcome.CONFLICT
-          || tries == MOST_TRIES) {
+      } else if (!isTriedAgain(job, tries)) {
         throw new StatementFailedException(job);
       }
     }
+  }
+
+  /** Whether a job has met a conflict, and its statement has tries left after this many. */
+  public static boolean isTriedAgain(JobStatus ended, int tries) {
+    CommitStatus commit = ended.commit();
+    return commit != null
+        && commit.outcome() == CommitStatus.Outcome.CONFLICT
+        && tries < MOST_TRIES;
   }
 
   private Outcome.Finished finished(CommitStatus commit, boolean sentBefore) {

@@ -78,6 +78,10 @@ public final class Statements {
     if (query.changeType().isPresent()) {
       throw new IllegalArgumentException("this is no query, so call execute");
     }
+    return query(query, 1);
+  }
+
+  private Outcome.Rows query(PreparedSql query, int tries) throws IOException {
     String path = Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
     Outcome outcome =
         query.start(new Launch("query", null, null, new QueryOutput.Parquet(path), _ -> {}));
@@ -85,7 +89,9 @@ public final class Statements {
       return (Outcome.Rows) outcome;
     }
     JobStatus job = client.await(started.job().id());
-    if (job.state() != JobState.SUCCEEDED) {
+    if (PreparedSql.isTriedAgain(job, tries)) {
+      return query(query, tries + 1);
+    } else if (job.state() != JobState.SUCCEEDED) {
       throw new StatementFailedException(job);
     }
     Manifest result = client.newest(path);

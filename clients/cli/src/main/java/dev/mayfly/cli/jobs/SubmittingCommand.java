@@ -163,6 +163,9 @@ public abstract class SubmittingCommand extends FollowingCommand {
     // Nothing of it is kept for a key to return.
     Submission unkeyed = withOptions(plain).retrying(false).withKey(null);
     JobStatus job = await(client, client.submit(unkeyed, reserved::set).id());
+    for (int tries = 1; PreparedSql.isTriedAgain(job, tries); tries++) {
+      job = await(client, client.submit(unkeyed, reserved::set).id());
+    }
     Runtime.getRuntime().removeShutdownHook(cancel);
     return job.state() == JobState.SUCCEEDED || conclude(job);
   }
@@ -183,6 +186,13 @@ public abstract class SubmittingCommand extends FollowingCommand {
     }
     if (!detach) {
       JobStatus ended = await(client, job.id());
+      // A plain key that is repeated returns its job, whatever became of that.
+      for (int tries = 1;
+          (retry || !job.repeat()) && PreparedSql.isTriedAgain(ended, tries);
+          tries++) {
+        job = submitOrAbandon(client, withOptions(plain).retrying(key != null));
+        ended = await(client, job.id());
+      }
       return conclude(job.repeat() ? ended.asRepeat() : ended);
     }
     report(job, List.of(job.id()));

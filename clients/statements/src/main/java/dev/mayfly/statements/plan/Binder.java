@@ -75,7 +75,10 @@ final class Binder {
             .toList();
     names =
         new ResolvedNames(
-            wanted.isEmpty() ? List.of() : catalog.list(CatalogRequest.named(wanted)));
+            wanted.isEmpty()
+                ? List.of()
+                : catalog.list(
+                    CatalogRequest.selecting(wanted, isBlind() ? List.of() : entryNames(tables))));
     return names;
   }
 
@@ -105,7 +108,13 @@ final class Binder {
   }
 
   List<Read> reads() {
-    return List.copyOf(reads.values());
+    return isBlind() ? List.of() : List.copyOf(reads.values());
+  }
+
+  /** Emptying a table shows none of its rows, so it takes no right to read them. */
+  private boolean isBlind() {
+    return script.statement() instanceof Statement.Truncate
+        || (script.statement() instanceof Statement.Delete delete && delete.where() == null);
   }
 
   private Map<TableReference, Plan> rowsOf(ParsedQuery query) throws IOException {

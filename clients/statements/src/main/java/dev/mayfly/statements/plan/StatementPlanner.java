@@ -83,12 +83,7 @@ public final class StatementPlanner {
       throws IOException {
     Draft draft = Located.at(change.target().place(), () -> draft(change));
     TaskGraph graph = draft.graph();
-    // Emptying a table shows none of its rows, so it takes no right to read them.
-    boolean blind =
-        change instanceof Statement.Truncate
-            || (change instanceof Statement.Delete delete && delete.where() == null);
-    Transaction transaction =
-        new Transaction(blind ? List.of() : binder.reads(), draft.writes(), key);
+    Transaction transaction = new Transaction(binder.reads(), draft.writes(), key);
     return graph == null
         ? PlannedTransaction.ofDefinitions(transaction, draft.uploads())
         : new PlannedTransaction(graph, transaction, draft.uploads());

@@ -95,16 +95,11 @@ final class NameReader {
     return columns;
   }
 
-  /** Reads {@code [USER | ROLE] name}. Users' names keep their letter case. */
+  /** Reads {@code [USER | ROLE] name}, in lower case, so that a REVOKE finds its GRANT. */
   String user() {
-    if (tokens.peek(1).isName() && tokens.skip("ROLE")) {
-      return role().name().table();
-    } else if (tokens.peek(1).isName()) {
+    if (tokens.peek(1).isName() && !tokens.skip("ROLE")) {
       tokens.skip("USER");
     }
-    if (tokens.peek().value().isEmpty()) {
-      throw tokens.expected("a user's name");
-    }
-    return tokens.name("a user's name");
+    return identifier("a user's name").name();
   }
 }

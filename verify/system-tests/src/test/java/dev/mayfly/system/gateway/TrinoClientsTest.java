@@ -242,6 +242,13 @@ class TrinoClientsTest {
         "INSERT INTO sales.pay SELECT * FROM sales.pay",
         "CREATE VIEW bo.peek AS SELECT * FROM sales.pay");
 
+    // Not even a plan is made, whose stages would show which files' bounds hold a value.
+    List<String> earlier = cluster.client().api().jobs().stream().map(JobStatus::id).toList();
+    bo.isDenied(
+        "INSERT INTO sales.pay SELECT * FROM sales.pay WHERE id = 1",
+        "SELECT * FROM sales.pay FOR VERSION AS OF 5");
+    assertThat(cluster.client().api().jobs())
+        .allMatch(job -> earlier.contains(job.id()) || job.submittedAt() == 0);
     ana.run("REVOKE INSERT ON sales.pay FROM bo", "GRANT SELECT ON sales.pay TO bo");
     assertThat(bo.query("SELECT count(*) FROM sales.pay")).containsExactly("2");
     bo.isDenied(
@@ -309,7 +316,7 @@ class TrinoClientsTest {
     bo.run("CREATE TABLE books.days (n integer)");
 
     assertThat(cy.run("INSERT INTO books.days VALUES 1")).isOne();
-    admin.run("REVOKE finance FROM cy");
+    admin.run("REVOKE finance FROM Cy");
     cy.isDenied("SELECT * FROM books.days", "GRANT finance TO cy", "CREATE ROLE ana");
   }
 

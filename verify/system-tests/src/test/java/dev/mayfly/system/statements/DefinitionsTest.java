@@ -3,6 +3,10 @@ package dev.mayfly.system.statements;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.sql.script.TableName;
+import dev.mayfly.statements.Statements;
+import dev.mayfly.statements.catalog.SystemTable;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
@@ -135,6 +139,23 @@ class DefinitionsTest {
     sql.assertRefused("DELETE FROM v", "is a view");
     sql.run("ALTER TABLE t ADD COLUMN secret VARCHAR");
     sql.assertRefused("SELECT * FROM v", "viewed.v is stale");
+  }
+
+  @Test
+  void aQueryWhoseTableIsReplacedAsItIsPlannedIsPlannedAgain() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "swapped");
+    sql.run("CREATE VIEW v AS SELECT 1 AS n");
+    // Its rows are made after the query's names have been resolved.
+    SystemTable.Source rival =
+        _ -> {
+          sql.withKey("swap").run("CREATE OR REPLACE VIEW v AS SELECT 2 AS n");
+          return Stream.of(Row.of(0));
+        };
+    SystemTable hook =
+        new SystemTable(TableName.of("test", "hook"), Schema.parse("z INTEGER"), "", "", rival);
+    Analyst reader = new Analyst(new Statements(cluster.client(), List.of(hook)), sql.session());
+
+    assertThat(reader.rows("SELECT n FROM v, test.hook")).containsExactly("2");
   }
 
   @Test

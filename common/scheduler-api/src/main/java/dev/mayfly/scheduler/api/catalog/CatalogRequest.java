@@ -7,22 +7,32 @@ import java.util.List;
  *
  * @param names entries that are wanted. Each comes with its schema, and a view with all that it
  *     reads, through any number of views
+ * @param selected those whose rows are to be read. The request is refused unless the caller may
+ *     read them, since a plan and its errors already tell of the data
  * @param contentsOf schemas whose entries are all wanted
  * @param schemas whether every schema and role is wanted
  * @param everything whether every entry is wanted
  */
 public record CatalogRequest(
-    List<EntryName> names, List<String> contentsOf, boolean schemas, boolean everything) {
+    List<EntryName> names,
+    List<EntryName> selected,
+    List<String> contentsOf,
+    boolean schemas,
+    boolean everything) {
   public static final CatalogRequest SCHEMAS =
-      new CatalogRequest(List.of(), List.of(), true, false);
+      new CatalogRequest(List.of(), List.of(), List.of(), true, false);
   public static final CatalogRequest EVERYTHING =
-      new CatalogRequest(List.of(), List.of(), true, true);
+      new CatalogRequest(List.of(), List.of(), List.of(), true, true);
 
   public static CatalogRequest named(List<EntryName> names) {
-    return new CatalogRequest(names, List.of(), false, false);
+    return selecting(names, List.of());
+  }
+
+  public static CatalogRequest selecting(List<EntryName> names, List<EntryName> selected) {
+    return new CatalogRequest(names, selected, List.of(), false, false);
   }
 
   public static CatalogRequest inSchema(String schema) {
-    return new CatalogRequest(List.of(), List.of(schema), false, false);
+    return new CatalogRequest(List.of(), List.of(), List.of(schema), false, false);
   }
 }

@@ -6,6 +6,8 @@ import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.rights.Rights;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
@@ -47,11 +49,17 @@ public record CatalogView(Entries entries) implements Rights.Catalog {
     CatalogView view = new CatalogView(catalog.served());
     Rights rights = view.rightsOf(caller);
     long sequence = catalog.lastServed().getSequence();
+    List<Read> reads =
+        request.selected().stream()
+            .flatMap(name -> Stream.ofNullable(view.byName(name)))
+            .map(Read::of)
+            .toList();
     Optional<String> denial =
         request.names().stream()
             .flatMap(name -> Stream.ofNullable(view.byName(name)))
             .flatMap(entry -> rights.denialToName(entry).stream())
-            .findFirst();
+            .findFirst()
+            .or(() -> rights.denial(Transaction.reading(reads)));
     if (denial.isPresent()) {
       return new Answer(new CatalogListing(sequence, List.of()), denial);
     }

@@ -18,6 +18,8 @@ record CatalogRoutes(Driver driver, ReplicatedLog log) {
     CatalogRequest request = call.json(CatalogRequest.class);
     SubmittedTransactions.list(request.names(), "names", Transaction.MOST_READS)
         .forEach(SubmittedTransactions::checkName);
+    SubmittedTransactions.list(request.selected(), "selected", Transaction.MOST_READS)
+        .forEach(SubmittedTransactions::checkName);
     var _ = SubmittedTransactions.list(request.contentsOf(), "contentsOf", Transaction.MOST_READS);
     Call.confirmLead(log);
     CatalogView.Answer answer =
