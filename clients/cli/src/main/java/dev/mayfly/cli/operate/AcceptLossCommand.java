@@ -6,6 +6,7 @@ import dev.mayfly.client.RefusedException;
 import dev.mayfly.scheduler.api.Refusal;
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code mayfly accept-loss}. */
 @Command(
@@ -14,6 +15,12 @@ import picocli.CommandLine.Command;
       "Unfinished jobs fail, and nothing that is published is deleted."
     })
 public final class AcceptLossCommand extends Subcommand {
+  @Option(
+      names = "--give-up-commits",
+      description =
+          "Also give up commits of tables that the bucket has, but that follow a missing object.")
+  private boolean giveUpCommits;
+
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
@@ -26,7 +33,7 @@ public final class AcceptLossCommand extends Subcommand {
           throw e;
         }
       }
-      client.api().acceptLoss();
+      client.api().acceptLoss(giveUpCommits);
       terminal().print("the loss is accepted; the cluster goes on with what it has now");
       return true;
     }

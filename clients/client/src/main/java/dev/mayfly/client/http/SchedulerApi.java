@@ -245,9 +245,18 @@ public final class SchedulerApi implements LeaderChecks {
    * administrators.
    */
   public void acceptLoss() throws IOException {
+    acceptLoss(false);
+  }
+
+  /**
+   * The same. Unless told to give them up, it is refused if commits that the bucket has would be
+   * lost.
+   */
+  public void acceptLoss(boolean giveUpCommits) throws IOException {
+    String route = "/v1/accept-loss" + (giveUpCommits ? "?giveUpCommits=true" : "");
     while (true) {
       try {
-        var _ = leader.call(Request.write("POST", "/v1/accept-loss", Map.of()));
+        var _ = leader.call(Request.write("POST", route, Map.of()));
         return;
       } catch (RefusedException e) {
         // With a pause, it could miss that this acceptance has failed, and begin one on another

@@ -124,7 +124,13 @@ public sealed interface Event {
       /** Write a marker, so that the loss of what the bucket holds now would be noticed. */
       MARK,
       /** Give up what is lost. */
-      ACCEPT_LOSS
+      ACCEPT_LOSS,
+      /** The same, and give up the commits of the catalog that follow a missing object too. */
+      GIVE_UP_COMMITS;
+
+      public boolean accepts() {
+        return this == ACCEPT_LOSS || this == GIVE_UP_COMMITS;
+      }
     }
   }
 

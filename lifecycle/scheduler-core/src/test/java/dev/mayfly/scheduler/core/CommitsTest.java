@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.ReadSpec;
@@ -164,6 +165,25 @@ class CommitsTest {
     assertThat(rig.request(number -> new Event.AskKey(number, BO, key)))
         .extracting("status.repeat")
         .isNull();
+  }
+
+  @Test
+  void aMissingCopyCostsNoLaterCommitUnlessTheOperatorSaysSo() {
+    commit(keyed("u"));
+    String copy =
+        CatalogObjects.copyKey(CommitId.newBuilder().setSequence(1).setJob(first).build());
+    rig.objects.remove(copy);
+    rig.markers.clear();
+
+    assertThat(
+            refusalOf(rig.request(number -> new Event.Vouch(number, Event.Vouch.Kind.ACCEPT_LOSS)))
+                .message())
+        .contains(copy, "--give-up-commits");
+    rig.objects.add(copy);
+    rig.request(number -> new Event.Vouch(number, Event.Vouch.Kind.ACCEPT_LOSS));
+
+    assertThat(rig.core.loss()).isEmpty();
+    assertThat(served()).containsExactly("t", "u");
   }
 
   @Test

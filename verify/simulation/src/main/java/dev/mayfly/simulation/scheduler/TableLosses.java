@@ -105,12 +105,15 @@ public final class TableLosses implements Bucket.Watcher {
       world.runUntil(world.nowMs() + world.between(0, 1500));
       restart(leader.core.snapshot());
     }
+    boolean asked =
+        !whole
+            && !leader.isVouchedFor(Kind.ACCEPT_LOSS)
+            && leader.isVouchedFor(Kind.GIVE_UP_COMMITS);
     accept();
     Catalog catalog = leader.core.state().catalog();
     int kept = (int) catalog.eras().getFirst().getLast();
     Invariant.DURABLE_JOBS.require(
-        !whole || kept == copies,
-        () -> "of %s whole commits, %s were kept".formatted(copies, kept));
+        asked == (kept < copies), () -> "of %s copies, %s were kept".formatted(copies, kept));
     world.reachIf(kept > logged.lastSealed().getSequence(), Branch.CATALOG_REBUILT);
     world.reachIf(kept < logged.lastServed().getSequence(), Branch.COMMITS_GIVEN_UP);
     for (CatalogRecord entry : catalog.served().all()) {
@@ -160,7 +163,7 @@ public final class TableLosses implements Bucket.Watcher {
       var key = new CommitKey(name, "usual");
       Effect reply =
           leader.answerTo(
-              request -> new Event.AskKey(request, new Event.Caller("ana", false), key));
+              request -> new Event.AskKey(request, new Event.Caller("root", true), key));
       Optional<String> repeated =
           reply instanceof Effect.KeyAnswer answer
               ? Optional.ofNullable(answer.status().repeat()).map(CommitStatus::job)

@@ -203,7 +203,7 @@ final class Janitor {
     deleteUnder(
         job,
         beginTurn(job),
-        job.stages().isEmpty() && job.state() != JobState.SUCCEEDED
+        job.stages().isEmpty() && job.state() != JobState.SUCCEEDED && !job.hasOwnCommit()
             ? Layout.jobFolder(job.id())
             : Layout.logFolder(job.id()),
         keys -> keys,

@@ -102,7 +102,11 @@ final class VouchRoutes {
               + " the loss");
     }
     LOG.warn("{} accepts any loss of the log's or the bucket's history", call.caller().analyst());
-    if (await(driver.vouch(Kind.ACCEPT_LOSS), ACCEPTANCE_WAIT).isEmpty()) {
+    Kind kind =
+        "true".equals(call.exchange().query("giveUpCommits"))
+            ? Kind.GIVE_UP_COMMITS
+            : Kind.ACCEPT_LOSS;
+    if (await(driver.vouch(kind), ACCEPTANCE_WAIT).isEmpty()) {
       String problem = await(driver.query(SchedulerCore::cluster)).storageProblem();
       throw problem == null
           ? new RefusedException(

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the catalog from the copies on one disk, as a step of accepting a loss. Each copy names
@@ -47,7 +48,6 @@ final class CatalogRecovery {
   private final LeaderContext context;
   private final Vouching vouching;
   private final DiskWitness witness;
-  private final Catalog logged;
 
   /** The jobs about which the log wants to know. */
   private final Set<String> jobs = new HashSet<>();
@@ -58,44 +58,59 @@ final class CatalogRecovery {
   /** The predecessor of each copy from which a chain leads back to the empty catalog. */
   private final Map<CommitId, CommitId> links = new HashMap<>();
 
+  private @Nullable CommitId lastRead;
   private final WholePrefix prefix = new WholePrefix();
+  private List<CommitId> copies = List.of();
+
+  /** The copy that the latest break in a chain lacks. */
+  private @Nullable CommitId missing;
+
   private CommitId tip = CommitId.getDefaultInstance();
 
   CatalogRecovery(LeaderContext context, Vouching vouching, DiskWitness witness) {
     this.context = context;
     this.vouching = vouching;
     this.witness = witness;
-    logged = context.state.catalog();
+
     context.state.jobs().stream()
         .filter(Job::changesCatalog)
         .forEach(job -> Collections.addAll(jobs, job.id(), job.commit().getId().getJob()));
   }
 
-  void start(Runnable then) {
+  /** Reads the copies and checks their objects. It changes nothing. */
+  void survey(Runnable then) {
     witness.run(
         new Effect.ListKeys(CatalogObjects.COPIES),
         listed -> {
-          List<CommitId> copies =
+          copies =
               ((Event.Listed) listed)
                   .keys().stream()
                       .sorted()
                       .flatMap(key -> CatalogObjects.commitAt(key).stream())
                       .toList();
-          long highest =
-              Math.max(
-                  logged.lastSealed().getSequence(),
-                  copies.isEmpty() ? 0 : copies.getLast().getSequence());
+
           inOrder(
               copies,
               this::read,
               this::link,
-              () ->
-                  inOrder(
-                      chainTo(tip),
-                      this::check,
-                      (_, checked) -> prefix.add(checked),
-                      () -> close(highest, then)));
+              () -> inOrder(chainTo(tip), this::check, (_, checked) -> prefix.add(checked), then));
         });
+  }
+
+  /** What an operator must know, if the disk has copies above the prefix. */
+  Optional<String> cost() {
+    long later =
+        copies.stream().filter(copy -> copy.getSequence() > prefix.last().getSequence()).count();
+    String object =
+        prefix
+            .firstLost()
+            .or(() -> Optional.ofNullable(missing).map(CatalogObjects::copyKey))
+            .orElse("a copy of a commit");
+    return later == 0
+        ? Optional.empty()
+        : Optional.of(
+            "nothing was changed: %s is missing or damaged, so the catalog would lose its last %s commits, though the bucket has them. Put that object back, or give them up for good with 'mayfly accept-loss --give-up-commits'"
+                .formatted(object, later));
   }
 
   /** Asks for a few at a time, and passes on the answers in order. */
@@ -150,6 +165,11 @@ final class CatalogRecovery {
               links.put(commit, previous);
               tip = commit;
             });
+    if (!links.containsKey(commit)) {
+      CommitId needed = copy.map(CatalogCommit::getPrevious).orElse(commit);
+      missing = needed.equals(lastRead) ? missing : needed;
+    }
+    lastRead = commit;
   }
 
   private List<CommitId> chainTo(CommitId last) {
@@ -177,7 +197,12 @@ final class CatalogRecovery {
   }
 
   /** The bucket is told first, so that no later try can keep a commit that the log has given up. */
-  private void close(long highest, Runnable then) {
+  void close(Runnable then) {
+    Catalog logged = context.state.catalog();
+    long highest =
+        Math.max(
+            logged.lastSealed().getSequence(),
+            copies.isEmpty() ? 0 : copies.getLast().getSequence());
     // Two disks that were mended apart should not have eras of one number.
     long era = highest + context.random.nextLong(GAP, 2 * GAP);
     CommitId id =

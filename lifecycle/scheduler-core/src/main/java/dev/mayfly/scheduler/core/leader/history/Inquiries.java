@@ -6,6 +6,9 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Answers those who ask whether the cluster is current, and the operator who accepts a loss. */
 public final class Inquiries {
@@ -25,6 +28,12 @@ public final class Inquiries {
   private long acceptanceAskedAtMs;
   private int waiting;
 
+  /** Whether the latest request to accept a loss allows that. */
+  private boolean givesUpCommits;
+
+  /** Why the acceptance that is being answered changed nothing, if it says. */
+  private @Nullable String declined;
+
   public Inquiries(LeaderContext context, Vouching vouching, LostManifests adoption) {
     this.context = context;
     this.vouching = vouching;
@@ -40,7 +49,8 @@ public final class Inquiries {
       return;
     }
     waiting++;
-    if (request.kind() == Event.Vouch.Kind.ACCEPT_LOSS) {
+    if (request.kind().accepts()) {
+      givesUpCommits = request.kind() == Event.Vouch.Kind.GIVE_UP_COMMITS;
       acceptanceAskedAtMs = context.nowMs();
     }
     vouching.look(() -> looked(request.kind(), () -> answer(number)));
@@ -48,7 +58,7 @@ public final class Inquiries {
 
   private void looked(Event.Vouch.Kind kind, Runnable answer) {
     boolean lost = vouching.loss() != null;
-    if (kind == Event.Vouch.Kind.ACCEPT_LOSS && lost) {
+    if (kind.accepts() && lost) {
       accept(answer);
     } else if (kind == Event.Vouch.Kind.MARK && !lost) {
       vouching.mark(answer);
@@ -72,7 +82,7 @@ public final class Inquiries {
         onOneDisk -> {
           boolean awaited = context.since(acceptanceAskedAtMs) < AWAITED_MS;
           if (awaited && onOneDisk) {
-            new Restoration(context, vouching, adoption, witness, ended).start();
+            restore(witness, ended);
           } else {
             witness.dismiss();
             if (awaited) {
@@ -84,10 +94,27 @@ public final class Inquiries {
         });
   }
 
+  /** One missing object can cost every later commit, so an operator must ask for that by name. */
+  private void restore(DiskWitness witness, Runnable ended) {
+    CatalogRecovery catalog = new CatalogRecovery(context, vouching, witness);
+    catalog.survey(
+        () -> {
+          Optional<String> cost = catalog.cost().filter(_ -> !givesUpCommits);
+          if (cost.isEmpty()) {
+            new Restoration(context, vouching, adoption, witness, catalog, ended).start();
+          } else {
+            declined = cost.get();
+            witness.dismiss();
+            ended.run();
+          }
+        });
+  }
+
   private void acceptanceEnded() {
     List<Runnable> answers = List.copyOf(awaitingAcceptance);
     awaitingAcceptance.clear();
     answers.forEach(Runnable::run);
+    declined = null;
   }
 
   private void answer(long request) {
@@ -96,6 +123,8 @@ public final class Inquiries {
     context.emit(
         loss == null
             ? new Effect.Vouched(request)
-            : new Effect.Refuse(request, new Refusal(Refusal.Reason.STALE, loss)));
+            : new Effect.Refuse(
+                request,
+                new Refusal(Refusal.Reason.STALE, Objects.requireNonNullElse(declined, loss))));
   }
 }

@@ -46,6 +46,7 @@ final class Restoration {
   private final Vouching vouching;
   private final LostManifests adoption;
   private final DiskWitness witness;
+  private final CatalogRecovery catalog;
   private final Runnable ended;
   private final Map<String, PathAtLoss> sites = new LinkedHashMap<>();
 
@@ -55,7 +56,9 @@ final class Restoration {
       Vouching vouching,
       LostManifests adoption,
       DiskWitness witness,
+      CatalogRecovery catalog,
       Runnable ended) {
+    this.catalog = catalog;
     this.context = context;
     this.vouching = vouching;
     this.adoption = adoption;
@@ -131,10 +134,7 @@ final class Restoration {
       // An acceptance that was cut short may have left a late manifest as the newest.
       site.newestWhole().ifPresent(key -> givenUp.remove(key.job()));
     }
-    Runnable accept =
-        () ->
-            new CatalogRecovery(context, vouching, witness)
-                .start(() -> vouching.acceptLoss(marker, () -> mend(givenUp)));
+    Runnable accept = () -> catalog.close(() -> vouching.acceptLoss(marker, () -> mend(givenUp)));
     // A result that is gone may be the only link between two that stand.
     recall(
         shelved.lost().stream()

@@ -10,10 +10,12 @@ import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.scheduler.core.state.catalog.GrantLists;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a chain of commits, and finds the last after which every entry has all its objects. So a
@@ -37,6 +39,7 @@ final class WholePrefix {
   private final List<CommitId> keyed = new ArrayList<>();
   private CommitId last = CommitId.getDefaultInstance();
   private boolean broken;
+  private @Nullable String firstLost;
 
   /** Takes the chain's next commit, or nothing if that can no longer be read. */
   void add(Optional<Checked> next) {
@@ -61,6 +64,9 @@ final class WholePrefix {
     if (damaged.isEmpty()) {
       doubtful.forEach(this::keep);
       doubtful.clear();
+      firstLost = null;
+    } else if (firstLost == null) {
+      firstLost = Collections.min(lost);
     }
   }
 
@@ -72,6 +78,11 @@ final class WholePrefix {
     if (!commit.getSummary().getKey().isEmpty()) {
       keyed.add(last);
     }
+  }
+
+  /** An object for want of which the prefix ends. */
+  Optional<String> firstLost() {
+    return Optional.ofNullable(firstLost);
   }
 
   /** The prefix's last commit. */
