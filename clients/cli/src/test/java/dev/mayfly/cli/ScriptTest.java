@@ -37,6 +37,25 @@ class ScriptTest {
     assertThat(run()).contains(BUILDS);
   }
 
+  /** The JVM would run the cache's classes in place of the JARs'. */
+  @Test
+  void aStartUpCacheIsUsedOnlyWithTheJarsThatItWasTrainedOn() throws Exception {
+    layOut();
+    program("bin/java", "echo \"$@\" >&2");
+    Path library = write(jar("cli").resolveSibling("lib/library.jar"), "");
+    write(jar("cli").resolveSibling("cache-0123456789abcdef.aot"), "");
+    assertThat(run()).as("with the cache of 0.4.0").doesNotContain("AOTCache");
+
+    Path cache = write(jar("cli").resolveSibling("cache-" + Installation.VERSION + "-f.aot"), "");
+    for (Path rebuilt : List.of(library, jar("cli"))) {
+      assertThat(run()).contains("-XX:AOTCache=" + cache);
+      FileTime before = Files.getLastModifiedTime(rebuilt);
+      Files.setLastModifiedTime(rebuilt, FileTime.from(Instant.now().plusSeconds(60)));
+      assertThat(run()).as("after a build of %s", rebuilt).doesNotContain("AOTCache");
+      Files.setLastModifiedTime(rebuilt, before);
+    }
+  }
+
   @Test
   void theCommandNeedsNoHome() throws Exception {
     String script = Installation.find().home().resolve("scripts/java-home").toString();

@@ -22,8 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * The JVM's ahead-of-time cache for a program, kept beside its JAR. The JVM silently ignores a
- * cache that is stale, so each is named after all that it depends on.
+ * The JVM's ahead-of-time cache for a program, kept beside its JAR. The JVM may run the classes of
+ * a stale cache, so each is named after all that it depends on.
  */
 public final class AotCache {
   /** A file lock keeps out other processes, but throws at a second thread of this one. */
@@ -58,7 +58,7 @@ public final class AotCache {
   }
 
   private static Path path(List<String> jvm, Path jar, String name) throws IOException {
-    return jar.resolveSibling(name + "-" + fingerprint(jvm, jar) + ".aot");
+    return jar.resolveSibling(name + "-" + Installation.VERSION + "-" + fingerprint(jvm, jar) + ".aot");
   }
 
   private static void train(List<String> jvm, Path jar, String name, String training, Path cache)
