@@ -58,7 +58,8 @@ public final class AotCache {
   }
 
   private static Path path(List<String> jvm, Path jar, String name) throws IOException {
-    return jar.resolveSibling(name + "-" + Installation.VERSION + "-" + fingerprint(jvm, jar) + ".aot");
+    return jar.resolveSibling(
+        name + "-" + Installation.VERSION + "-" + fingerprint(jvm, jar) + ".aot");
   }
 
   private static void train(List<String> jvm, Path jar, String name, String training, Path cache)

@@ -49,6 +49,21 @@ class PortTest {
   }
 
   @Test
+  void aMemberFromBeforeLevelsIsToldWhatToDo() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.start("a");
+      Member a = members.addresses.getFirst();
+      try (Socket socket = new Socket(a.host(), a.port())) {
+        Wire earlier = new Wire(socket);
+        // The greeting of 0.4.0: its version, and a nonce.
+        earlier.send(1, new byte[32]);
+        assertThatThrownBy(() -> earlier.receive(1024))
+            .hasMessageContaining("start all on one release");
+      }
+    }
+  }
+
+  @Test
   void membersTalkOverTlsAndCheckHostNames() throws Exception {
     try (Members members = new Members(root, "a", "b", "c")) {
       members.tls = selfSigned("ip:127.0.0.1");
