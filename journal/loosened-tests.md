@@ -211,3 +211,20 @@ It broke `LOSS_IS_NOTICED` at `e13b9c83`, and the simulator was changed to take 
 The seed was replayed at that commit. Two crashes that the storm had put off struck after the run, and `WrongDisk` was handed an empty snapshot, of 9 bytes where the current one had 952.
 Its leader rightly reported a lost log before the check took its stamp, and the check then demanded that the stamp change again. With the current snapshot and those two draws kept, the seed passes.
 So it was a flaw of the harness, and no check was loosened.
+
+## Changed for the upgrade and for nested types
+
+A model that wrote none of these changes judged them. A verdict rests on reading, unless it names a run.
+
+| Test | Verdict |
+|---|---|
+| `WireTest`: deleted | **Weaker:** the handshake took over its refusal, and had no test. `PortTest` now has one, which fails if the handshake's version is put back |
+| `EarlierJobsTest`: deleted | Mostly justified, since no job of an earlier release goes on any more, and `UpgradeTest` requires the refusal. **Weaker, and left so:** no test shows that 0.4.0 can't take an upgraded log for its own, or that a sealed but unpublished job declines the start |
+| `LastVersionTest` | **Weaker**, as the reading above says. The branch is dead, since a job that has not ended declines the upgrade |
+| `FindingsTest` | Justified. The deleted case replayed records of 0.2.0. Other cases cover the limit, and counting once through a failover |
+| `UpgradeTest` | Stricter on the whole: it adds 0.4.0, three members and a restart. Older releases are declined unchanged, and then give the same rows by way of 0.4.0. Their keys are retried with `keep`, and once each, which is weaker; the keys of 0.4.0 are retried twice with no option. For three members only the bucket is compared after a refusal |
+| `UpgradeCheckTest` | **Slightly weaker**, by design. Its reservation needed a later record, since one with none is now dropped and no longer stops the start. Such a job never ran, but its uploads stay |
+| `DriverTest` | As strict. One word of the message changed |
+| `RefusalTest` | As strict. Each changed line still requires a refusal, its place and its cause. What is no longer refused is now a feature with its own tests |
+| `DriftingFilesTest` | As strict. The old query was run, and is still refused, now for ordering a nested value as text. With the cast it reaches the check of letter case |
+| `OddParquetTest` | As strict. It requires the list's new type exactly |

@@ -49,3 +49,24 @@ random workflows of retried keys, and of its simulator. Each log was translated,
 
 `UpgradeTest` opens real folders of 0.4.0, among them three members of which one stopped in the middle of a job. It checks that each older
 release's folder is declined unchanged, and opens whole as 0.4.0 left it after the start that the message asks for.
+
+## A second check
+
+A model that wrote none of this compared the 24,797 logs again, and got the same counts.
+
+- **The hashes.** All 8,427 results that differ had no hash in 0.4.0, and have no listing after the translation. A retry finds
+  that their input is unknown before it looks at the hash. The hash matters only when a key is repeated without `--retry` after
+  its job has left the history. With it the job is returned, and without it the request is refused as a different one. Neither runs again.
+- **The refusals.** In 3,424 of the 5,077, the final snapshot of 0.4.0 opens, so the start that the message asks for is enough.
+  In the other 1,653 that snapshot is declined too, as it is for an unfinished job.
+
+It also made real folders, of one scheduler and of three, with users, appends, retried keys, a failure, a cancellation and a removal.
+
+| Trial | Outcome |
+|---|---|
+| A plain upgrade, and seven repeats of old keys | The same 13 jobs and the same downloads. No job ran again |
+| Schedulers killed during a job | Declined. 0.4.0 then finished the job, and the upgrade kept all 14 |
+| The log deleted, and the loss accepted | Declined, and opened with all 11 jobs after the start that the message asks for |
+| Of three, the first leader killed as it translated, twice; all three killed during it, and after it | The same jobs and downloads |
+
+A declined `up` left a single scheduler's log and bucket as they were. It does add `gateways` to `cluster.json`, which 0.4.0 ignores.

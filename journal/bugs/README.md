@@ -223,6 +223,7 @@ An entry may name more tests than this one.
 | [`await` gave up on a healthy cluster](k42-await-gives-up-on-a-healthy-cluster.md) | `WaitingCommandsTest.aLongPollIsNoOutage` |
 | [`sql` and `wait` failed at once if they started during a restart](k42-command-gives-up-at-once-while-schedulers-restart.md) | `WaitingCommandsTest.aQueryThatStartsWhileTheSchedulerIsDownWaitsForIt` |
 | [A changed input was reported as "tried repeatedly without progress"](k44-changed-input-is-called-no-progress.md) | `FailureOwnerTest.aChangedInputIsNotCalledALackOfProgress` |
+| [A stale start-up cache ran the command's old classes](stale-start-up-cache-runs-old-classes.md) | `ScriptTest.aStartUpCacheIsUsedOnlyWithTheJarsThatItWasTrainedOn` |
 | [A start-up cache from another kind of processor could crash a worker](k45-start-up-cache-from-another-processor.md) | `WorkerIT.theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles` |
 | [`up` started MinIO with a key whose name everyone knows](k5-minio-key-named-mayfly.md) | `MinioTest` |
 | [On MinIO, large output that could not be read was published](k7-large-damaged-output-is-published-on-minio.md) | `MinioContractTest.anObjectWithTooFewSoundShardsIsLostAndNoOutage` |
