@@ -191,8 +191,10 @@ final class Binder {
     } catch (SqlException e) {
       throw use.error(
           Code.INVALID_VIEW,
+          // The reader may see this view's text, but perhaps not that of the views in it.
           e.code() == Code.INVALID_VIEW
-              ? e.problem()
+              ? "In the view %s, line %d, column %d: This view is invalid; query it to see why"
+                  .formatted(view.name(), e.line(), e.column())
               : "In the view " + view.name() + ", " + e.getMessage());
     } finally {
       open.removeLast();

@@ -1,6 +1,7 @@
 package dev.mayfly.system.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
@@ -139,6 +140,10 @@ class DefinitionsTest {
     sql.assertRefused("DELETE FROM v", "is a view");
     sql.run("ALTER TABLE t ADD COLUMN secret VARCHAR");
     sql.assertRefused("SELECT * FROM v", "viewed.v is stale");
+    sql.run("DROP TABLE labels");
+    assertThatThrownBy(() -> other.rows("SELECT * FROM t"))
+        .hasMessageContaining("In the view viewer.t")
+        .hasMessageNotContaining("labels");
   }
 
   @Test
