@@ -96,6 +96,15 @@ class TrinoDialectTest {
           theirs.size() == ours.size()
               && IntStream.range(0, ours.size())
                   .allMatch(at -> same(theirs.get(at), ours.get(at), type.field(0)));
+      case ROW -> {
+        List<JsonNode> fields = List.copyOf(ours.values());
+        yield IntStream.range(0, theirs.size())
+            .allMatch(at -> same(theirs.get(at), fields.get(at), type.field(at)));
+      }
+      case MAP ->
+          theirs.size() == ours.size()
+              && theirs.propertyNames().stream()
+                  .allMatch(key -> ours.has(key) && same(theirs.get(key), ours.get(key), type.field(1)));
       case DECIMAL -> new BigDecimal(theirs.asString()).compareTo(ours.decimalValue()) == 0;
       // Trino's logarithms and powers may differ in their last bit from one processor to another.
       case DOUBLE -> Math.abs(bits(theirs) - bits(ours)) <= 1;
