@@ -34,6 +34,13 @@ Both seeds draw on the same pools of values, so they say nothing of values that 
 
 Two differences are left, in which Mayfly fails and Trino gives null: a bad length or unit beside a null argument, and a bad group beside a null text.
 
+## What other queries showed
+
+A model that wrote none of the rules then tried about 400 queries outside those pools. The worst differences were in clauses, which no list of names guards: `UNNEST` of several arrays gave no rows if one was null, since `zip` is null then, and the column of `USING` kept one side's type, so `y / 4` was 0 rather than 0.5.
+`array || NULL`, `10.`, `DECIMAL '10'`, the order of `array_intersect` and the type of `grouping` were corrected too.
+
+For `(a, b) IN (SELECT ...)`, Trino takes null members as equal in a select list and under `NOT`, but not in a plain filter. We refuse the first two rather than copy that.
+
 ## substr
 
 In 0.4.0, `substr(card, -4)` gave the whole number, as the standard's `substring(card FROM -4)` does. Trino, Spark and DuckDB all count from the end, and do so for `substring(card, -4)` too.

@@ -152,6 +152,26 @@ QUERIES = [
     f"WITH r AS (SELECT * FROM {ROWS}) SELECT count(*) FROM r a JOIN r b USING (d)",
     f"WITH r AS (SELECT * FROM {ROWS}) SELECT count(*) FROM r WHERE m > (SELECT avg(m) FROM r)",
     *(f"SELECT count(*) FROM {ROWS} WHERE d {compare} 1" for compare in POOLS["compare"]),
+    *(
+        f"SELECT {value} FROM {ROWS} ORDER BY i"
+        for value in (
+            *("ARRAY[1] || i", "concat(i, ARRAY[1])", "ARRAY[ARRAY[1]] || if(k = 1, ARRAY[i])"),
+            *("array_intersect(ARRAY[2, 1], sequence(1, k))", "i / 4.", "i / -4.", "i / -(4.)"),
+            *("DECIMAL '10' / i", "-DECIMAL '010' / i", "length('😀')\t+\r\n\t10. / i"),
+            *("ROW(i, s)", "zip(ARRAY[k, i], ARRAY[s])", "MAP(ARRAY['a', 'b'], ARRAY[i, m])"),
+            "transform_values(MAP(ARRAY[k], ARRAY[i]), (k, v) -> v / k)",
+        )
+    ),
+    *(
+        f"SELECT y / 4 FROM (VALUES {left}) a(y) {kind} JOIN (VALUES {right}) b(y) USING (y)"
+        " GROUP BY y ORDER BY y"
+        for kind in ("INNER", "LEFT", "RIGHT", "FULL")
+        for left, right in itertools.permutations(("2, 3", "2.0, 5.0"))
+    ),
+    "SELECT (SELECT y / 4) FROM (VALUES 2) a(y) JOIN (VALUES 2.0) b(y) USING (y) GROUP BY y",
+    f"SELECT grouping(k, s) FROM {ROWS} GROUP BY CUBE (k, s) ORDER BY 1",
+    f"SELECT b FROM {ROWS}, UNNEST(if(k = 1, ARRAY[s]), ARRAY[k, i]) u(a, b) ORDER BY b",
+    "SELECT a FROM (VALUES (ARRAY[1]), (ARRAY[]), (NULL)) t(a) ORDER BY a",
 ]
 
 

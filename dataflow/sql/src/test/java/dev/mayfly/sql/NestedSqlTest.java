@@ -65,6 +65,7 @@ final class NestedSqlTest {
           SELECT id, sku, n, i FROM t LEFT JOIN UNNEST(items) WITH ORDINALITY u (sku, n, i) ON TRUE => 1,a,10,2 1,b,2,1 2,,, 3,,,
           SELECT item.sku FROM t CROSS JOIN UNNEST(items) AS u (item) => a b
           SELECT u.* FROM t, UNNEST(attrs, ARRAY[7, 8, 9]) u (k, v, n) WHERE id = 1 => ,,9 x,1,7 y,2,8
+          SELECT b FROM UNNEST(CAST(NULL AS ARRAY(INTEGER)), ARRAY[7, 8]) u (a, b) => 7 8
           SELECT id, (SELECT sum(n) FROM UNNEST(items) u (s, n) WHERE n > id) FROM t => 1,12 2, 3,
           SELECT d FROM UNNEST(sequence(DATE '2027-01-31', DATE '2027-02-01')) u (d) => 2027-01-31 2027-02-01
           SELECT array_agg(device.os ORDER BY id DESC), array_agg(id) FILTER (WHERE id > 5) FROM t => [null,web,ios],

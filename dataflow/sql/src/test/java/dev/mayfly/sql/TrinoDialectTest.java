@@ -104,7 +104,8 @@ class TrinoDialectTest {
       case MAP ->
           theirs.size() == ours.size()
               && theirs.propertyNames().stream()
-                  .allMatch(key -> ours.has(key) && same(theirs.get(key), ours.get(key), type.field(1)));
+                  .allMatch(
+                      key -> ours.has(key) && same(theirs.get(key), ours.get(key), type.field(1)));
       case DECIMAL -> new BigDecimal(theirs.asString()).compareTo(ours.decimalValue()) == 0;
       // Trino's logarithms and powers may differ in their last bit from one processor to another.
       case DOUBLE -> Math.abs(bits(theirs) - bits(ours)) <= 1;
@@ -129,6 +130,16 @@ class TrinoDialectTest {
         "from_unixtime(0)",
         "CAST(1 AS REAL)",
         "median(1)",
+        "(1, 7) IN (SELECT 1, CAST(NULL AS INTEGER))",
+        "1 FROM (VALUES 1) t(k) WHERE (k, 7) NOT IN (SELECT 1, CAST(NULL AS INTEGER))",
+        "ARRAY[1, 7] <> ALL (SELECT ARRAY[1, NULL])",
+        "a FROM (VALUES (ROW(1))) t(a)",
+        "element_at(MAP(ARRAY[nan()], ARRAY[1]), nan())",
+        "CAST(ARRAY[TIMESTAMP '2020-01-01 00:00:00.1236'] AS ARRAY(TIMESTAMP))",
+        "hour(TIMESTAMP '2020-01-01 00:00:00+02:00')",
+        "TIMESTAMP '2020-01-01 00:00:00.1234567'",
+        "DATE '2020-01-31' + INTERVAL '24' HOUR",
+        "U&'\\+01F600'",
         "CAST(TIMESTAMP '2027-01-04 00:00:00' AS VARCHAR)",
         "1e0 IN (SELECT nan())"
       })

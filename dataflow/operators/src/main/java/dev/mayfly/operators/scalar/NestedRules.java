@@ -257,7 +257,7 @@ final class NestedRules {
                 .toList()));
   }
 
-  private static int levels(Type type) {
+  static int levels(Type type) {
     return type.kind() == Type.Kind.ARRAY ? 1 + levels(type.field(0)) : 0;
   }
 

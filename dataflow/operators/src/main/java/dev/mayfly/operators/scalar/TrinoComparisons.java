@@ -40,6 +40,7 @@ final class TrinoComparisons {
               2,
               in -> Scalars.apply("if", equal(in.get(0), in.get(1)), Coercion.NULL, in.get(0)));
       case "greatest", "least" -> new Rule(1, Rule.MANY, in -> extreme(name, Coercion.unify(in)));
+      case "in common type" -> new Rule(2, 2, in -> Coercion.unify(in).getFirst());
       case "if" ->
           new Rule(
               2,
@@ -102,10 +103,14 @@ final class TrinoComparisons {
       in.stream().filter(each -> each.type().isNested()).forEach(TrinoRules::requireNoDouble);
       best = Scalars.apply(name, in);
     }
+    return unlessAnyIsNull(in, best);
+  }
+
+  static Expr unlessAnyIsNull(List<Expr> in, Expr value) {
     Expr anyNull =
         Rule.byHalves(
             in.stream().<Expr>map(Expr.IsNull::new).toList(),
             (left, right) -> Scalars.apply("or", left, right));
-    return Scalars.apply("if", anyNull, new Expr.Literal(null, best.type()), best);
+    return Scalars.apply("if", anyNull, new Expr.Literal(null, value.type()), value);
   }
 }

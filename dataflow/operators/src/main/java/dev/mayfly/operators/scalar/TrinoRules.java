@@ -57,12 +57,9 @@ public final class TrinoRules {
           "hour",
           "minute",
           "second",
-          "+ interval",
           "array of",
           "row",
           "field of",
-          "[]",
-          "element_at",
           "cardinality",
           "slice",
           "flatten",
@@ -87,7 +84,6 @@ public final class TrinoRules {
           "array_max",
           "array_distinct",
           "array_sort",
-          "array_intersect",
           "array_except",
           "array_union",
           "arrays_overlap");
@@ -121,6 +117,7 @@ public final class TrinoRules {
     Rule rule = TrinoComparisons.find(name);
     rule = rule != null ? rule : TrinoNumbers.find(name);
     rule = rule != null ? rule : TrinoCasts.find(name);
+    rule = rule != null ? rule : TrinoNested.find(name);
     rule = rule != null ? rule : TrinoTexts.find(name);
     return rule != null ? rule : TrinoTimes.find(name);
   }

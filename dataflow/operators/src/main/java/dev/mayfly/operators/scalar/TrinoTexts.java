@@ -77,7 +77,7 @@ final class TrinoTexts {
 
   private static Expr concatenate(List<Expr> in) {
     return in.stream().anyMatch(each -> each.type().kind() == Type.Kind.ARRAY)
-        ? Scalars.apply("concat", in)
+        ? TrinoNested.concatenate(in)
         : Rule.byHalves(texts(in), (left, right) -> Scalars.apply("||", left, right));
   }
 

@@ -57,6 +57,7 @@ final class TrinoTimes {
       case "extract" -> Rule.binary(TrinoTimes::extract);
       case "date_trunc" ->
           Rule.binary((unit, time) -> keepingDates(unit, time, Scalars.apply(name, unit, time)));
+      case "+ interval" -> new Rule(3, 3, TrinoTimes::shift);
       case "date_add" -> new Rule(3, 3, TrinoTimes::add);
       case "date_diff" ->
           new Rule(
@@ -84,6 +85,13 @@ final class TrinoTimes {
       throw TrinoRules.unsupported("A unit below a second");
     }
     return keepingDates(in.get(0), in.get(2), Scalars.apply("date_add", in));
+  }
+
+  private static Expr shift(List<Expr> in) {
+    if (in.get(0).type().equals(DATE) && !TimeUnits.parse(Rule.word(in.get(2))).isWholeDays()) {
+      throw TrinoRules.unsupported("Adding a unit below a day to a DATE");
+    }
+    return Scalars.apply("+ interval", in);
   }
 
   private static Expr keepingDates(Expr unit, Expr time, Expr result) {

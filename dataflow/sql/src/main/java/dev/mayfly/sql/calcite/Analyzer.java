@@ -118,6 +118,7 @@ public final class Analyzer {
     this.parsed = parse(text.text());
     if (settings.dialect() == Dialect.TRINO) {
       TrinoSyntax.settle(parsed);
+      new TrinoLiterals(text.text()).settle(parsed);
     }
     this.references = StoredNames.rename(parsed, text, declared, settings);
   }
@@ -149,6 +150,7 @@ public final class Analyzer {
     SqlValidator validator =
         new Validator(
             names,
+            settings.dialect(),
             operators(),
             catalog,
             types,

@@ -1,5 +1,6 @@
 package dev.mayfly.sql.calcite;
 
+import dev.mayfly.sql.Dialect;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,7 +21,6 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
-import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ final class FromColumns {
 
   private record Prefix(List<String> tables, List<Column> columns) {}
 
-  private final SqlValidator validator;
+  private final Validator validator;
   private final RealNames realNames;
   private final Map<String, List<Column>> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<Column> columns;
@@ -61,7 +61,7 @@ final class FromColumns {
 
   /** Also rewrites the conditions of the joins. */
   FromColumns(
-      SqlValidator validator,
+      Validator validator,
       RealNames realNames,
       @Nullable SqlNode from,
       @Nullable FromColumns outer) {
@@ -249,14 +249,9 @@ final class FromColumns {
           ExpressionMask.apply("=", name, both(first, second, name.getParserPosition())));
       shared.add(
           switch (join.getJoinType()) {
-            case RIGHT -> second;
-            case FULL ->
-                new Column(
-                    first.name(),
-                    at ->
-                        new Opaque("coalesce", new Meaning.Merged(), at)
-                            .of(both(first, second, at)));
-            default -> first;
+            case RIGHT -> kept(second, first);
+            case FULL -> merged("coalesce", first, second);
+            default -> kept(first, second);
           });
     }
     if (join.isNatural() || !shared.isEmpty()) {
@@ -269,6 +264,17 @@ final class FromColumns {
     }
     shared.addAll(others);
     return shared;
+  }
+
+  /** In Trino, the column that stays has the common type of the two. */
+  private Column kept(Column column, Column other) {
+    return validator.dialect() == Dialect.TRINO ? merged("in common type", column, other) : column;
+  }
+
+  private static Column merged(String function, Column first, Column second) {
+    return new Column(
+        first.name(),
+        at -> new Opaque(function, new Meaning.Merged(function), at).of(both(first, second, at)));
   }
 
   private static List<SqlNode> both(Column first, Column second, SqlParserPos place) {

@@ -13,8 +13,8 @@ public sealed interface Meaning {
   /** A scalar operator or function. */
   record Call(String name) implements Meaning {}
 
-  /** The column that a FULL join makes of two with USING. It is their COALESCE. */
-  record Merged() implements Meaning {}
+  /** The column that USING makes of two, by a function of both. */
+  record Merged(String function) implements Meaning {}
 
   /** Its operand, which Calcite is told is BOOLEAN. */
   record Condition() implements Meaning {}

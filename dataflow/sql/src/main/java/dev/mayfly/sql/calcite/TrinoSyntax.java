@@ -22,6 +22,11 @@ final class TrinoSyntax {
           type.toString().matches("(?is).*\\b(REAL|FLOAT4?)\\b.*"),
           type,
           "REAL in Trino's dialect");
+      // Its precision, to which Trino would round, is already lost.
+      Refusals.refuseIf(
+          type.toString().matches("(?is).*\\bTIMESTAMP\\s*[,)>].*"),
+          type,
+          "In Trino's dialect, a cast to a nested type with a TIMESTAMP in it");
     } else if (node instanceof SqlCall call) {
       call.getOperandList().forEach(TrinoSyntax::settle);
       if (call instanceof SqlBasicCall cast
@@ -37,7 +42,21 @@ final class TrinoSyntax {
           && trim.operand(1).getParserPosition().equals(trim.getParserPosition())) {
         // No characters were named, and Calcite has filled in a space.
         trim.setOperator(new SqlSpecialOperator("trim white space", SqlKind.OTHER));
+      } else if (call.getKind() == SqlKind.VALUES) {
+        call.getOperandList().forEach(TrinoSyntax::markLoneValue);
       }
+    }
+  }
+
+  /** Trino spreads a lone value into columns if it is a row, which only its type can tell. */
+  private static void markLoneValue(SqlNode node) {
+    if (node instanceof SqlCall row
+        && row.operandCount() == 1
+        && row.operand(0) instanceof SqlCall value) {
+      row.setOperand(
+          0,
+          new SqlSpecialOperator("lone value", SqlKind.OTHER)
+              .createCall(value.getParserPosition(), value));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.sql.calcite;
 
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.QueryText;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,15 +45,22 @@ final class Validator extends SqlValidatorImpl {
   private final Deque<FromColumns> open = new ArrayDeque<>();
 
   private final RealNames realNames;
+  private final Dialect dialect;
 
   Validator(
       RealNames realNames,
+      Dialect dialect,
       SqlOperatorTable operators,
       SqlValidatorCatalogReader catalog,
       RelDataTypeFactory types,
       Config config) {
     super(operators, catalog, types, config);
     this.realNames = realNames;
+    this.dialect = dialect;
+  }
+
+  Dialect dialect() {
+    return dialect;
   }
 
   private FromColumns input(SqlSelect select) {

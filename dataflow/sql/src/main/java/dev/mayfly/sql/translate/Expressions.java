@@ -197,10 +197,20 @@ final class Expressions {
               if (compared.isEmpty()) {
                 subqueries.keepIfExists(plan, wanted);
               } else {
-                subqueries.keepIfIn(compared, plan, wanted);
+                subqueries.keepIfIn(wanted ? compared : flat(compared), plan, wanted);
               }
               return true;
             });
+  }
+
+  /** Trino takes null members as equal in IN over a subquery, unless it only filters. */
+  private List<Expr> flat(List<Expr> compared) {
+    if (dialect == Dialect.TRINO
+        && (compared.size() > 1 || compared.getFirst().type().isNested())) {
+      throw TrinoRules.unsupported(
+          "Except as a plain IN that filters, looking for a row, an array or a map in a subquery");
+    }
+    return compared;
   }
 
   /** Hands over the operands that are compared with a subquery, and its plan. */
@@ -359,7 +369,7 @@ final class Expressions {
       case Meaning.Lambda _ ->
           throw Refusals.at(operator.place(), "A lambda in this place is not supported");
       case Meaning.Members _ -> throw new IllegalStateException("Only a join has members");
-      case Meaning.Merged() -> located("coalesce", call);
+      case Meaning.Merged(String function) -> located(function, call);
       case Meaning.Call(String name) -> located(name, call);
       case Meaning.Window window ->
           Refusals.locating(
@@ -376,7 +386,7 @@ final class Expressions {
                     case EXISTS -> subqueries.exists(plan);
                     case ANY ->
                         subquery.comparison() == Expr.Comparison.EQUAL
-                            ? subqueries.in(compared, plan)
+                            ? subqueries.in(flat(compared), plan)
                             : subqueries.any(subquery.comparison(), compared.getFirst(), plan);
                   });
     };

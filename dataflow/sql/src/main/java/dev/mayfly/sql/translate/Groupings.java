@@ -57,7 +57,7 @@ final class Groupings {
     for (AggregateCall call : node.getAggCallList()) {
       outputs.add(
           isGrouping(call)
-              ? grouping(call, keyColumns, several)
+              ? grouping(call, keyColumns, several, dialect)
               : calls
                   .get(next)
                   .finish()
@@ -72,7 +72,7 @@ final class Groupings {
 
   /** One bit for each argument, which is set if the row's group has no such key. */
   private static Expr grouping(
-      AggregateCall call, List<Integer> keyColumns, @Nullable GroupingSets sets) {
+      AggregateCall call, List<Integer> keyColumns, @Nullable GroupingSets sets, Dialect dialect) {
     Expr bits = Exprs.literal(0L);
     for (int column : call.getArgList()) {
       if (!keyColumns.contains(column)) {
@@ -85,7 +85,9 @@ final class Groupings {
               Scalars.apply("*", bits, Exprs.literal(2)),
               Exprs.cast(new Expr.Not(isKey), Type.INTEGER));
     }
-    return bits;
+    return dialect == Dialect.TRINO && call.getArgList().size() < Integer.SIZE
+        ? Exprs.cast(bits, Type.INTEGER)
+        : bits;
   }
 
   private static Aggregates.Call aggregate(

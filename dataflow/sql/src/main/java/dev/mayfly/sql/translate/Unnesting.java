@@ -22,7 +22,10 @@ record Unnesting(int count, boolean numbered, int named, boolean keepsEmpty) {
   Plan of(Plan input) {
     List<Expr> given = Relations.columns(input);
     List<Expr> arrays = given.stream().limit(count).map(Unnesting::asArray).toList();
-    Expr array = count == 1 ? arrays.getFirst() : Scalars.apply("zip", arrays);
+    Expr array =
+        count == 1
+            ? arrays.getFirst()
+            : Scalars.apply("zip", arrays.stream().map(Unnesting::orEmpty).toList());
     Plan unnested =
         new Plan.Unnest(
             Relations.project(
@@ -43,6 +46,11 @@ record Unnesting(int count, boolean numbered, int named, boolean keepsEmpty) {
     List<Expr> outputs = Relations.concat(columns.subList(1, columns.size() - 1), made);
     return Relations.project(
         unnested, numbered ? Relations.concat(outputs, List.of(columns.getLast())) : outputs);
+  }
+
+  /** A null array must not take the rows of those beside it. */
+  private static Expr orEmpty(Expr array) {
+    return Scalars.apply("coalesce", array, new Expr.Literal(List.of(), array.type()));
   }
 
   private static Expr asArray(Expr value) {
