@@ -33,6 +33,8 @@ import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The edges of a commit of the catalog that the simulator does not reach. */
 class CommitsTest {
@@ -104,8 +106,9 @@ class CommitsTest {
     assertThat(rig.status(commit(keyed("v"))).failure().message()).contains("not known whether");
   }
 
-  @Test
-  void aQueryWhoseRightIsRevokedWhileItRunsPublishesNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueryWhoseRightIsRevokedWhileItRunsPublishesNothing(boolean dropped) {
     commit(TransactionSpec.newBuilder().addWrites(onTable(Action.GRANT)));
     TransactionSpec.Builder reads =
         TransactionSpec.newBuilder().addReads(ReadSpec.newBuilder().setId(first + "-1"));
@@ -118,6 +121,9 @@ class CommitsTest {
                 stage(1)));
     ScriptedWorker worker = rig.dial();
     commit(TransactionSpec.newBuilder().addWrites(onTable(Action.REVOKE)));
+    if (dropped) {
+      commit(TransactionSpec.newBuilder().addWrites(onTable(Action.DROP)));
+    }
 
     worker.finish();
 

@@ -73,6 +73,9 @@ public final class Transactions {
     this.proceed = job -> context.serve(job, () -> proceed.accept(job));
     keys = new SpentKeys(context, chores);
     copies = new Copies(context, chores, vouching);
+    if (catalog().rightsChanged() > catalog().lastServed().getSequence()) {
+      judgeRunningJobs();
+    }
     copies.advance();
   }
 
@@ -243,9 +246,28 @@ public final class Transactions {
     copies.advance();
   }
 
+  /**
+   * Once an entry is dropped, nothing shows that a right on it was revoked first. So the jobs that
+   * a commit takes a right from fail before that commit is served.
+   */
+  private void judgeRunningJobs() {
+    for (Job job : context.state.activeJobs()) {
+      if (job.state() == JobState.RUNNING) {
+        context.serve(
+            job,
+            () -> {
+              var _ = rejectIfDenied(job);
+            });
+      }
+    }
+  }
+
   private void sealDecided(Job job, SealCommit seal) {
     BooleanSupplier unbroken = sealing.remove(job);
     if (job.state() == JobState.PUBLISHING) {
+      if (catalog().rightsChanged() == job.commit().getId().getSequence()) {
+        judgeRunningJobs();
+      }
       turns.leave(job).forEach(proceed);
     }
     if (!job.readyToSeal() || job.epoch() != seal.getEpoch()) {
