@@ -121,7 +121,8 @@ public final class PreparedSql {
   private StatementPlanner planner(StoreCatalog storage) {
     return new StatementPlanner(
         script,
-        new CatalogReader(client.api().catalog()::read, storage, client.bucket(), system),
+        new CatalogReader(
+            client.api().catalog()::read, storage, client.bucket(), system, client.api()::me),
         storage::columns);
   }
 

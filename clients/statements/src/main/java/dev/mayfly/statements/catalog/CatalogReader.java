@@ -2,8 +2,10 @@ package dev.mayfly.statements.catalog;
 
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
@@ -36,12 +38,19 @@ public final class CatalogReader {
   private final StoreCatalog storage;
   private final String bucket;
   private final SystemTables system;
+  private final Parallel.Call<SignedIn> user;
   private final Map<CatalogRequest, List<CatalogEntry>> listings = new HashMap<>();
 
   /** A write finds its conflicts from the reads of the very same object. */
   private final Map<Read, Table> tables = new ConcurrentHashMap<>();
 
-  public CatalogReader(Entries entries, StoreCatalog storage, String bucket, SystemTables system) {
+  public CatalogReader(
+      Entries entries,
+      StoreCatalog storage,
+      String bucket,
+      SystemTables system,
+      Parallel.Call<SignedIn> user) {
+    this.user = user;
     this.entries = entries;
     this.storage = storage;
     this.bucket = bucket;
@@ -54,6 +63,12 @@ public final class CatalogReader {
 
   public StoreCatalog storage() {
     return storage;
+  }
+
+  /** Whether the user is an administrator, or owns an entry under their own name. */
+  public boolean isOwn(CatalogEntry entry) throws IOException {
+    SignedIn me = user.run();
+    return me.admin() || me.name().equalsIgnoreCase(entry.owner());
   }
 
   public SystemTables system() {

@@ -191,11 +191,9 @@ final class Binder {
     } catch (SqlException e) {
       throw use.error(
           Code.INVALID_VIEW,
-          // The reader may see this view's text, but perhaps not that of the views in it.
-          e.code() == Code.INVALID_VIEW
-              ? "In the view %s, line %d, column %d: This view is invalid; query it to see why"
-                  .formatted(view.name(), e.line(), e.column())
-              : "In the view " + view.name() + ", " + e.getMessage());
+          catalog.isOwn(view)
+              ? "In the view " + view.name() + ", " + e.getMessage()
+              : "The view " + view.name() + " is no longer valid; ask its owner");
     } finally {
       open.removeLast();
     }

@@ -307,6 +307,20 @@ class TrinoClientsTest {
   }
 
   @Test
+  void onlyItsOwnerLearnsWhyAViewIsInvalid() throws Exception {
+    ana.run(
+        "CREATE TABLE sales.layoffs (n integer)",
+        "CREATE VIEW sales.plans AS SELECT n FROM sales.layoffs",
+        "GRANT SELECT ON sales.plans TO cy",
+        "DROP TABLE sales.layoffs");
+
+    assertThat(ana.failureOf("SELECT * FROM sales.plans").getMessage()).contains("layoffs");
+    assertThat(cy.failureOf("SELECT * FROM sales.plans").getMessage())
+        .contains("ask its owner")
+        .doesNotContain("layoffs");
+  }
+
+  @Test
   void aTeamOwnsASchemaThroughARole() throws Exception {
     admin.run(
         "CREATE ROLE finance",

@@ -143,7 +143,7 @@ class DefinitionsTest {
     sql.run("DROP TABLE labels");
     assertThatThrownBy(() -> other.rows("SELECT * FROM t"))
         .hasMessageContaining("In the view viewer.t")
-        .hasMessageNotContaining("labels");
+        .hasMessageContaining("labels");
   }
 
   @Test
