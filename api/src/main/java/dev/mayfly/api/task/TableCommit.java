@@ -52,6 +52,22 @@ public interface TableCommit extends Serializable {
    * @param head a segment of this task, or the base's head if nothing changes
    * @param added the keys of all the job's other segments, from any stage, that the table now
    *     needs. Every segment that no table names is deleted when the job ends
+   * @param cached like {@code added}, but the table is whole even if storage loses them
+   * @param releaseLists from {@link ReleaseLists#finish}, or empty if it releases nothing
    */
-  record NewHead(StoredObject head, List<String> added) {}
+  record NewHead(
+      StoredObject head, List<String> added, List<String> cached, List<String> releaseLists) {
+    public NewHead(StoredObject head, List<String> added) {
+      this(head, added, List.of(), List.of());
+    }
+
+    public NewHead caching(List<String> keys) {
+      return new NewHead(head, added, keys, releaseLists);
+    }
+
+    /** Releases what the lists name, and all the table's earlier heads. The head must be new. */
+    public NewHead releasing(List<String> lists) {
+      return new NewHead(head, added, cached, lists);
+    }
+  }
 }

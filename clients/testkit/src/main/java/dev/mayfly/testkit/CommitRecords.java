@@ -32,7 +32,9 @@ final class CommitRecords {
                 table ->
                     new TableCommit.NewHead(
                         Objects.requireNonNull(segments.get(table.getHead())),
-                        table.getAddedList()))
+                        table.getAddedList(),
+                        table.getCachedList(),
+                        table.getReleaseListsList()))
             .toList(),
         staged.getRows());
   }

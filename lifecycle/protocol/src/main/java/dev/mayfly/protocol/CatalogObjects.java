@@ -8,6 +8,7 @@ import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogObject;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
+import dev.mayfly.proto.EntryObjects;
 import dev.mayfly.proto.ObjectRef;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -16,6 +17,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The keys and the bytes of what the bucket holds of the catalog: copies of commits, and marks of
@@ -79,9 +81,12 @@ public final class CatalogObjects {
   }
 
   public static List<ObjectRef> addedBy(CatalogCommit commit) {
-    return commit.getAddedList().stream()
-        .flatMap(added -> added.getObjectsList().stream())
-        .toList();
+    return commit.getAddedList().stream().flatMap(CatalogObjects::allOf).toList();
+  }
+
+  public static Stream<ObjectRef> allOf(EntryObjects added) {
+    return Stream.of(added.getObjectsList(), added.getCachedList(), added.getReleaseListsList())
+        .flatMap(List::stream);
   }
 
   /** Reads a mark, unless it is damaged or is another key's. */

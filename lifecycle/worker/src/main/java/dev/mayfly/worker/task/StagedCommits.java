@@ -43,7 +43,13 @@ final class StagedCommits {
                   .formatted(heads.size(), tables.size()));
         }
         for (int i = 0; i < heads.size(); i++) {
-          tables.get(i).setHead(heads.get(i).head().key()).addAllAdded(heads.get(i).added());
+          TableCommit.NewHead head = heads.get(i);
+          tables
+              .get(i)
+              .setHead(head.head().key())
+              .addAllAdded(head.added())
+              .addAllCached(head.cached())
+              .addAllReleaseLists(head.releaseLists());
         }
         staged.setRows(rows);
       }

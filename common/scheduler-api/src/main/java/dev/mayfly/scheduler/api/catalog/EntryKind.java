@@ -6,5 +6,11 @@ public enum EntryKind {
   TABLE,
   VIEW,
   EXTERNAL,
-  ROLE
+  ROLE,
+  MATERIALIZED_VIEW;
+
+  /** Whether its head is the metadata of an Iceberg table. */
+  public boolean hasRows() {
+    return this == TABLE || this == MATERIALIZED_VIEW;
+  }
 }

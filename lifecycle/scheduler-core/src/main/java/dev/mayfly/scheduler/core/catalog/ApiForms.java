@@ -155,6 +155,7 @@ public final class ApiForms {
       case VIEW -> WriteSpec.Kind.VIEW;
       case EXTERNAL -> WriteSpec.Kind.EXTERNAL;
       case ROLE -> WriteSpec.Kind.ROLE;
+      case MATERIALIZED_VIEW -> WriteSpec.Kind.MATERIALIZED_VIEW;
     };
   }
 

@@ -111,7 +111,10 @@ public final class Rights {
   /** A view reads with its owner's rights, so nobody else may put a query under that name. */
   private Optional<String> denialToSpeakFor(@Nullable EntryKind kind, @Nullable String owner) {
     return unless(
-        kind != EntryKind.VIEW || owner == null || user.admin() || user.actsAs(owner),
+        (kind != EntryKind.VIEW && kind != EntryKind.MATERIALIZED_VIEW)
+            || owner == null
+            || user.admin()
+            || user.actsAs(owner),
         "can't define a view that reads with the rights of " + owner);
   }
 

@@ -13,10 +13,13 @@ import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Kind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +40,7 @@ public final class Draft {
   private final Map<NameSpec, Optional<CatalogRecord>> names = new HashMap<>();
 
   private final Map<String, CatalogRecord> changed = new LinkedHashMap<>();
+  private final Set<String> given = new HashSet<>();
   private final CatalogCommit.Builder commit = CatalogCommit.newBuilder();
   private final CommitSummary.Builder summary = CommitSummary.newBuilder();
 
@@ -171,13 +175,13 @@ public final class Draft {
 
   private void giveHead(CatalogRecord.Builder entry, WriteSpec write) throws Obstacle {
     ObjectRef before = entry.getHead();
-    Set<ObjectRef> added = new LinkedHashSet<>();
+    EntryObjects.Builder added = EntryObjects.newBuilder().setId(entry.getId());
     if (write.hasHead()) {
-      added.add(entry.setHead(proposal.uploadOf(write)).getHead());
+      added.addObjects(entry.setHead(proposal.uploadOf(write)).getHead());
     }
     if (write.getStaged()) {
       require(
-          entry.getKind() == Kind.TABLE,
+          entry.getKind() == Kind.TABLE || entry.getKind() == Kind.MATERIALIZED_VIEW,
           Obstacle.Kind.INVALID,
           spell(entry.getName()) + " is not a table");
       if (proposal.staged() != null) {
@@ -192,13 +196,13 @@ public final class Draft {
         entry,
         write.hasRolledBackTo() ? Math.min(write.getRolledBackTo(), version) : version,
         version + 1);
-    commit.addAdded(EntryObjects.newBuilder().setId(entry.getId()).addAllObjects(added));
+    commit.addAdded(added);
     if (write.getStaged()) {
       summary.addWritten(ReadSpec.newBuilder().setId(entry.getId()).setVersion(entry.getVersion()));
     }
   }
 
-  private void takeStaged(CatalogRecord.Builder entry, Set<ObjectRef> added) throws Obstacle {
+  private void takeStaged(CatalogRecord.Builder entry, EntryObjects.Builder added) throws Obstacle {
     require(
         stagedTables.hasNext(),
         Obstacle.Kind.INVALID,
@@ -212,12 +216,36 @@ public final class Draft {
         table.getBaseVersion() == entry.getVersion(),
         Obstacle.Kind.MOVED,
         spell(entry.getName()) + " has moved");
-    if (!entry.hasHead() || !table.getHead().equals(entry.getHead().getKey())) {
-      added.add(entry.setHead(segment(table.getHead())).getHead());
+    boolean newHead = !entry.hasHead() || !table.getHead().equals(entry.getHead().getKey());
+    require(
+        newHead || table.getReleaseListsCount() == 0,
+        Obstacle.Kind.INVALID,
+        spell(entry.getName()) + " can release objects only with a new head");
+    Set<String> seen = new HashSet<>();
+    if (newHead) {
+      entry.setHead(segment(table.getHead()));
+      added.addAllObjects(unseen(List.of(table.getHead()), seen));
     }
-    for (String key : table.getAddedList()) {
-      added.add(segment(key));
+    added
+        .addAllReleaseLists(unseen(table.getReleaseListsList(), seen))
+        .addAllObjects(unseen(table.getAddedList(), seen))
+        .addAllCached(unseen(table.getCachedList(), seen));
+    // Dropping one table would delete it under the other.
+    require(
+        Collections.disjoint(given, seen),
+        Obstacle.Kind.INVALID,
+        "the commit stage gave one object to two tables");
+    given.addAll(seen);
+  }
+
+  private List<ObjectRef> unseen(List<String> keys, Set<String> seen) throws Obstacle {
+    List<ObjectRef> objects = new ArrayList<>();
+    for (String key : keys) {
+      if (seen.add(key)) {
+        objects.add(segment(key));
+      }
     }
+    return objects;
   }
 
   /** Any other object may be dead already. */

@@ -59,7 +59,13 @@ public record Proposal(
         Stream.ofNullable(staged)
             .flatMap(result -> result.getTablesList().stream())
             .flatMap(
-                table -> Stream.concat(Stream.of(table.getHead()), table.getAddedList().stream()))
+                table ->
+                    Stream.of(
+                        List.of(table.getHead()),
+                        table.getAddedList(),
+                        table.getCachedList(),
+                        table.getReleaseListsList()))
+            .flatMap(List::stream)
             .flatMap(key -> Stream.ofNullable(segments.get(key)));
     return Stream.concat(uploads(), written).distinct().toList();
   }
