@@ -8,6 +8,7 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.scalar.SessionTime;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
@@ -22,6 +23,7 @@ import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +35,10 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that has been read, with its session. Each use of it looks at the catalog anew. */
+/**
+ * A statement that has been read, with its session. Each use of it looks at the catalog anew, but
+ * its clock stays at the time when it was read.
+ */
 public final class PreparedSql {
   /** Each conflict means that a rival has committed, so this many racing writers all succeed. */
   public static final int MOST_TRIES = 10;
@@ -43,6 +48,7 @@ public final class PreparedSql {
   private final String sql;
   private final Session session;
   private final Script script;
+  private final Instant now;
 
   /** Stays with a job until it has ended. */
   @FunctionalInterface
@@ -60,6 +66,7 @@ public final class PreparedSql {
     this.system = system;
     this.sql = sql;
     this.session = session;
+    this.now = session.clock().instant();
     this.script = Script.read(sql, session.sql());
     if (!session.trusted()) {
       refuseLocations();
@@ -103,7 +110,8 @@ public final class PreparedSql {
   private Plan rows() throws IOException {
     return client
         .catalog()
-        .inOneState(storage -> planner(storage).rows().findFirst().orElseThrow());
+        .inOneState(
+            storage -> planning(storage, planner -> planner.rows().findFirst().orElseThrow()));
   }
 
   /**
@@ -114,8 +122,18 @@ public final class PreparedSql {
   public PlannedTransaction plan(StoreCatalog storage, Function<Plan, Output> write)
       throws IOException {
     return script.statement() instanceof Statement.Change change
-        ? planner(storage).change(change, commitKey())
-        : planner(storage).query(write);
+        ? planning(storage, planner -> planner.change(change, commitKey()))
+        : planning(storage, planner -> planner.query(write));
+  }
+
+  private interface Step<T> {
+    T with(StatementPlanner planner) throws IOException;
+  }
+
+  /** Plans under the statement's clock and zone. */
+  private <T> T planning(StoreCatalog storage, Step<T> step) throws IOException {
+    return new SessionTime(now, session.sql().timeZone(), storage::willReadClock)
+        .during(() -> step.with(planner(storage)));
   }
 
   private StatementPlanner planner(StoreCatalog storage) {
@@ -192,7 +210,8 @@ public final class PreparedSql {
       String name, UnaryOperator<Submission> keyed, Consumer<String> reserved) throws IOException {
     Submission.Transacting planning =
         storage -> {
-          PlannedTransaction planned = planner(storage).change(change(), commitKey());
+          PlannedTransaction planned =
+              planning(storage, planner -> planner.change(change(), commitKey()));
           if (planned.transaction().writes().isEmpty() && session.key() == null) {
             throw new NothingToCommit();
           }

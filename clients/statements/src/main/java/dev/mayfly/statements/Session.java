@@ -2,6 +2,8 @@ package dev.mayfly.statements;
 
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.sql.script.SqlSettings;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,13 +12,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key under which a change commits at most once, whoever sends it. A query ignores it
  * @param trusted whether the SQL may name locations in storage
+ * @param clock is read once for each statement, for {@code current_date} and {@code now()}
  */
-public record Session(SqlSettings sql, @Nullable String key, JobLimits limits, boolean trusted) {
+public record Session(
+    SqlSettings sql, @Nullable String key, JobLimits limits, boolean trusted, InstantSource clock) {
   public static final Session DEFAULT =
       new Session(SqlSettings.DEFAULT, null, JobLimits.DEFAULTS, true);
 
+  public Session(SqlSettings sql, @Nullable String key, JobLimits limits, boolean trusted) {
+    this(sql, key, limits, trusted, InstantSource.system());
+  }
+
+  /** Stops the clock at a time. */
+  public Session at(Instant time) {
+    return new Session(sql, key, limits, trusted, InstantSource.fixed(time));
+  }
+
   public Session withSql(SqlSettings settings) {
-    return new Session(settings, key, limits, trusted);
+    return new Session(settings, key, limits, trusted, clock);
   }
 
   public Session inSchema(@Nullable String schema) {
@@ -28,10 +41,10 @@ public record Session(SqlSettings sql, @Nullable String key, JobLimits limits, b
   }
 
   public Session withKey(@Nullable String commitKey) {
-    return new Session(sql, commitKey, limits, trusted);
+    return new Session(sql, commitKey, limits, trusted, clock);
   }
 
   public Session limitedTo(JobLimits newLimits) {
-    return new Session(sql, key, newLimits, trusted);
+    return new Session(sql, key, newLimits, trusted, clock);
   }
 }

@@ -1,6 +1,7 @@
 package dev.mayfly.sql;
 
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.scalar.SessionTime;
 import dev.mayfly.sql.calcite.Analyzer;
 import dev.mayfly.sql.calcite.Refusals;
 import dev.mayfly.sql.script.QueryText;
@@ -20,6 +21,7 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 /** A query that has been parsed, and waits to be told what its tables are. It is planned once. */
 public final class ParsedQuery {
   private final QueryText text;
+  private final SessionTime time;
   private final Analyzer analyzer;
 
   /**
@@ -30,7 +32,8 @@ public final class ParsedQuery {
    */
   public ParsedQuery(QueryText text, Set<String> declared, SqlSettings settings) {
     this.text = text;
-    this.analyzer = refusing(text, () -> new Analyzer(text, declared, settings));
+    this.time = SessionTime.boundOrNew(settings.timeZone());
+    this.analyzer = refusing(() -> new Analyzer(text, declared, settings));
   }
 
   /** Its uses of the catalog's tables and views. */
@@ -46,17 +49,17 @@ public final class ParsedQuery {
    * @throws SqlException if it is wrong or unsupported, also as a plan is taken
    */
   public Stream<Plan> plans(Map<String, Plan> declared, Map<TableReference, Plan> stored) {
-    Analyzer.Analysis query = refusing(text, () -> analyzer.analyze(declared, stored));
+    Analyzer.Analysis query = refusing(() -> analyzer.analyze(declared, stored));
     return Stream.iterate(
             Optional.of(Allowance.full()),
             Optional::isPresent,
             last -> last.flatMap(Allowance::smaller))
-        .map(each -> refusing(text, () -> Translator.translate(query, each.orElseThrow())));
+        .map(each -> refusing(() -> Translator.translate(query, each.orElseThrow())));
   }
 
-  private static <T> T refusing(QueryText text, Supplier<T> step) {
+  private <T> T refusing(Supplier<T> step) {
     try {
-      return Refusals.locating(SqlParserPos.ZERO, "", step);
+      return time.during(() -> Refusals.locating(SqlParserPos.ZERO, "", step));
     } catch (SqlException e) {
       throw text.inFile(e);
     } catch (StackOverflowError e) {

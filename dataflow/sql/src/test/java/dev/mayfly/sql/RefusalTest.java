@@ -69,7 +69,7 @@ final class RefusalTest {
     SELECT ^regexp_extract(s, '(a)', 2) FROM t => has no group 2
     SELECT ^regexp_replace(s, 'a', 'b', 'x') FROM t => not all g, i or s
     SELECT ^random() => RANDOM is not supported
-    SELECT ^current_date => CURRENT_DATE is not supported
+    SELECT ^current_time => CURRENT_TIME is not supported
     SELECT ^grouping(n) FROM t GROUP BY ROLLUP (k) => only keys
     SELECT 1 FROM t GROUP BY ^CUBE (k, n, d, f, s, b, day, at_time, k + 1) => more than 256 sets
     WITH RECURSIVE ^r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE

@@ -20,6 +20,8 @@ import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import java.io.IOException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -71,6 +73,13 @@ public final class SqlCommand extends SubmittingCommand {
       paramLabel = "SCHEMA",
       description = "That of the stored tables whose names have none.")
   private @Nullable String schema;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description =
+          "The session's zone, such as Europe/Oslo, for current_date and now() (default: UTC).")
+  private ZoneId timeZone = ZoneOffset.UTC;
 
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
@@ -172,6 +181,9 @@ public final class SqlCommand extends SubmittingCommand {
     if (settings().dialect() != Dialect.MAYFLY) {
       source.add("dialect " + settings().dialect());
     }
+    if (!settings().timeZone().equals(ZoneOffset.UTC)) {
+      source.add("zone " + settings().timeZone());
+    }
     if (schema != null) {
       source.add("schema " + settings().schema());
     }
@@ -182,7 +194,14 @@ public final class SqlCommand extends SubmittingCommand {
 
   private PlannedTransaction plan(Request request, StoreCatalog catalog) throws IOException {
     try {
-      return request.sql().plan(catalog, plan -> output(plan, request));
+      PlannedTransaction planned = request.sql().plan(catalog, plan -> output(plan, request));
+      if (key() != null && publishes() && !catalog.clockReadings().isEmpty()) {
+        terminal()
+            .note(
+                "the clock is one of this query's inputs (%s), so a later try of its key finds it changed; pass the time with --param to keep it"
+                    .formatted(String.join(", ", catalog.clockReadings())));
+      }
+      return planned;
     } catch (SqlException e) {
       // A table that has gone is a missing input, so a retry is told if its key has succeeded.
       if (e.code() == SqlException.Code.TABLE_NOT_FOUND
@@ -200,6 +219,7 @@ public final class SqlCommand extends SubmittingCommand {
     }
     return SqlSettings.DEFAULT
         .inSchema(schema)
+        .inTimeZone(timeZone)
         .withParameters(parameters)
         .inDialect(Dialect.valueOf(dialect.toUpperCase(Locale.ROOT)));
   }

@@ -196,6 +196,18 @@ public final class StoreCatalog implements Catalog {
     filesRead.foundInCatalog(description.toString());
   }
 
+  /** Notes a value that the plan takes from the clock, such as the day. */
+  public void willReadClock(String reading) {
+    filesRead.foundOnClock(reading);
+  }
+
+  /**
+   * What the plan has taken from the clock. It is empty if the plan does not depend on the time.
+   */
+  public List<String> clockReadings() {
+    return filesRead.clockReadings();
+  }
+
   @Override
   public void willScan(String location, Predicate<InputFile> inFolder) {
     outputsRead.scanned(location, inFolder);

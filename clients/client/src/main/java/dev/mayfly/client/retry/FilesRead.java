@@ -32,8 +32,10 @@ public final class FilesRead {
 
   private final Queue<Found> found = new ConcurrentLinkedQueue<>();
 
-  /** What the plan took from the catalog of tables. */
+  /** What the plan took from the catalog of tables, and from the clock. */
   private final NavigableSet<String> entries = new ConcurrentSkipListSet<>();
+
+  private final NavigableSet<String> clock = new ConcurrentSkipListSet<>();
 
   private record Found(String location, List<InputFile> files) {}
 
@@ -41,6 +43,7 @@ public final class FilesRead {
     locations.clear();
     found.clear();
     entries.clear();
+    clock.clear();
   }
 
   /** Notes the files of a location. */
@@ -55,6 +58,16 @@ public final class FilesRead {
   /** Notes an answer of the catalog, such as the version that a name stands for. */
   public void foundInCatalog(String answer) {
     entries.add(hash(Stream.of(answer)));
+  }
+
+  /** Notes a value that was taken from the clock, which is an input like any other. */
+  public void foundOnClock(String reading) {
+    clock.add(reading);
+    entries.add(hash(Stream.of(reading)));
+  }
+
+  public List<String> clockReadings() {
+    return List.copyOf(clock);
   }
 
   private static String entry(InputFile file) {

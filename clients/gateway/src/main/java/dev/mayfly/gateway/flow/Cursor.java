@@ -15,10 +15,12 @@ public sealed interface Cursor {
   /**
    * It may or may not have a job yet.
    *
+   * @param clock the time of {@code now()} in every round
    * @param statement null if it is too long for a URI, and so is in the bucket
    * @param round one more than the conflicts that it has met
    */
-  record Planning(String id, long receivedAt, @Nullable ClientStatement statement, int round)
+  record Planning(
+      String id, long clock, long receivedAt, @Nullable ClientStatement statement, int round)
       implements Cursor {
     String submitKey() {
       return "statement-" + id + "#" + round;
@@ -30,7 +32,7 @@ public sealed interface Cursor {
 
     /** Every gateway makes the same next round, from the job that met the conflict. */
     Planning after(JobStatus conflicted) {
-      return new Planning(id, conflicted.endedAt(), statement, round + 1);
+      return new Planning(id, clock, conflicted.endedAt(), statement, round + 1);
     }
   }
 

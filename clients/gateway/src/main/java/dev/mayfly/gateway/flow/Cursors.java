@@ -48,7 +48,8 @@ public final class Cursors {
     if (!inline) {
       store.put(GatewayKeys.STATEMENTS + id, encrypt(GatewayKeys.STATEMENTS + id, json));
     }
-    return new Cursor.Planning(id, System.currentTimeMillis(), inline ? statement : null, 1);
+    long now = System.currentTimeMillis();
+    return new Cursor.Planning(id, now, now, inline ? statement : null, 1);
   }
 
   ClientStatement statementOf(Cursor.Planning cursor) throws IOException {

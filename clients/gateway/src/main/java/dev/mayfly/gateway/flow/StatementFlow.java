@@ -70,6 +70,7 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
                     cursors.statementOf(cursor),
                     cursor.submitKey(),
                     cursor.receivedAt(),
+                    cursor.clock(),
                     cursor.output()));
     if (answer.isEmpty()) {
       return Optional.of(cursor);

@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.api.SignedIn;
  *
  * @param submitKey the same at every gateway, so that the try starts at most one job
  * @param receivedAt when the statement was first sent
+ * @param clock the time of {@code now()}
  * @param output where a query publishes its rows
  */
 public record PlanRequest(
@@ -16,6 +17,7 @@ public record PlanRequest(
     ClientStatement statement,
     String submitKey,
     long receivedAt,
+    long clock,
     String output) {
   /** Leaves out the token. */
   @Override

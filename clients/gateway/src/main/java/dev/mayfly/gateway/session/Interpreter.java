@@ -30,6 +30,7 @@ import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -124,7 +125,8 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     SqlSettings settings =
         SqlSettings.DEFAULT.inDialect(Dialect.TRINO).inSchema(isSystem ? null : statement.schema());
     return SessionProperties.apply(
-        properties, new Session(settings, null, JobLimits.DEFAULTS, request.user().trusted()));
+            properties, new Session(settings, null, JobLimits.DEFAULTS, request.user().trusted()))
+        .at(Instant.ofEpochMilli(request.clock()));
   }
 
   private static String jobName(String sql) {

@@ -63,7 +63,7 @@ final class TimeRules {
       case "dayofmonth" -> Rule.ofEngine("day");
       case "dayofweek" -> Rule.ofEngine("dow");
       case "dayofyear" -> Rule.ofEngine("doy");
-      default -> null;
+      default -> ClockRules.find(name);
     };
   }
 

@@ -67,7 +67,7 @@ final class TrinoTimes {
               (time, format) ->
                   Scalars.apply("strftime", TrinoCasts.inMilliseconds(time), format(format)));
       case "date_parse" -> Rule.binary(TrinoTimes::parse);
-      default -> null;
+      default -> ClockRules.find(name);
     };
   }
 

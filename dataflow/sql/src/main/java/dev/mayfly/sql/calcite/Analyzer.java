@@ -137,7 +137,7 @@ public final class Analyzer {
     references.forEach(
         (name, table) -> tables.put(name, Objects.requireNonNull(stored.get(table))));
     RealNames names = new RealNames(tables.values(), parsed);
-    SqlNode query = new QueryMask(names).query(parsed);
+    SqlNode query = new QueryMask(names, new ClockWords(names, settings.dialect())).query(parsed);
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     tables.forEach((name, rows) -> schema.add(name, new Table(rows)));

@@ -36,6 +36,7 @@ final class ExpressionMask {
   private static final int NESTED_OPERANDS = 64;
 
   private final UnaryOperator<SqlNode> queries;
+  private final ClockWords clocks;
   private final TableNames tables = new TableNames();
   private final AggregateMask aggregates = new AggregateMask(this);
   private final NestedMask nested = new NestedMask(this);
@@ -43,8 +44,9 @@ final class ExpressionMask {
   /** Calcite compares names in any letter case, so a constant is named by a number. */
   private final Map<Expr, Integer> constants = new HashMap<>();
 
-  ExpressionMask(UnaryOperator<SqlNode> queries) {
+  ExpressionMask(UnaryOperator<SqlNode> queries, ClockWords clocks) {
     this.queries = queries;
+    this.clocks = clocks;
   }
 
   AggregateMask aggregates() {
@@ -66,6 +68,8 @@ final class ExpressionMask {
         "",
         () ->
             switch (node) {
+              case SqlIdentifier name when clocks.isClock(name) ->
+                  apply(lower(name.getSimple()), name, List.of());
               case SqlIdentifier name -> nested.name(name);
               case SqlLiteral literal -> constant(Literals.value(literal), node);
               case SqlDataTypeSpec type ->

@@ -68,7 +68,9 @@ final class NestedMask {
   /** Gives an item of a select list the name of the field that it is, if it is one. */
   static SqlNode namedAfterField(SqlNode item, SqlNode masked) {
     SqlNode last = item.getKind() == SqlKind.DOT ? ((SqlCall) item).operand(1) : item;
-    return last instanceof SqlIdentifier name && !(masked instanceof SqlIdentifier)
+    return last instanceof SqlIdentifier name
+            && !(masked instanceof SqlIdentifier)
+            && (item.getKind() == SqlKind.DOT || !name.isSimple())
         ? SqlValidatorUtil.addAlias(masked, name.names.getLast())
         : masked;
   }

@@ -32,7 +32,7 @@ final class QueryMask {
   /** Its place among the operands of a SELECT, which has no setter for it. */
   private static final int WINDOW_CLAUSE = 6;
 
-  private final ExpressionMask expressions = new ExpressionMask(this::query);
+  private final ExpressionMask expressions;
 
   /** What the expressions of a SELECT can name, those of its ORDER BY included. */
   private record Declared(List<SqlNode> windows, TableNames.Scope tables) {}
@@ -44,8 +44,9 @@ final class QueryMask {
 
   private final RealNames names;
 
-  QueryMask(RealNames names) {
+  QueryMask(RealNames names, ClockWords clocks) {
     this.names = names;
+    this.expressions = new ExpressionMask(this::query, clocks);
   }
 
   SqlNode query(SqlNode node) {

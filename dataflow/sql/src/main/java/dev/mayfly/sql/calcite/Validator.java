@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,8 +13,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
-import org.apache.calcite.runtime.CalciteContextException;
-import org.apache.calcite.runtime.Resources;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -26,7 +23,6 @@ import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
-import org.apache.calcite.sql.validate.SqlValidatorException;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
@@ -34,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Calcite's validator, corrected where it would take a name for another column than SQL does. */
 final class Validator extends SqlValidatorImpl {
-  private static final Set<String> CLOCKS =
-      Set.of("CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP", "LOCALTIME", "LOCALTIMESTAMP");
-
   private final IdentityHashMap<SqlSelect, FromColumns> inputs = new IdentityHashMap<>();
 
   private final IdentityHashMap<SqlSelect, Boolean> aggregating = new IdentityHashMap<>();
@@ -253,16 +246,5 @@ final class Validator extends SqlValidatorImpl {
                       key, part -> readsInput.test(part) ? input(select).resolve(part) : null)));
     }
     super.validateOrderList(select);
-  }
-
-  /** A clock's name may be a column's. If it is not, "not found" would mislead. */
-  @Override
-  public CalciteContextException newValidationError(
-      SqlNode node, Resources.ExInst<SqlValidatorException> problem) {
-    if (node instanceof SqlIdentifier name) {
-      String word = name.toString().toUpperCase(Locale.ROOT);
-      Refusals.refuseIf(CLOCKS.contains(word), name, word);
-    }
-    return super.newValidationError(node, problem);
   }
 }

@@ -1,0 +1,27 @@
+package dev.mayfly.sql.calcite;
+
+import dev.mayfly.operators.scalar.ClockRules;
+import dev.mayfly.operators.scalar.Scalars;
+import dev.mayfly.sql.Dialect;
+import java.util.Locale;
+import org.apache.calcite.sql.SqlIdentifier;
+
+/** Tells a clock, such as {@code current_date}, from a column that has its name. */
+record ClockWords(RealNames columns, Dialect dialect) {
+  boolean isClock(SqlIdentifier name) {
+    if (!name.isSimple() || !ClockRules.isBareWord(name.getSimple())) {
+      return false;
+    }
+    boolean isColumn = columns.has(name.getSimple());
+    // Trino tells them apart by quotes, which Calcite is given for both.
+    Refusals.refuseIf(
+        isColumn && dialect == Dialect.TRINO,
+        name,
+        "In Trino's dialect, " + name + " with no table, where a column has that name,");
+    Refusals.refuseIf(
+        !isColumn && !Scalars.exists(name.getSimple().toLowerCase(Locale.ROOT)),
+        name,
+        name.getSimple().toUpperCase(Locale.ROOT));
+    return !isColumn;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.mayfly.system.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.OnChange;
+import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A statement reads its clock once, and a key never passes one day off as another. */
+class ClockTest {
+  private static final Instant MONDAY = Instant.parse("2027-01-04T23:30:00.123456Z");
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static Analyst at(Analyst sql, Instant time, String zone) {
+    Session session = sql.session().at(time);
+    return new Analyst(
+        sql.statements(), session.withSql(session.sql().inTimeZone(ZoneId.of(zone))));
+  }
+
+  @Test
+  void aViewHasItsReadersClockAndZoneAndAKeyIsSpentForAllDays() throws IOException {
+    Analyst monday = at(Analyst.inNewSchema(cluster, "clock"), MONDAY, "UTC");
+    monday.run("CREATE VIEW today AS SELECT current_date AS day, localtimestamp AS t");
+    assertThat(
+            at(monday, MONDAY, "Europe/Oslo").rows("SELECT * FROM today WHERE t = localtimestamp"))
+        .containsExactly("2027-01-05 2027-01-05T00:30:00.123");
+    assertThat(monday.rows("SELECT current_date FROM (VALUES 7) t (current_date)"))
+        .containsExactly("7");
+
+    monday.run("CREATE TABLE days (day DATE)");
+    String insert = "INSERT INTO days SELECT day FROM today";
+    assertThat(monday.withKey("day").run(insert).repeat()).isFalse();
+    assertThat(at(monday, MONDAY.plusSeconds(3600), "UTC").withKey("day").run(insert).repeat())
+        .isTrue();
+    assertThat(monday.rows("SELECT * FROM days")).containsExactly("2027-01-04");
+  }
+
+  private static Submission retry(Instant time) throws IOException {
+    String text = "SELECT current_date AS day";
+    PreparedSql sql = new Statements(cluster.client()).prepare(text, Session.DEFAULT.at(time));
+    return Submission.transacting(
+            "day",
+            List.of(text),
+            storage -> sql.plan(storage, rows -> new Output(rows, "csv")),
+            "out/day")
+        .replacing(true)
+        .withKey("output")
+        .retrying(true);
+  }
+
+  @Test
+  void theRetryOfAnOutputFindsThatTheDayHasChanged() throws IOException {
+    String job = cluster.client().submit(retry(MONDAY)).id();
+    assertThat(cluster.client().await(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(cluster.client().submit(retry(MONDAY.plusSeconds(60))).id()).isEqualTo(job);
+
+    Submission tuesday = retry(MONDAY.plusSeconds(3600));
+    assertThatThrownBy(() -> cluster.client().submit(tuesday)).hasMessageContaining("--on-change");
+    assertThat(cluster.client().submit(tuesday.onChange(OnChange.KEEP)).id()).isEqualTo(job);
+  }
+}
