@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     #BLOCK_BYTES} of it, and of what is left. Empty for a user's own file.
  * @param folder the folder that users see it in. For a published file, that is the output's path.
  * @param written for a published file, what its manifest says of it
+ * @param amendments for a file of another engine's table, what that table says of its rows
  */
 public record InputFile(
     String key,
@@ -19,7 +20,8 @@ public record InputFile(
     String etag,
     List<Integer> checksums,
     String folder,
-    @Nullable Contents written)
+    @Nullable Contents written,
+    @Nullable Amendments amendments)
     implements Serializable {
   /** Fixed by the manifest's format. */
   public static final int BLOCK_BYTES = 1 << 20;
@@ -29,6 +31,11 @@ public record InputFile(
 
   public InputFile {
     checksums = List.copyOf(checksums);
+  }
+
+  /** A file whose rows are just those that it holds. */
+  public InputFile(String key, long size, String etag, List<Integer> checksums, String folder, @Nullable Contents written) {
+    this(key, size, etag, checksums, folder, written, null);
   }
 
   /** A file of which no manifest tells. */
@@ -44,6 +51,10 @@ public record InputFile(
   /** A user's own file. */
   public InputFile(String key, long size, String etag) {
     this(key, size, etag, List.of());
+  }
+
+  public InputFile amendedBy(@Nullable Amendments table) {
+    return new InputFile(key, size, etag, checksums, folder, written, table);
   }
 
   /** What to call it in a message. Users know a published file by its output's path. */

@@ -1,5 +1,8 @@
 package dev.mayfly.formats;
 
+import java.io.ObjectOutputStream;
+import java.io.ObjectInputStream;
+import dev.mayfly.api.task.Amendments;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Schema;
@@ -31,10 +34,14 @@ import org.jspecify.annotations.Nullable;
 record FileList(List<InputFile> files, Share share, int readers) {
   private static final int VERSION = 3;
 
+  /** The same, followed by each file's amendments. */
+  private static final int AMENDED_VERSION = 4;
+
   byte[] encode() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out = new DataOutputStream(bytes)) {
-      out.writeByte(VERSION);
+      boolean amended = files.stream().anyMatch(file -> file.amendments() != null);
+      out.writeByte(amended ? AMENDED_VERSION : VERSION);
       out.writeLong(share.from());
       out.writeLong(share.to());
       out.writeLong(share.reach());
@@ -59,10 +66,33 @@ record FileList(List<InputFile> files, Share share, int readers) {
         }
         previous = key;
       }
+      if (amended) {
+        writeAmendments(out);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  /** What the files share, such as a delete file, is written once. */
+  private void writeAmendments(DataOutputStream out) throws IOException {
+    ObjectOutputStream objects = new ObjectOutputStream(out);
+    for (InputFile file : files) {
+      objects.writeObject(file.amendments());
+    }
+    objects.flush();
+  }
+
+  private static void readAmendments(List<InputFile> files, DataInputStream in) throws IOException {
+    ObjectInputStream objects = new ObjectInputStream(in);
+    try {
+      for (int index = 0; index < files.size(); index++) {
+        files.set(index, files.get(index).amendedBy((Amendments) objects.readObject()));
+      }
+    } catch (ClassNotFoundException e) {
+      throw new IOException(e);
+    }
   }
 
   /** Each list of columns is spelled out once, and after that is known by its number. */
@@ -107,7 +137,8 @@ record FileList(List<InputFile> files, Share share, int readers) {
   /** Bytes after the list are ignored, so a payload may be padded. */
   static FileList decode(byte[] payload) throws IOException {
     DataInputStream in = new DataInputStream(new ByteArrayInputStream(payload));
-    if (in.readByte() != VERSION) {
+    int version = in.readByte();
+    if (version != VERSION && version != AMENDED_VERSION) {
       throw new BadInputException("This job was planned by another version of Mayfly.");
     }
     Share share = new Share(in.readLong(), in.readLong(), in.readLong());
@@ -128,6 +159,9 @@ record FileList(List<InputFile> files, Share share, int readers) {
                   in.readUTF(),
                   contents(schemas, in))
               : file);
+    }
+    if (version == AMENDED_VERSION) {
+      readAmendments(files, in);
     }
     return new FileList(files, share, readers);
   }

@@ -1,5 +1,7 @@
 package dev.mayfly.formats;
 
+import dev.mayfly.formats.deletes.LiveRows;
+import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
@@ -54,6 +56,9 @@ final class Prefetcher implements AutoCloseable {
 
   /** That of the last text file to be opened. */
   private @Nullable TextSource text;
+
+  /** Made at its first use, so that other scans load none of its classes. */
+  private @Nullable LiveRows liveRows;
 
   private int opened;
   private int footersHeld;
@@ -148,7 +153,8 @@ final class Prefetcher implements AutoCloseable {
     ready.addLast(
         () -> {
           footersHeld -= holds;
-          return Readers.open(range, format, findings, _ -> reader);
+          Amendments amended = range.file().amendments();
+          return Readers.open(range, format, findings, _ -> amended == null ? reader : liveRows().of(amended, reader));
         });
   }
 
@@ -164,7 +170,7 @@ final class Prefetcher implements AutoCloseable {
         footers.addLast(
             new ParquetReader(
                 range,
-                FolderColumns.of(range.file(), format).rest(),
+                storedFormat(range.file()),
                 findings,
                 queue,
                 buffers,
@@ -172,6 +178,18 @@ final class Prefetcher implements AutoCloseable {
       }
       before += range.file().size();
     }
+  }
+
+  private TableFormat storedFormat(InputFile file) {
+    Amendments amended = file.amendments();
+    return amended == null ? FolderColumns.of(file, format).rest() : liveRows().formatOf(amended);
+  }
+
+  private LiveRows liveRows() {
+    if (liveRows == null) {
+      liveRows = new LiveRows(format, source, ranges);
+    }
+    return liveRows;
   }
 
   private int mostFooters(int index) {

@@ -2,7 +2,7 @@ package dev.mayfly.formats.file;
 
 import java.io.IOException;
 
-/** A reader that has another's rows, though perhaps with other columns. */
+/** A reader that has another's rows, though perhaps fewer, or with other columns. */
 public abstract class ForwardingReader implements RowReader {
   protected final RowReader stored;
 
@@ -11,7 +11,7 @@ public abstract class ForwardingReader implements RowReader {
   }
 
   @Override
-  public final void catchUp() throws IOException {
+  public void catchUp() throws IOException {
     stored.catchUp();
   }
 
@@ -31,7 +31,7 @@ public abstract class ForwardingReader implements RowReader {
   }
 
   @Override
-  public final String place(int row) {
+  public String place(int row) {
     return stored.place(row);
   }
 

@@ -179,6 +179,7 @@ public final class ParquetReader implements RowReader {
 
   private void plan() throws IOException {
     Footer footer = chunks.footer();
+    NameMapping.apply(range.file().amendments(), footer);
     List<String> names = footer.fields().stream().map(field -> field.element().getName()).toList();
     List<StoredField> ids = format.fieldIds();
     int[] fields =
@@ -196,7 +197,7 @@ public final class ParquetReader implements RowReader {
       // A file with no rows has whatever types its writer fell back on.
       boolean missing = found[index] == ColumnNames.MISSING || !footer.hasRows();
       FieldReader reader =
-          missing ? null : reader(footer.fields().get(found[index]), column, known, footer);
+          missing ? ConstantReader.of(range.file().amendments(), known, column.type()) : reader(footer.fields().get(found[index]), column, known, footer);
       columns.add(reader);
       leaves.addAll(reader == null ? List.of() : reader.leaves());
     }
@@ -263,7 +264,7 @@ public final class ParquetReader implements RowReader {
     if (column.type().isNested()) {
       return TypedReader.open(
           field,
-          new TypedReader.Wanted(column, paths.isEmpty() ? NestedReader.EVERYTHING : paths, ids),
+          new TypedReader.Wanted(column, paths.isEmpty() ? NestedReader.EVERYTHING : paths, ids, range.file().amendments()),
           format.options(),
           leafReaders,
           this::error);

@@ -6,19 +6,13 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.formats.RowFilter;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.parquet.format.RowGroup;
 
 /** Yields each row's {@link StoredField#PATH} or {@link StoredField#POSITION}. */
-record RowIdReader(int fieldId, String key, LongSupplier nextRow) implements FieldReader {
+record RowIdReader(int fieldId, String key, LongSupplier nextRow) implements UnstoredReader {
   static boolean reads(int fieldId) {
     return fieldId == StoredField.PATH.id() || fieldId == StoredField.POSITION.id();
-  }
-
-  @Override
-  public List<ColumnReader> leaves() {
-    return List.of();
   }
 
   @Override
@@ -33,16 +27,6 @@ record RowIdReader(int fieldId, String key, LongSupplier nextRow) implements Fie
 
   private boolean isPath() {
     return fieldId == StoredField.PATH.id();
-  }
-
-  @Override
-  public boolean skipTo(long row) {
-    return true;
-  }
-
-  @Override
-  public int available() {
-    return Integer.MAX_VALUE;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.mayfly.formats.parquet;
 
+import org.jspecify.annotations.Nullable;
 import dev.mayfly.api.data.NestedBuilder;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -47,14 +48,28 @@ abstract class TypedPart implements Vector.Source {
 
   /** A field that the file lacks, or that the job does not read. */
   static final class Absent extends TypedPart {
+    private final @Nullable ConstantReader given;
+
+    Absent(@Nullable ConstantReader given) {
+      this.given = given;
+    }
+
     @Override
     void appendNext(Vector out) {
-      out.appendNull();
+      if (given == null) {
+        out.appendNull();
+      } else {
+        out.appendFrom(given.value(), 0);
+      }
     }
 
     @Override
     void addNext(NestedBuilder built) {
-      built.addNull();
+      if (given == null) {
+        built.addNull();
+      } else {
+        built.add(given.value(), 0);
+      }
     }
   }
 

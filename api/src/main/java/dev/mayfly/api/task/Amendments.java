@@ -1,0 +1,66 @@
+package dev.mayfly.api.task;
+
+import dev.mayfly.api.data.Type;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the rows of a table differ from what one of its Parquet files holds. Values go by field id,
+ * and are as a {@link dev.mayfly.api.data.Row} holds them.
+ *
+ * @param location the file's name in the table's metadata, and so in its delete files
+ * @param partition values, which may be null, of fields that the file has no id for
+ * @param names gives ids to the other stored fields that have none. Null if the table has no such
+ *     mapping, and they are an error
+ * @param defaults values of the fields that the file lacks even then
+ */
+public record Amendments(
+    String location,
+    Map<Integer, @Nullable Object> partition,
+    @Nullable Map<String, Mapped> names,
+    Map<Integer, Object> defaults,
+    List<Deletes> deletes)
+    implements Serializable {
+
+  /**
+   * The id of a stored field.
+   *
+   * @param members by name; a list has {@code element}, and a map {@code key} and {@code value}
+   */
+  public record Mapped(int id, Map<String, Mapped> members) implements Serializable {}
+
+  /** A file that says which rows are deleted. */
+  public sealed interface Deletes extends Serializable {
+    InputFile file();
+  }
+
+  /** Parquet with the location and the position of each deleted row, perhaps of other files too. */
+  public record Positions(InputFile file) implements Deletes {}
+
+  /** A range of a Puffin file, with a bitmap of so many positions. */
+  public record DeletionVector(InputFile file, long offset, long length, long rows)
+      implements Deletes {}
+
+  /**
+   * Parquet with the keys of deleted rows.
+   *
+   * @param scope among files with the same scope and key, one that applies to a data file implies
+   *     that all with at least its {@code sequence} do
+   */
+  public record Keys(InputFile file, List<KeyField> key, int scope, long sequence)
+      implements Deletes {}
+
+  /**
+   * One field of a key.
+   *
+   * @param ids those of the structs around it, outermost first, and then its own
+   */
+  public record KeyField(String name, List<Integer> ids, Type type) implements Serializable {}
+
+  /** The value of a field that the file lacks. */
+  public @Nullable Object valueOf(int fieldId) {
+    return partition.containsKey(fieldId) ? partition.get(fieldId) : defaults.get(fieldId);
+  }
+}

@@ -1,0 +1,2 @@
+/** Applies the delete files of other engines' Iceberg tables, without Iceberg's library. */
+package dev.mayfly.formats.deletes;

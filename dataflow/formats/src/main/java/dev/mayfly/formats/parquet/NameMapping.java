@@ -1,0 +1,48 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.task.Amendments;
+import dev.mayfly.api.task.Amendments.Mapped;
+import dev.mayfly.formats.parquet.Footer.Field;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Gives field ids to a file that a table has adopted, and that was written without them. */
+final class NameMapping {
+  /** No table has this id. */
+  private static final Mapped UNMAPPED = new Mapped(-1, Map.of());
+
+  private NameMapping() {}
+
+  static void apply(@Nullable Amendments file, Footer footer) {
+    if (file != null && file.names() != null) {
+      for (Field field : footer.fields()) {
+        apply(file, field, file.names().getOrDefault(field.name(), UNMAPPED), field.isRepeated());
+      }
+    }
+  }
+
+  private static void apply(Amendments file, Field field, Mapped mapped, boolean repeats) {
+    if (!field.element().isSetField_id()) {
+      field
+          .element()
+          .setField_id(file.partition().containsKey(mapped.id()) ? UNMAPPED.id() : mapped.id());
+    }
+    List<Field> members = NestedTypes.membersOf(field, repeats);
+    for (int index = 0; index < members.size(); index++) {
+      Field member = members.get(index);
+      String role =
+          switch (NestedTypes.kindOf(field, repeats)) {
+            case ARRAY -> "element";
+            case MAP -> index == 0 ? "key" : "value";
+            default -> null;
+          };
+      int entries = field.repetition() + (role == null || repeats ? 0 : 1);
+      apply(
+          file,
+          member,
+          mapped.members().getOrDefault(role == null ? member.name() : role, UNMAPPED),
+          member.repetition() > entries);
+    }
+  }
+}
