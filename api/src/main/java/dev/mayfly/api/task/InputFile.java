@@ -34,7 +34,13 @@ public record InputFile(
   }
 
   /** A file whose rows are just those that it holds. */
-  public InputFile(String key, long size, String etag, List<Integer> checksums, String folder, @Nullable Contents written) {
+  public InputFile(
+      String key,
+      long size,
+      String etag,
+      List<Integer> checksums,
+      String folder,
+      @Nullable Contents written) {
     this(key, size, etag, checksums, folder, written, null);
   }
 

@@ -1,12 +1,10 @@
 package dev.mayfly.formats;
 
-import java.io.ObjectOutputStream;
-import java.io.ObjectInputStream;
-import dev.mayfly.api.task.Amendments;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.InputFile.Contents;
@@ -16,6 +14,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package dev.mayfly.formats;
 
-import dev.mayfly.formats.deletes.LiveRows;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
+import dev.mayfly.formats.deletes.LiveRows;
 import dev.mayfly.formats.file.FileKind.Syntax;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
@@ -154,7 +154,11 @@ final class Prefetcher implements AutoCloseable {
         () -> {
           footersHeld -= holds;
           Amendments amended = range.file().amendments();
-          return Readers.open(range, format, findings, _ -> amended == null ? reader : liveRows().of(amended, reader));
+          return Readers.open(
+              range,
+              format,
+              findings,
+              _ -> amended == null ? reader : liveRows().of(amended, reader));
         });
   }
 
@@ -168,13 +172,7 @@ final class Prefetcher implements AutoCloseable {
       }
       if (i == footers.size()) {
         footers.addLast(
-            new ParquetReader(
-                range,
-                storedFormat(range.file()),
-                findings,
-                queue,
-                buffers,
-                tails));
+            new ParquetReader(range, storedFormat(range.file()), findings, queue, buffers, tails));
       }
       before += range.file().size();
     }

@@ -140,19 +140,12 @@ final class MetadataTables {
     @Nullable Object[] values = new Object[stored.size()];
     for (int index = 0; index < values.length; index++) {
       Object value = stored.get(index, Object.class);
-      values[index] = value == null ? null : boxed(partitionType.fields().get(index).type(), value);
+      values[index] =
+          value == null
+              ? null
+              : IcebergTypes.boxed(partitionType.fields().get(index).type(), value);
     }
     return Row.of(values);
-  }
-
-  /** One of the library's values, as a {@link Row} holds it. */
-  private static Object boxed(org.apache.iceberg.types.Type type, Object value) {
-    return switch (type.typeId()) {
-      case DATE -> DateTimeUtil.dateFromDays((Integer) value);
-      case TIMESTAMP -> DateTimeUtil.timestampFromMicros((Long) value);
-      case STRING -> value.toString();
-      default -> value;
-    };
   }
 
   private static <T> Map<Integer, T> sorted(@Nullable Map<Integer, T> byField) {
@@ -166,7 +159,9 @@ final class MetadataTables {
             (id, bound) -> {
               var type = metadata.schema().findType(id);
               if (type != null) {
-                texts.put(id, boxed(type, Conversions.fromByteBuffer(type, bound)).toString());
+                texts.put(
+                    id,
+                    IcebergTypes.boxed(type, Conversions.fromByteBuffer(type, bound)).toString());
               }
             });
     return texts;

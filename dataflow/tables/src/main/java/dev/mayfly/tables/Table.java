@@ -15,6 +15,7 @@ import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.SnapshotIndex;
+import dev.mayfly.tables.scan.Snapshots;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.FileLayout;
 import java.io.IOException;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * One version of a table, as one statement sees it. A user's mistake, or damaged metadata, is a
  * {@link BadInputException}.
  */
-public final class Table {
+public final class Table implements Snapshots {
   /** The columns that tell one row of a table from all others. */
   public static final Schema ROW_ID =
       Schema.of(new Schema.Column("$path", Type.VARCHAR), new Schema.Column("$pos", Type.BIGINT));
@@ -148,7 +149,7 @@ public final class Table {
         Layouts.order(metadata));
   }
 
-  /** Its rows. */
+  @Override
   public Plan.Scan scan() {
     return scan(metadata.currentSnapshot(), metadata.schema().columns(), false);
   }
@@ -158,7 +159,7 @@ public final class Table {
     return scan(metadata.currentSnapshot(), metadata.schema().columns(), true);
   }
 
-  /** The rows of a snapshot, with the columns that the table had when that was made. */
+  @Override
   public Plan.Scan scanVersion(long snapshotId) {
     Snapshot snapshot = snapshot(snapshotId);
     return scan(
@@ -167,16 +168,9 @@ public final class Table {
         false);
   }
 
-  /** The same for the snapshot that was the current one at a time, by its committer's clock. */
+  @Override
   public Plan.Scan scanAsOf(Instant time) {
-    return metadata.snapshotLog().reversed().stream()
-        .filter(entry -> !Instant.ofEpochMilli(entry.timestampMillis()).isAfter(time))
-        .findFirst()
-        .map(entry -> scanVersion(entry.snapshotId()))
-        .orElseThrow(
-            () ->
-                new BadInputException(
-                    "The table %s has no snapshot from %s or before.".formatted(name, time)));
+    return scanVersion(Snapshots.idAt(time, metadata, name));
   }
 
   /** The catalog's version of the table whose commit made a snapshot. */
@@ -186,11 +180,7 @@ public final class Table {
   }
 
   private Snapshot snapshot(long id) {
-    Snapshot snapshot = metadata.snapshot(id);
-    if (snapshot == null) {
-      throw new BadInputException("The table %s has no snapshot %d.".formatted(name, id));
-    }
-    return snapshot;
+    return Snapshots.withId(id, metadata, name);
   }
 
   private Plan.Scan scan(

@@ -51,7 +51,8 @@ final class DeletedKeys {
   /** The tests for a file with these deletes, whose batches have these columns. */
   List<Test> testsFor(List<Keys> deletes, KeyColumns columns) throws IOException {
     Map<Scope, List<Keys>> scopes =
-        deletes.stream().collect(Collectors.groupingBy(each -> new Scope(each.scope(), each.key())));
+        deletes.stream()
+            .collect(Collectors.groupingBy(each -> new Scope(each.scope(), each.key())));
     if (!scopes.isEmpty()) {
       held.keySet().retainAll(scopes.keySet());
     }
@@ -79,7 +80,8 @@ final class DeletedKeys {
     files.read(
         unread.stream().map(Keys::file).toList(),
         columns.format(),
-        (file, batch) -> add(merged, Objects.requireNonNull(merged.files.get(file)), batch, places));
+        (file, batch) ->
+            add(merged, Objects.requireNonNull(merged.files.get(file)), batch, places));
     return merged;
   }
 
@@ -87,7 +89,9 @@ final class DeletedKeys {
     for (int row = 0; row < batch.size(); row++) {
       int before = merged.lastDeleted.size();
       merged.lastDeleted.merge(
-          KeyColumns.keyOf(batch, places, row), sequence, (one, other) -> one > other ? one : other);
+          KeyColumns.keyOf(batch, places, row),
+          sequence,
+          (one, other) -> one > other ? one : other);
       if (merged.lastDeleted.size() > before) {
         merged.bytes += ENTRY_BYTES + (long) VALUE_BYTES * places.length + batch.bytesOf(row);
       }

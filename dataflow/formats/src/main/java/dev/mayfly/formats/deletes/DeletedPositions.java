@@ -17,7 +17,13 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 final class DeletedPositions {
   /** Iceberg reserves the ids. */
   private static final TableFormat COLUMNS =
-      new KeyColumns(DeleteFiles.NO_COLUMNS, List.of(new Amendments.KeyField("file_path", List.of(Integer.MAX_VALUE - 101), Type.VARCHAR), new Amendments.KeyField("pos", List.of(Integer.MAX_VALUE - 102), Type.BIGINT))).format();
+      new KeyColumns(
+              DeleteFiles.NO_COLUMNS,
+              List.of(
+                  new Amendments.KeyField(
+                      "file_path", List.of(Integer.MAX_VALUE - 101), Type.VARCHAR),
+                  new Amendments.KeyField("pos", List.of(Integer.MAX_VALUE - 102), Type.BIGINT)))
+          .format();
 
   private final DeleteFiles files;
 

@@ -1,6 +1,5 @@
 package dev.mayfly.formats.deletes;
 
-import java.util.Arrays;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
@@ -10,6 +9,7 @@ import dev.mayfly.api.task.Amendments.KeyField;
 import dev.mayfly.formats.TableFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,17 @@ final class KeyColumns {
     needed[needed.length - 1] = format.declared().size();
     List<StoredField> ids = new ArrayList<>(Objects.requireNonNull(format.fieldIds()));
     ids.add(field);
-    format = new TableFormat(format.location(), format.declared().concat(Schema.of(column)), needed, format.options(), format.jsonPaths(), format.shapes(), format.filter(), format.others(), ids);
+    format =
+        new TableFormat(
+            format.location(),
+            format.declared().concat(Schema.of(column)),
+            needed,
+            format.options(),
+            format.jsonPaths(),
+            format.shapes(),
+            format.filter(),
+            format.others(),
+            ids);
   }
 
   TableFormat format() {

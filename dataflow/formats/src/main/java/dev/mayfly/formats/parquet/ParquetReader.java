@@ -197,7 +197,9 @@ public final class ParquetReader implements RowReader {
       // A file with no rows has whatever types its writer fell back on.
       boolean missing = found[index] == ColumnNames.MISSING || !footer.hasRows();
       FieldReader reader =
-          missing ? ConstantReader.of(range.file().amendments(), known, column.type()) : reader(footer.fields().get(found[index]), column, known, footer);
+          missing
+              ? ConstantReader.of(range.file().amendments(), known, column.type())
+              : reader(footer.fields().get(found[index]), column, known, footer);
       columns.add(reader);
       leaves.addAll(reader == null ? List.of() : reader.leaves());
     }
@@ -264,7 +266,11 @@ public final class ParquetReader implements RowReader {
     if (column.type().isNested()) {
       return TypedReader.open(
           field,
-          new TypedReader.Wanted(column, paths.isEmpty() ? NestedReader.EVERYTHING : paths, ids, range.file().amendments()),
+          new TypedReader.Wanted(
+              column,
+              paths.isEmpty() ? NestedReader.EVERYTHING : paths,
+              ids,
+              range.file().amendments()),
           format.options(),
           leafReaders,
           this::error);

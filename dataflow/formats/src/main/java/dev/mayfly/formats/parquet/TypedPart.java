@@ -1,6 +1,5 @@
 package dev.mayfly.formats.parquet;
 
-import org.jspecify.annotations.Nullable;
 import dev.mayfly.api.data.NestedBuilder;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -11,6 +10,7 @@ import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.StoredRows;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one part of a nested field, or all of it, as a type of the engine. */
 abstract class TypedPart implements Vector.Source {

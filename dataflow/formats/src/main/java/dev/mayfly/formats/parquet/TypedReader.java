@@ -1,10 +1,10 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.StoredField;
+import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.ColumnNames;
@@ -29,13 +29,18 @@ final class TypedReader extends AssemblingReader {
    *
    * @param ids how a table knows it, or null if it is known by its name
    */
-  record Wanted(Schema.Column column, List<JsonPath> paths, @Nullable StoredField ids, @Nullable Amendments file) {
+  record Wanted(
+      Schema.Column column,
+      List<JsonPath> paths,
+      @Nullable StoredField ids,
+      @Nullable Amendments file) {
     Wanted member(int index) {
       Type type = column.type();
       return new Wanted(
           new Schema.Column(column.name() + "." + type.storedName(index), type.field(index)),
           NestedReader.inside(paths, type.kind() == Type.Kind.ROW ? type.storedName(index) : null),
-          ids == null ? null : ids.children().get(index), file);
+          ids == null ? null : ids.children().get(index),
+          file);
     }
   }
 
@@ -120,7 +125,11 @@ final class TypedReader extends AssemblingReader {
           member.paths().isEmpty()
               ? null
               : find(field, wanted.column().type().storedName(index), member);
-      members.add(child == null ? new TypedPart.Absent(ConstantReader.of(member.file(), member.ids(), member.column().type())) : part(child, member, child.isRepeated()));
+      members.add(
+          child == null
+              ? new TypedPart.Absent(
+                  ConstantReader.of(member.file(), member.ids(), member.column().type()))
+              : part(child, member, child.isRepeated()));
     }
     if (leaves.size() == from) {
       Field witness =

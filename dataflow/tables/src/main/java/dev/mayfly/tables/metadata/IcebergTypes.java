@@ -1,5 +1,6 @@
 package dev.mayfly.tables.metadata;
 
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.StoredField;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.DateTimeUtil;
 
 /** Converts between Mayfly's types and Iceberg's. */
 public final class IcebergTypes {
@@ -62,6 +64,16 @@ public final class IcebergTypes {
       case Types.MapType map -> Type.map(toMayfly(map.keyType()), toMayfly(map.valueType()));
       case Types.StructType row -> Type.row(schemaOf(row.fields()).columns());
       default -> throw new BadInputException("Mayfly can't read Iceberg's type " + type + ".");
+    };
+  }
+
+  /** One of the library's values, as a {@link Row} holds it. */
+  public static Object boxed(org.apache.iceberg.types.Type type, Object value) {
+    return switch (type.typeId()) {
+      case DATE -> DateTimeUtil.dateFromDays((Integer) value);
+      case TIMESTAMP -> DateTimeUtil.timestampFromMicros((Long) value);
+      case STRING -> value.toString();
+      default -> value;
     };
   }
 
