@@ -43,6 +43,9 @@ public record JobStatus(
     Cost cost,
     @Nullable CommitStatus commit) {
 
+  /** Who cancels a gateway's query whose client has gone. No user has this name. */
+  public static final String CLIENT_TIMEOUT = "the client timeout";
+
   /** The same, as the answer to a repeated key. */
   public JobStatus asRepeat() {
     return with(waitingFor, failure, stages, true);

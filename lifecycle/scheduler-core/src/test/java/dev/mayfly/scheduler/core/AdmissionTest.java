@@ -1,5 +1,8 @@
 package dev.mayfly.scheduler.core;
 
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.protocol.GatewayKeys;
+import java.util.ArrayList;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.idOf;
@@ -60,6 +63,21 @@ class AdmissionTest {
     rig.passSeconds(5);
     assertThat(rig.core.jobs()).hasSize(3);
     assertThat(refusalOf(rig.reserve(ANA, request)).reason()).isEqualTo(Reason.EXPIRED);
+  }
+
+  @Test
+  void smallQueriesPushOnlyEachOtherOutOfTheHistory() {
+    String nightly = rig.submit(ANA, stage(0));
+    List<String> queries = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      queries.add(idOf(rig.plan(ANA, idOf(rig.reserve(ANA, GatewayKeys.RESULTS + i)), stage(0))));
+    }
+    rig.now = rig.now.plus(Duration.ofMinutes(12));
+    rig.passSeconds(5);
+
+    assertThat(rig.core.jobs())
+        .extracting(JobStatus::id)
+        .containsExactly(queries.get(4), queries.get(3), queries.get(2), nightly);
   }
 
   @Test

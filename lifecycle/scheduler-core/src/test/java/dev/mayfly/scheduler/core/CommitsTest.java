@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core;
 
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.idOf;
@@ -171,6 +172,27 @@ class CommitsTest {
     assertThat(rig.request(number -> new Event.AskKey(number, BO, key)))
         .extracting("status.repeat")
         .isNull();
+  }
+
+  @Test
+  void anotherUserCannotTellARightGuessOfAStatementFromAWrongOne() {
+    commit(keyed("u"));
+    var wrong = new CommitKey("key", "guess");
+
+    assertThat(rig.request(number -> new Event.AskKey(number, BO, wrong)))
+        .extracting("status")
+        .isEqualTo(new CommitKeyStatus(null, null));
+    assertThat(refusalOf(rig.request(number -> new Event.AskKey(number, ANA, wrong))).message())
+        .contains("another statement");
+  }
+
+  @Test
+  void aRevocationCountsInAnyLetterCase() {
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.GRANT)));
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.GRANT).setUser("Bo")));
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.REVOKE).setUser("BO")));
+
+    assertThat(rig.core.state().catalog().served().byId(first + "-1").getGrantsList()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.server;
 
+import dev.mayfly.scheduler.server.loop.AccessLog;
+import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.http.HttpServer;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.Tickets;
@@ -141,8 +143,7 @@ final class Scheduler implements AutoCloseable {
                 clock,
                 outside,
                 metrics,
-                audit,
-                fatal));
+                audit, new AccessLog(options.dir.resolve("access.jsonl")), fatal));
     running.complete(driver);
     ReplicatedLog log =
         own(ReplicatedLog.open(logSettings(), new Upgrade(driver.listener(), openLog)));
@@ -162,6 +163,7 @@ final class Scheduler implements AutoCloseable {
             peers,
             outputs,
             own(new TimelineArchive(driver, store)),
+ own(new AbandonedQueries(driver, options.clientTimeout)),
             options.limits(),
             silentNodes,
             metrics);

@@ -115,6 +115,11 @@ final class SchedulerOptions {
       description = "When a silent worker's connection is closed; at least three leases.")
   Duration silenceTimeout = Duration.ofMinutes(2);
 
+  @Option(
+      names = "--client-timeout",
+      description = "When a gateway's query that no client asks about is cancelled.")
+  Duration clientTimeout = Duration.ofMinutes(5);
+
   @Option(names = "--election-timeout", description = "The silence that starts an election.")
   Duration electionTimeout = LogTuning.DEFAULT.electionTimeout();
 

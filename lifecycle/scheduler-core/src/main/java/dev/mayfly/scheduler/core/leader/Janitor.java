@@ -82,13 +82,10 @@ final class Janitor {
     if (!vouching.trusted()) {
       return;
     }
-    int excess =
-        context.state.jobs().size()
-            - context.state.activeJobs().size()
-            - context.settings.maxHistory();
+    Set<Job> excess = JobHistory.beyond(context.settings.maxHistory(), context.state.jobs());
     Set<Job> crowdedOut = memory.crowdedOut();
     for (Job job : context.state.jobs()) {
-      boolean overLimit = (job.state().ended() && excess-- > 0) || crowdedOut.contains(job);
+      boolean overLimit = excess.contains(job) || crowdedOut.contains(job);
       if (busy.size() >= MOST_AT_ONCE) {
         behind = true;
         endFailingTurns();

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.server.http;
 
+import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.RequestHandler;
@@ -56,6 +57,7 @@ public final class Api implements RequestHandler, AutoCloseable {
       Peers peers,
       StoredOutputs outputs,
       TimelineArchive timelines,
+ AbandonedQueries abandonedQueries,
       LimitPolicy limits,
       Supplier<List<String>> silentStorageNodes,
       Metrics metrics) {}

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.server.http;
 
+import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
@@ -62,6 +63,7 @@ final class JobRoutes {
   private final StoredOutputs outputs;
 
   private final TimelineArchive timelines;
+  private final AbandonedQueries abandonedQueries;
   private final LimitPolicy limits;
   private final Supplier<List<String>> silentNodes;
   private final Turns<List<String>> reservations = new Turns<>();
@@ -73,6 +75,7 @@ final class JobRoutes {
     outputs = services.outputs();
 
     timelines = services.timelines();
+    abandonedQueries = services.abandonedQueries();
     limits = services.limits();
     silentNodes = services.silentStorageNodes();
   }
@@ -295,6 +298,9 @@ final class JobRoutes {
   }
 
   JobStatus status(Call call) {
+ if (call.access().throughGateway()) {
+ abandonedQueries.asked(call.job());
+}
     return secrecy.shown(call.access(), polled(call));
   }
 

@@ -65,6 +65,7 @@ public final class Driver implements AutoCloseable {
   private final Outside outside;
   private final Metrics metrics;
   private final @Nullable AuditTrail audit;
+  private final AccessLog accessLog;
   private final SchedulerCore core;
   private final byte[] emptyState;
   private final Loop loop;
@@ -96,11 +97,13 @@ public final class Driver implements AutoCloseable {
       Outside outside,
       Metrics metrics,
       @Nullable AuditTrail audit,
-      Consumer<Throwable> fatal) {
+ AccessLog accessLog,
+ Consumer<Throwable> fatal) {
     this.clock = clock;
     this.outside = outside;
     this.metrics = metrics;
     this.audit = audit;
+ this.accessLog = accessLog;
     core = new SchedulerCore(settings, policy, cluster, new SecureRandom(), this::perform);
     emptyState = core.snapshot();
     loop = new Loop(metrics, this::flush, fatal);
@@ -255,7 +258,9 @@ public final class Driver implements AutoCloseable {
     if (audit != null) {
       audit.beginEntry(index);
     }
-    guarded(() -> core.apply(entry, clock.instant()));
+    accessLog.beginEntry(index);
+ guarded(() -> core.apply(entry, clock.instant()));
+ accessLog.endEntry();
   }
 
   void snapshot(OutputStream out) {
@@ -266,6 +271,7 @@ public final class Driver implements AutoCloseable {
 
   void restore(InputStream snapshot) {
     core.restore(snapshot);
+ accessLog.restored(core.state());
     if (audit != null) {
       audit.restored();
     }
@@ -353,7 +359,9 @@ public final class Driver implements AutoCloseable {
           audit.add(applied);
         }
         if (applied.record().hasSubmit() && applied.outcome() == Outcome.DONE) {
-          startedJobs.add(applied.record().getSubmit().getJob());
+          String job = applied.record().getSubmit().getJob();
+ startedJobs.add(job);
+ accessLog.started(Objects.requireNonNull(core.state().job(job)), core.state());
         }
       }
       case Effect.JobEnded(var job) -> endedJobs.add(job);
@@ -438,6 +446,7 @@ public final class Driver implements AutoCloseable {
   }
 
   private void flushAudit() {
+ accessLog.flush();
     if (audit != null) {
       audit.flush();
     }

@@ -1,5 +1,8 @@
 package dev.mayfly.scheduler.server.loop;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +22,10 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DriverTest {
   private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
-  private final Driver driver =
+  private final Driver driver;
+
+  DriverTest(@TempDir Path dir) throws IOException {
+ driver =
       new Driver(
           Settings.DEFAULTS,
           new Remedies(),
@@ -28,7 +34,8 @@ class DriverTest {
           new Outside((_, _) -> {}, (_, _) -> {}),
           new Metrics(),
           null,
-          fatal::complete);
+          new AccessLog(dir.resolve("access.jsonl")), fatal::complete);
+}
 
   @AfterEach
   void stop() {

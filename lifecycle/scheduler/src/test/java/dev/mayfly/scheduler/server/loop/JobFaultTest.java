@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.server.loop;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.JobSpec;
@@ -44,7 +45,10 @@ class JobFaultTest {
   private final ChoreRunner chores = new ChoreRunner(store, new StoredOutputs(store, Set.of()));
   private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
   private final CompletableFuture<Boolean> faultAfterTheSeal = new CompletableFuture<>();
-  private final Driver driver =
+  private final Driver driver;
+
+  JobFaultTest(@TempDir Path dir) throws IOException {
+ driver =
       new Driver(
           Settings.DEFAULTS,
           new Remedies(),
@@ -53,7 +57,8 @@ class JobFaultTest {
           new Outside((_, _) -> {}, this::start),
           new Metrics(),
           null,
-          fatal::complete);
+          new AccessLog(dir.resolve("access.jsonl")), fatal::complete);
+}
 
   private void start(Effect.Chore chore, Consumer<Event> report) {
     if (chore.work() instanceof Effect.CheckOutput check && check.path().equals("early")) {

@@ -32,7 +32,8 @@ public final class GrantLists {
   static List<GrantRecord> revoking(List<GrantRecord> before, WriteSpec revoke) {
     List<GrantRecord> after = new ArrayList<>();
     for (GrantRecord grant : before) {
-      if (!grant.getGrantee().equals(revoke.getUser())
+      // A grant counts for its name in any case, so a revocation must too.
+      if (!grant.getGrantee().equalsIgnoreCase(revoke.getUser())
           || !revoke.getPrivilegesList().contains(grant.getPrivilege())) {
         after.add(grant);
       } else if (revoke.getGrantOption()) {
