@@ -1,5 +1,6 @@
 package dev.mayfly.api.data;
 
+import dev.mayfly.api.data.ValueException.Reason;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 
@@ -43,7 +44,7 @@ public final class Decimals {
         && ((long) value.precision() - value.scale() > type.precision() - type.scale()
             || (value.scale() > type.scale()
                 && value.stripTrailingZeros().scale() > type.scale()))) {
-      throw new ArithmeticException(value + " does not fit in " + type);
+      throw Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(value + " does not fit in " + type);
     }
     return value.setScale(type.scale());
   }

@@ -1,5 +1,6 @@
 package dev.mayfly.api.task;
 
+import dev.mayfly.api.data.ValueException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,5 +16,9 @@ public final class BadInputException extends RuntimeException {
 
   public BadInputException(String message, @Nullable Throwable cause) {
     super(message, cause);
+  }
+
+  public BadInputException(ValueException cause) {
+    super(cause.getMessage(), cause);
   }
 }

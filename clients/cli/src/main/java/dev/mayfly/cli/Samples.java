@@ -33,7 +33,7 @@ final class Samples {
         null,
         new JobStatus.Waited(1, 1, 1),
         null,
-        new JobStatus.Failure("message", "stage", 0, 0L, "trace"),
+        new JobStatus.Failure("message", "stage", 0, 0L, "trace", "name"),
         "manifest",
         false,
         false,

@@ -62,7 +62,7 @@ public record JobStatus(
         waitingFor == null ? null : text,
         failure == null || commit != null
             ? failure
-            : new Failure("the job failed, and " + text, null, null, null, null),
+            : new Failure("the job failed, and " + text, null, null, null, null, null),
         List.of(),
         repeat);
   }
@@ -140,13 +140,18 @@ public record JobStatus(
    */
   public record Waited(long slotMs, long workersMs, long storageMs) {}
 
-  /** Why a job failed. The task's fields are null if no task is to blame. */
+  /**
+   * Why a job failed. The task's fields are null if no task is to blame.
+   *
+   * @param errorName Trino's name for such an error, if it has one
+   */
   public record Failure(
       String message,
       @Nullable String stage,
       @Nullable Integer task,
       @Nullable Long position,
-      @Nullable String stackTrace) {}
+      @Nullable String stackTrace,
+      @Nullable String errorName) {}
 
   /**
    * What the lifecycle did for the job.

@@ -3,6 +3,7 @@ package dev.mayfly.operators.aggregate;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.operators.expression.Selection;
@@ -180,7 +181,11 @@ final class GroupTable {
           accumulators[index].writeResult(group, column);
         } catch (ArithmeticException e) {
           throw new BadInputException(
-              "An aggregate of the group " + describe(group) + " overflowed: " + e.getMessage(), e);
+              Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(
+                  "An aggregate of the group "
+                      + describe(group)
+                      + " overflowed: "
+                      + e.getMessage()));
         }
       }
     }

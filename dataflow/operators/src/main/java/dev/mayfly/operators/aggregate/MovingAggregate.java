@@ -2,6 +2,7 @@ package dev.mayfly.operators.aggregate;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.task.BadInputException;
@@ -123,7 +124,9 @@ public final class MovingAggregate {
       try {
         accumulator.writeResult(0, result);
       } catch (ArithmeticException e) {
-        throw new BadInputException("A window's aggregate overflowed: " + e.getMessage(), e);
+        throw new BadInputException(
+            Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(
+                "A window's aggregate overflowed: " + e.getMessage()));
       }
     } else {
       result.appendDouble(accumulator instanceof Variance ? Double.NaN : beyond);

@@ -2,6 +2,7 @@ package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import java.math.BigDecimal;
@@ -167,7 +168,7 @@ final class Arithmetic implements ScalarFunction {
 
   private void refuseDivisor(boolean zero) {
     if (zero && divides()) {
-      throw new ArithmeticException(BY_ZERO);
+      throw Reason.DIVISION_BY_ZERO.because(BY_ZERO);
     }
   }
 }

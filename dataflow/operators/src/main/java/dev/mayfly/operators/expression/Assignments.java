@@ -2,6 +2,7 @@ package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -69,7 +70,7 @@ public final class Assignments {
           } catch (ArithmeticException e) {
             Vector text = new Vector(Type.VARCHAR);
             Casts.ofRow(from, Type.VARCHAR).apply(in, row, text);
-            throw new ArithmeticException(
+            throw Reason.INVALID_CAST_ARGUMENT.because(
                 "The column %s is %s, which can't hold %s exactly"
                     .formatted(in[1].getString(row), call.type(), text.getString(0)));
           }

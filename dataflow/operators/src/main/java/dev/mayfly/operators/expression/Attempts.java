@@ -2,6 +2,8 @@ package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -34,11 +36,14 @@ public final class Attempts {
   public static final String FAILURE = "failure of value";
 
   /** A failure that says where it arose. The row that carried its note would only mislead. */
-  static final class NotedFailure extends ArithmeticException {
+  static final class NotedFailure extends ValueException {
     private static final long serialVersionUID = 1;
 
+    /** A note is a reason, a space and a message. */
     NotedFailure(String note) {
-      super(note);
+      super(
+          Reason.valueOf(note.substring(0, note.indexOf(' '))),
+          note.substring(note.indexOf(' ') + 1));
     }
   }
 
@@ -194,7 +199,7 @@ public final class Attempts {
           byRow.appendFrom(evaluator.evaluate(single), 0);
         } catch (ArithmeticException e) {
           byRow.appendNull();
-          problems.put(row, String.valueOf(e.getMessage()));
+          problems.put(row, Reason.of(e) + " " + e.getMessage());
         }
       }
     }

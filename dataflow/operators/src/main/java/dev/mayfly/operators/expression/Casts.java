@@ -2,6 +2,7 @@ package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.value.BadValueException;
@@ -75,7 +76,7 @@ public final class Casts {
 
   private static void fromDouble(double value, Vector out) {
     if (!Double.isFinite(value)) {
-      throw new ArithmeticException(value + " does not fit in " + out.type());
+      throw Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(value + " does not fit in " + out.type());
     }
     Numbers.append(
         out,
@@ -130,7 +131,7 @@ public final class Casts {
   }
 
   private static ArithmeticException unreadable(String text, Type type) {
-    return new ArithmeticException("Cannot cast '" + text + "' to " + type);
+    return Reason.INVALID_CAST_ARGUMENT.because("Cannot cast '" + text + "' to " + type);
   }
 
   private static BigDecimal parseExact(String text) {

@@ -2,6 +2,7 @@ package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -28,7 +29,7 @@ public final class Numbers {
     } else if (rounded.unscaledValue().bitLength() < Long.SIZE && fits(rounded.longValue(), type)) {
       result.appendLong(rounded.longValue());
     } else {
-      throw new ArithmeticException(value + " does not fit in " + type);
+      throw Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(value + " does not fit in " + type);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.mayfly.operators.function;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.operators.expression.AnyValue;
@@ -145,7 +146,7 @@ public final class GenericFunctions {
   private static void onlyValue(Vector[] in, int rows, Vector out) {
     for (int row = 0; row < rows; row++) {
       if (in[1].getLong(row) > 1) {
-        throw new ArithmeticException(
+        throw Reason.SUBQUERY_MULTIPLE_ROWS.because(
             "A subquery that is used as a value has " + in[1].getLong(row) + " rows");
       }
       out.appendFrom(in[0], row);
@@ -156,7 +157,7 @@ public final class GenericFunctions {
   private static void tryQuotient(Vector[] in, int row, Vector out) {
     BigDecimal divisor = in[1].getDecimal(row);
     if (divisor.signum() == 0) {
-      throw new ArithmeticException("Division by zero");
+      throw Reason.DIVISION_BY_ZERO.because("Division by zero");
     }
     Type type = out.type();
     BigDecimal quotient = in[0].getDecimal(row).divide(divisor, type.scale(), RoundingMode.HALF_UP);

@@ -9,6 +9,7 @@ import static dev.mayfly.api.data.Type.TIMESTAMP;
 import static dev.mayfly.api.data.Type.VARCHAR;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
@@ -40,7 +41,7 @@ final class TrinoSpellings {
               } else if (orNull) {
                 out.appendNull();
               } else {
-                throw new ArithmeticException(
+                throw Reason.INVALID_CAST_ARGUMENT.because(
                     "Cannot cast '" + in[0].getString(row) + "' to " + kind);
               }
             })
@@ -69,7 +70,8 @@ final class TrinoSpellings {
     }
     int year = Integer.parseInt(text.group(1));
     if (year < 1 || year > 9999) {
-      throw new ArithmeticException("The year of '" + text.group() + "' is not supported");
+      throw Reason.INVALID_CAST_ARGUMENT.because(
+          "The year of '" + text.group() + "' is not supported");
     }
     String day =
         padded(Integer.toString(year), 4)
@@ -82,7 +84,7 @@ final class TrinoSpellings {
     }
     String fraction = Objects.requireNonNullElse(text.group(7), "");
     if (fraction.matches("\\.\\d{6}[5-9]\\d*")) {
-      throw new ArithmeticException(
+      throw Reason.INVALID_CAST_ARGUMENT.because(
           "Rounding '" + text.group() + "' to microseconds is not supported");
     }
     // Trino drops a zone. What is no zone stays, so that the cast refuses it.

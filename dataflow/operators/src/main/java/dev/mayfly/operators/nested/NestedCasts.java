@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Members;
 import dev.mayfly.api.data.NestedBuilder;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.ColumnNames;
@@ -71,7 +72,7 @@ public final class NestedCasts {
         }
       } catch (BadValueException e) {
         // What follows the first sentence is advice about a table's options.
-        throw new ArithmeticException(
+        throw Reason.INVALID_CAST_ARGUMENT.because(
             "Cannot cast to "
                 + to
                 + ": "

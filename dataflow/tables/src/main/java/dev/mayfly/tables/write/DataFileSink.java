@@ -2,6 +2,7 @@ package dev.mayfly.tables.write;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.operators.expression.Comparing;
@@ -76,8 +77,9 @@ public final class DataFileSink implements Sink {
       for (int row = 0; nulls != null && row < rows.size(); row++) {
         if (nulls[row]) {
           throw new BadInputException(
-              "Column %s of %s is NOT NULL, but a row has a null there."
-                  .formatted(layout.columns().name(column), layout.table()));
+              Reason.CONSTRAINT_VIOLATION.because(
+                  "Column %s of %s is NOT NULL, but a row has a null there."
+                      .formatted(layout.columns().name(column), layout.table())));
         }
       }
     }

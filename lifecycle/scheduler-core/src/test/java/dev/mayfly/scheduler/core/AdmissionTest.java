@@ -1,8 +1,5 @@
 package dev.mayfly.scheduler.core;
 
-import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.protocol.GatewayKeys;
-import java.util.ArrayList;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.idOf;
@@ -17,13 +14,16 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,7 +1,5 @@
 package dev.mayfly.scheduler.server;
 
-import dev.mayfly.scheduler.server.loop.AccessLog;
-import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.http.HttpServer;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.Tickets;
@@ -9,6 +7,7 @@ import dev.mayfly.replication.LogSettings;
 import dev.mayfly.replication.LogTls;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.scheduler.server.chores.ChoreRunner;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
@@ -16,6 +15,7 @@ import dev.mayfly.scheduler.server.http.Api;
 import dev.mayfly.scheduler.server.http.Users;
 import dev.mayfly.scheduler.server.invoker.InvokerSettings;
 import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
+import dev.mayfly.scheduler.server.loop.AccessLog;
 import dev.mayfly.scheduler.server.loop.AuditTrail;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.Outside;
@@ -143,7 +143,9 @@ final class Scheduler implements AutoCloseable {
                 clock,
                 outside,
                 metrics,
-                audit, new AccessLog(options.dir.resolve("access.jsonl")), fatal));
+                audit,
+                new AccessLog(options.dir.resolve("access.jsonl")),
+                fatal));
     running.complete(driver);
     ReplicatedLog log =
         own(ReplicatedLog.open(logSettings(), new Upgrade(driver.listener(), openLog)));
@@ -163,7 +165,7 @@ final class Scheduler implements AutoCloseable {
             peers,
             outputs,
             own(new TimelineArchive(driver, store)),
- own(new AbandonedQueries(driver, options.clientTimeout)),
+            own(new AbandonedQueries(driver, options.clientTimeout)),
             options.limits(),
             silentNodes,
             metrics);

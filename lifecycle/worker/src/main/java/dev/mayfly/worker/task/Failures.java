@@ -1,5 +1,6 @@
 package dev.mayfly.worker.task;
 
+import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.JobCodeException;
 import dev.mayfly.api.task.LostObjectException;
@@ -49,6 +50,7 @@ public final class Failures {
           if (link instanceof LostObjectException lost) {
             failure.setLostKey(lost.key());
           }
+          Reason.behind(link).ifPresent(reason -> failure.setErrorName(reason.name()));
           failure.setInputGone(
               cause == Cause.BAD_INPUT && chain.stream().anyMatch(Failures::isGone));
           return failure.setCause(cause).setMessage(cut(messageOf(link)));
@@ -59,6 +61,7 @@ public final class Failures {
       // The engine threw it, and its frames add nothing.
       failure.clearStackTrace();
     }
+    Reason.behind(thrown).ifPresent(reason -> failure.setErrorName(reason.name()));
     String message = thrown instanceof JobCodeException ? messageOf(thrown) : thrown.toString();
     return failure.setCause(Cause.JOB_CODE).setMessage(cut(message));
   }

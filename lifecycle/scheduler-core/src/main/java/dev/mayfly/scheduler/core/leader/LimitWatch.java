@@ -24,6 +24,7 @@ record LimitWatch(LeaderContext context, Executors executors) {
         LiveView.Wait wait = view.waitOf(job);
         context.failJob(
             job,
+            "EXCEEDED_TIME_LIMIT",
             "the job passed its deadline of %s s%s; --deadline gives it longer"
                 .formatted(
                     plain((double) deadlineMs / 1000),
@@ -38,6 +39,7 @@ record LimitWatch(LeaderContext context, Executors executors) {
           && JobCosts.of(job, context.wallMs()).dollars() >= maxDollars) {
         context.failJob(
             job,
+            "EXCEEDED_CPU_LIMIT",
             "the job reached its cost limit of $%s; --max-cost allows more"
                 .formatted(plain(maxDollars)));
       }

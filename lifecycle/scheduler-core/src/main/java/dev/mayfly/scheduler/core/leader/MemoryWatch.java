@@ -87,7 +87,11 @@ final class MemoryWatch {
 
   /** The jobs that the history has no room for: small queries first, and the oldest first. */
   Set<Job> crowdedOut() {
-    var swept = context.state.jobs().stream().filter(Job::swept).sorted(Comparator.comparing(job -> !JobHistory.isSmallQuery(job))).toList();
+    var swept =
+        context.state.jobs().stream()
+            .filter(Job::swept)
+            .sorted(Comparator.comparing(job -> !JobHistory.isSmallQuery(job)))
+            .toList();
     Set<Job> out = new HashSet<>();
     long bytes = 0;
     for (Job job : swept.reversed()) {

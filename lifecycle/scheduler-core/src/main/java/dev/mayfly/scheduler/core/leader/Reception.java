@@ -211,6 +211,7 @@ record Reception(
         failure.toBuilder()
             .setMessage(cut(failure.getMessage()))
             .setStackTrace(cut(failure.getStackTrace()))
+            .setErrorName(cut(failure.getErrorName()))
             .build());
   }
 

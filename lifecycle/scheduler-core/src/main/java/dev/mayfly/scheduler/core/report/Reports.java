@@ -94,15 +94,17 @@ public final class Reports {
     if (failure == null) {
       return null;
     }
+    String name = failure.getErrorName().isEmpty() ? null : failure.getErrorName();
     if (!failure.hasLease()) {
-      return new JobStatus.Failure(failure.getMessage(), null, null, null, null);
+      return new JobStatus.Failure(failure.getMessage(), null, null, null, null, name);
     }
     return new JobStatus.Failure(
         failure.getMessage(),
         job.stages().get(failure.getLease().getStage()).spec().getName(),
         failure.getLease().getTask(),
         failure.getPosition(),
-        failure.getStackTrace().isEmpty() ? null : failure.getStackTrace());
+        failure.getStackTrace().isEmpty() ? null : failure.getStackTrace(),
+        name);
   }
 
   private static JobStatus.Counts counts(Job job) {

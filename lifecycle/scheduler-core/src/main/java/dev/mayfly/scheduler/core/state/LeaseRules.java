@@ -144,6 +144,7 @@ final class LeaseRules {
               .setLease(lease.ref())
               .setPosition(Math.max(failure.getPosition(), task.position()))
               .setStackTrace(failure.getStackTrace())
+              .setErrorName(failure.getErrorName())
               .build(),
           at);
     }

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.proto.ForgetJob;
+import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.MarkPruned;
 import dev.mayfly.proto.MarkSwept;
 import dev.mayfly.proto.PublishJob;
@@ -88,7 +89,13 @@ final class OutputRules {
         || job.state != (fail.getUnpublishable() ? JobState.PUBLISHING : JobState.RUNNING)) {
       return Verdict.REFUSED;
     }
-    endings.failJob(job, fail.getReason(), at);
+    endings.failJob(
+        job,
+        JobFailure.newBuilder()
+            .setMessage(fail.getReason())
+            .setErrorName(fail.getErrorName())
+            .build(),
+        at);
     // No manifest can take its version, or name its files.
     job.seal = Seal.getDefaultInstance();
     job.files = List.of();

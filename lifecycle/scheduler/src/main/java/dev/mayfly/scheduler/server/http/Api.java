@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.server.http;
 
-import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.RequestHandler;
@@ -10,6 +9,7 @@ import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -57,7 +57,7 @@ public final class Api implements RequestHandler, AutoCloseable {
       Peers peers,
       StoredOutputs outputs,
       TimelineArchive timelines,
- AbandonedQueries abandonedQueries,
+      AbandonedQueries abandonedQueries,
       LimitPolicy limits,
       Supplier<List<String>> silentStorageNodes,
       Metrics metrics) {}

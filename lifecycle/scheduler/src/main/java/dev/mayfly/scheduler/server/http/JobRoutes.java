@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.server.http;
 
-import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
@@ -30,6 +29,7 @@ import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.retries.Loops;
+import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -298,9 +298,9 @@ final class JobRoutes {
   }
 
   JobStatus status(Call call) {
- if (call.access().throughGateway()) {
- abandonedQueries.asked(call.job());
-}
+    if (call.access().throughGateway()) {
+      abandonedQueries.asked(call.job());
+    }
     return secrecy.shown(call.access(), polled(call));
   }
 

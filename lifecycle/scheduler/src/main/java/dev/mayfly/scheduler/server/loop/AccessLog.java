@@ -85,7 +85,9 @@ public final class AccessLog {
     line.put("action", write.getAction().name()).put("name", spell(write.getName()));
     putUnlessEmpty(line, "newName", spell(write.getNewName()));
     putUnlessEmpty(line, "user", write.getUser());
-    write.getPrivilegesList().forEach(each -> line.withArrayProperty("privileges").add(each.name()));
+    write
+        .getPrivilegesList()
+        .forEach(each -> line.withArrayProperty("privileges").add(each.name()));
     if (write.getGrantOption()) {
       line.put("grantOption", true);
     }

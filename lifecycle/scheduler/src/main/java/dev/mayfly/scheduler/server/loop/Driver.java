@@ -97,13 +97,13 @@ public final class Driver implements AutoCloseable {
       Outside outside,
       Metrics metrics,
       @Nullable AuditTrail audit,
- AccessLog accessLog,
- Consumer<Throwable> fatal) {
+      AccessLog accessLog,
+      Consumer<Throwable> fatal) {
     this.clock = clock;
     this.outside = outside;
     this.metrics = metrics;
     this.audit = audit;
- this.accessLog = accessLog;
+    this.accessLog = accessLog;
     core = new SchedulerCore(settings, policy, cluster, new SecureRandom(), this::perform);
     emptyState = core.snapshot();
     loop = new Loop(metrics, this::flush, fatal);
@@ -259,8 +259,8 @@ public final class Driver implements AutoCloseable {
       audit.beginEntry(index);
     }
     accessLog.beginEntry(index);
- guarded(() -> core.apply(entry, clock.instant()));
- accessLog.endEntry();
+    guarded(() -> core.apply(entry, clock.instant()));
+    accessLog.endEntry();
   }
 
   void snapshot(OutputStream out) {
@@ -271,7 +271,7 @@ public final class Driver implements AutoCloseable {
 
   void restore(InputStream snapshot) {
     core.restore(snapshot);
- accessLog.restored(core.state());
+    accessLog.restored(core.state());
     if (audit != null) {
       audit.restored();
     }
@@ -360,8 +360,8 @@ public final class Driver implements AutoCloseable {
         }
         if (applied.record().hasSubmit() && applied.outcome() == Outcome.DONE) {
           String job = applied.record().getSubmit().getJob();
- startedJobs.add(job);
- accessLog.started(Objects.requireNonNull(core.state().job(job)), core.state());
+          startedJobs.add(job);
+          accessLog.started(Objects.requireNonNull(core.state().job(job)), core.state());
         }
       }
       case Effect.JobEnded(var job) -> endedJobs.add(job);
@@ -446,7 +446,7 @@ public final class Driver implements AutoCloseable {
   }
 
   private void flushAudit() {
- accessLog.flush();
+    accessLog.flush();
     if (audit != null) {
       audit.flush();
     }

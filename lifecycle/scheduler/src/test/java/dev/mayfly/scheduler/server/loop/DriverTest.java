@@ -1,8 +1,5 @@
 package dev.mayfly.scheduler.server.loop;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,13 +8,16 @@ import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
 import dev.mayfly.scheduler.server.metrics.Metrics;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DriverTest {
@@ -25,17 +25,18 @@ class DriverTest {
   private final Driver driver;
 
   DriverTest(@TempDir Path dir) throws IOException {
- driver =
-      new Driver(
-          Settings.DEFAULTS,
-          new Remedies(),
-          "cluster",
-          InstantSource.system(),
-          new Outside((_, _) -> {}, (_, _) -> {}),
-          new Metrics(),
-          null,
-          new AccessLog(dir.resolve("access.jsonl")), fatal::complete);
-}
+    driver =
+        new Driver(
+            Settings.DEFAULTS,
+            new Remedies(),
+            "cluster",
+            InstantSource.system(),
+            new Outside((_, _) -> {}, (_, _) -> {}),
+            new Metrics(),
+            null,
+            new AccessLog(dir.resolve("access.jsonl")),
+            fatal::complete);
+  }
 
   @AfterEach
   void stop() {

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.server.loop;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.JobSpec;
@@ -22,6 +21,7 @@ import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.testports.TestPorts;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
@@ -48,17 +48,18 @@ class JobFaultTest {
   private final Driver driver;
 
   JobFaultTest(@TempDir Path dir) throws IOException {
- driver =
-      new Driver(
-          Settings.DEFAULTS,
-          new Remedies(),
-          "cluster",
-          InstantSource.system(),
-          new Outside((_, _) -> {}, this::start),
-          new Metrics(),
-          null,
-          new AccessLog(dir.resolve("access.jsonl")), fatal::complete);
-}
+    driver =
+        new Driver(
+            Settings.DEFAULTS,
+            new Remedies(),
+            "cluster",
+            InstantSource.system(),
+            new Outside((_, _) -> {}, this::start),
+            new Metrics(),
+            null,
+            new AccessLog(dir.resolve("access.jsonl")),
+            fatal::complete);
+  }
 
   private void start(Effect.Chore chore, Consumer<Event> report) {
     if (chore.work() instanceof Effect.CheckOutput check && check.path().equals("early")) {

@@ -109,8 +109,15 @@ public final class LeaderContext {
   }
 
   public void failJob(Job job, String reason) {
+    failJob(job, "", reason);
+  }
+
+  /** The same, with the name by which SQL clients know such an error. */
+  public void failJob(Job job, String errorName, String reason) {
     propose(
-        LogRecord.newBuilder().setFail(FailJob.newBuilder().setJob(job.id()).setReason(reason)));
+        LogRecord.newBuilder()
+            .setFail(
+                FailJob.newBuilder().setJob(job.id()).setReason(reason).setErrorName(errorName)));
   }
 
   /** Gives up the merge that a task is a part of. */

@@ -83,18 +83,20 @@ public final class KeyInquiries {
     long number = request.request();
     context.emit(
         switch (standing) {
-          case SpentKeys.Repeat(CommitSummary commit) when maySee(request.caller(), commit.getAnalyst()) ->
+          case SpentKeys.Repeat(CommitSummary commit)
+              when maySee(request.caller(), commit.getAnalyst()) ->
               new Effect.KeyAnswer(
                   number,
                   new CommitKeyStatus(ApiForms.of(commit, CommitStatus.Outcome.REPEAT), null));
-          case SpentKeys.Refused(String reason, String analyst) when analyst.isEmpty() || maySee(request.caller(), analyst) ->
- new Effect.Refuse(number, new Refusal(Refusal.Reason.CONFLICT, reason));
- case SpentKeys.Standing _ -> new Effect.KeyAnswer(number, NOT_KNOWN);
+          case SpentKeys.Refused(String reason, String analyst)
+              when analyst.isEmpty() || maySee(request.caller(), analyst) ->
+              new Effect.Refuse(number, new Refusal(Refusal.Reason.CONFLICT, reason));
+          case SpentKeys.Standing _ -> new Effect.KeyAnswer(number, NOT_KNOWN);
         });
   }
 
   /** Anyone else submits a job, whose rights are judged before its key is looked at. */
   private static boolean maySee(Event.Caller caller, String spender) {
- return caller.admin() || spender.equals(caller.analyst());
+    return caller.admin() || spender.equals(caller.analyst());
   }
 }

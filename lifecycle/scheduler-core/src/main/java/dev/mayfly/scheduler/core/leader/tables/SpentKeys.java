@@ -69,7 +69,8 @@ record SpentKeys(LeaderContext context, Chores chores) {
     Standing unknown =
         new Refused(
             "it is not known whether the key '%s' has committed, since its mark %s is damaged or is of no known commit"
-                .formatted(key.key(), mark), "");
+                .formatted(key.key(), mark),
+            "");
     Consumer<CommitSummary> verify =
         commit -> {
           if (wasGivenUp(era, commit)) {
@@ -112,14 +113,16 @@ record SpentKeys(LeaderContext context, Chores chores) {
   private Standing judge(CommitKey key, CommitSummary commit) {
     String spent = "the key '%s' was spent by job %s".formatted(key.key(), commit.getId().getJob());
     if (!commit.getStatementHash().equals(key.statementHash())) {
-      return new Refused(spent + " on another statement; give this one a key of its own", commit.getAnalyst());
+      return new Refused(
+          spent + " on another statement; give this one a key of its own", commit.getAnalyst());
     }
     for (ReadSpec written : commit.getWrittenList()) {
       CatalogRecord table = context.state.catalog().served().byId(written.getId());
       if (table == null || Spans.isUndone(table, written.getVersion())) {
         return new Refused(
             "%s, whose table has since been %s; give a new key to write its rows again"
-                .formatted(spent, table == null ? "dropped or replaced" : "rolled back"), commit.getAnalyst());
+                .formatted(spent, table == null ? "dropped or replaced" : "rolled back"),
+            commit.getAnalyst());
       }
     }
     return new Repeat(commit);

@@ -111,7 +111,8 @@ public final class Transactions {
             case SpentKeys.Unspent _ -> start(job);
             case SpentKeys.Repeat(CommitSummary commit) ->
                 propose(job, CatalogStep.newBuilder().setRepeat(commit));
-            case SpentKeys.Refused(String reason, String _) -> reject(job, Rejection.KEY_SPENT, reason);
+            case SpentKeys.Refused(String reason, String _) ->
+                reject(job, Rejection.KEY_SPENT, reason);
           }
         };
     vouching.mark(
