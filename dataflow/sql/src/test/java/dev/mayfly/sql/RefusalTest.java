@@ -134,7 +134,7 @@ final class RefusalTest {
     SELECT ^'a => never closed
     SELECT 1; ^SELECT 2 => one query
     ^INSERT INTO s.t VALUES (1) => Only a query
-    CREATE ^MATERIALIZED VIEW w AS SELECT 1 => CREATE MATERIALIZED VIEW is not supported
+    CREATE MATERIALIZED VIEW s.w ^WHEN STALE FAIL AS SELECT 1 => WHEN STALE is not supported
     CREATE EXTERNAL TABLE ^T (a INT) LOCATION 'x'; SELECT 1 => declared twice
     CREATE EXTERNAL TABLE x (a INT, ^A INT) LOCATION 'x'; SELECT 1 => declared twice
     CREATE EXTERNAL TABLE x (a ^BLOB) LOCATION 'x'; SELECT 1 => Unknown type

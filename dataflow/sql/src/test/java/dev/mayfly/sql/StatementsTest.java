@@ -40,6 +40,8 @@ class StatementsTest {
     CREATE VIEW v SECURITY ^INVOKER AS SELECT 1 => INVOKER is not supported
     DROP TABLE t; ^DROP TABLE u => one query or other statement
     ^BEGIN; DROP TABLE t; COMMIT => BEGIN is not supported
+    CREATE MATERIALIZED VIEW v ^GRACE PERIOD INTERVAL '1' DAY AS SELECT 1 => GRACE PERIOD is not
+    REFRESH ^VIEW v => Expected MATERIALIZED
     SHOW ^STATS FOR t => SHOW STATS is not supported
     SELECT * FROM t FOR TIMESTAMP AS OF ^now() => anything but a constant
     """
@@ -70,6 +72,23 @@ class StatementsTest {
     assertThat(parse(sql).tables())
         .map(table -> table.name().toString())
         .containsExactlyInAnyOrder(tables.split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE OR REPLACE MATERIALIZED VIEW v COMMENT 'c' WITH (sorted_by = ARRAY['a']) AS SELECT 1 | CREATE
+          create materialized view if not exists v as with a as (select 1) select * from a | CREATE
+          REFRESH MATERIALIZED VIEW v | REFRESH
+          DROP MATERIALIZED VIEW IF EXISTS v | DROP
+          ALTER MATERIALIZED VIEW IF EXISTS v RENAME TO w | RENAME
+          """)
+  void materializedViewsAreSpelledAsInTrino(String sql, String verb) {
+    Statement.Change change = (Statement.Change) Script.read(sql, IN_SCHEMA).statement();
+    assertThat(change.type()).isEqualTo(verb + " MATERIALIZED VIEW");
+    assertThat(change.target().name()).hasToString("mayfly.s.v");
   }
 
   @Test

@@ -63,8 +63,8 @@ final class ResolvedNames {
   /** The entry, which must be of the kind that the statement says. */
   CatalogEntry require(Target target) {
     CatalogEntry entry = requireAnyKind(target);
-    if ((entry.kind() == EntryKind.VIEW) != (target.kind() == Target.Kind.VIEW)) {
-      throw wrongKind(target, entry, "not a " + target.kind().name().toLowerCase(Locale.ROOT));
+    if ((entry.kind() == EntryKind.VIEW) != (target.kind() == Target.Kind.VIEW) || target.kind() == Target.Kind.MATERIALIZED_VIEW) {
+      throw wrongKind(target, entry, "not a " + target.kind().noun());
     }
     return entry;
   }
@@ -120,7 +120,7 @@ final class ResolvedNames {
         switch (target.kind()) {
           case SCHEMA -> Code.SCHEMA_ALREADY_EXISTS;
           case ROLE -> Code.ROLE_ALREADY_EXISTS;
-          case TABLE, VIEW -> Code.TABLE_ALREADY_EXISTS;
+          case TABLE, VIEW, MATERIALIZED_VIEW -> Code.TABLE_ALREADY_EXISTS;
         };
     return target.place().error(code, "'" + target.name() + "' already exists");
   }

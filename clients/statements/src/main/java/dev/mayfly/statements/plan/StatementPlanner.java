@@ -1,5 +1,6 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
@@ -54,8 +55,13 @@ public final class StatementPlanner {
         catalog.storage().willRead(entry);
         yield Stream.of(CreateText.of(target, entry, catalog));
       }
+      case Statement.ExplainRefresh(Target view) -> throw notBuilt(view, "EXPLAIN REFRESH");
       case Statement.Change _ -> throw new IllegalStateException("a change has no rows");
     };
+  }
+
+  private static SqlException notBuilt(Target target, String what) {
+    return target.place().error(SqlException.Code.NOT_SUPPORTED, what + " is not supported");
   }
 
   private Stream<Plan> show(Statement.Show show) throws IOException {
@@ -99,6 +105,7 @@ public final class StatementPlanner {
       case Statement.CreateTableAs create -> creations.tableAs(create);
       case Statement.CreateView create -> creations.view(create);
       case Statement.CreateExternalTable create -> creations.externalTable(create, stated);
+      case Statement.CreateMaterializedView _, Statement.RefreshMaterializedView _ -> throw notBuilt(change.target(), change.type());
       case Statement.Drop drop -> entries.drop(drop);
       case Statement.Rename rename -> entries.rename(rename);
       case Statement.SetOwner set -> entries.setOwner(set);

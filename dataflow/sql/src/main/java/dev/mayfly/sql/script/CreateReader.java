@@ -38,6 +38,7 @@ final class CreateReader {
     return switch (kind) {
       case SCHEMA -> schema(target, ifExists);
       case VIEW -> view(target, ifExists);
+      case MATERIALIZED_VIEW -> materializedView(target, ifExists);
       case ROLE -> new Statement.CreateRole(target);
       case TABLE ->
           external
@@ -65,8 +66,26 @@ final class CreateReader {
     tokens.expect("AS");
     int start = tokens.peek().offset();
     QueryText query = QueryText.rest(tokens);
-    String text = tokens.text().substring(start, tokens.peek(-1).end());
-    return new Statement.CreateView(target, ifExists, comment, query, text);
+    return new Statement.CreateView(target, ifExists, comment, query, textFrom(start));
+  }
+
+  private Statement materializedView(Target target, IfExists ifExists) {
+    if (tokens.peek().is("GRACE")) {
+      throw tokens.unsupported("GRACE PERIOD");
+    } else if (tokens.peek().is("WHEN")) {
+      throw tokens.unsupported("WHEN STALE");
+    }
+    String comment = commentIfAny();
+    List<Statement.Property> properties = propertiesIfAny();
+    tokens.expect("AS");
+    int start = tokens.peek().offset();
+    QueryText query = QueryText.rest(tokens);
+    return new Statement.CreateMaterializedView(
+        target, ifExists, comment, properties, query, textFrom(start));
+  }
+
+  private String textFrom(int start) {
+    return tokens.text().substring(start, tokens.peek(-1).end());
   }
 
   private Statement table(Target target, IfExists ifExists) {

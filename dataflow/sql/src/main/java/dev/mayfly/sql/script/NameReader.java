@@ -15,10 +15,10 @@ final class NameReader {
     this.schema = schema;
   }
 
-  /** Reads SCHEMA, TABLE or VIEW, and refuses by name whatever else a verb is applied to. */
+  /** Reads the kind of an entry, and refuses by name whatever else a verb is applied to. */
   Target.Kind kind(String verb) {
     for (Target.Kind kind : Target.Kind.values()) {
-      if (kind != Target.Kind.ROLE && tokens.skip(kind.name())) {
+      if (kind != Target.Kind.ROLE && tokens.skip(kind.words().split(" "))) {
         return kind;
       }
     }
@@ -40,7 +40,7 @@ final class NameReader {
 
   Target target(Target.Kind kind) {
     Place place = tokens.place();
-    return complete(kind, parts("the " + kind.name().toLowerCase(Locale.ROOT) + "'s name"), place);
+    return complete(kind, parts("the " + kind.noun() + "'s name"), place);
   }
 
   Target complete(Target.Kind kind, List<String> parts, Place place) {

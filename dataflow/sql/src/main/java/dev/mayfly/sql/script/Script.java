@@ -106,20 +106,31 @@ public record Script(
       case "GRANT", "REVOKE" -> new RightsReader(tokens, names).read();
       case "SHOW" -> new ShowReader(tokens, names).show();
       case "DESCRIBE", "DESC" -> new ShowReader(tokens, names).describe();
+      case "REFRESH" -> new Statement.RefreshMaterializedView(refreshed(tokens, names));
+      case "EXPLAIN" -> {
+        if (!tokens.peek(1).is("REFRESH")) {
+          throw tokens.unsupported(word);
+        }
+        tokens.expect("EXPLAIN");
+        yield new Statement.ExplainRefresh(refreshed(tokens, names));
+      }
       case "BEGIN", "START", "COMMIT", "ROLLBACK" ->
           throw tokens.unsupported("Each statement commits by itself, so " + word);
       case "ANALYZE",
           "DEALLOCATE",
           "DENY",
           "EXECUTE",
-          "EXPLAIN",
           "PREPARE",
-          "REFRESH",
           "RESET",
           "SET",
           "USE" ->
           throw tokens.unsupported(word);
       default -> throw tokens.expected("a query or another statement");
     };
+  }
+
+  private static Target refreshed(Tokens tokens, NameReader names) {
+    tokens.expect("REFRESH", "MATERIALIZED", "VIEW");
+    return names.target(Target.Kind.MATERIALIZED_VIEW);
   }
 }

@@ -20,6 +20,9 @@ public sealed interface Statement {
   /** SHOW CREATE. */
   record ShowCreate(Target target) implements Statement {}
 
+  /** EXPLAIN REFRESH MATERIALIZED VIEW. */
+  record ExplainRefresh(Target target) implements Statement {}
+
   /** A statement that changes the catalog. */
   sealed interface Change extends Statement {
     Target target();
@@ -100,6 +103,29 @@ public sealed interface Statement {
     }
   }
 
+  /** CREATE MATERIALIZED VIEW, with its query also as it is written. */
+  record CreateMaterializedView(
+      Target target,
+      IfExists ifExists,
+      @Nullable String comment,
+      List<Property> properties,
+      QueryText query,
+      String text)
+      implements Change {
+    @Override
+    public String type() {
+      return "CREATE MATERIALIZED VIEW";
+    }
+  }
+
+  /** REFRESH MATERIALIZED VIEW. */
+  record RefreshMaterializedView(Target target) implements Change {
+    @Override
+    public String type() {
+      return "REFRESH MATERIALIZED VIEW";
+    }
+  }
+
   /** CREATE EXTERNAL TABLE, for the catalog and not just for the file. */
   record CreateExternalTable(Target target, IfExists ifExists, ExternalTable table)
       implements Change {
@@ -113,7 +139,7 @@ public sealed interface Statement {
   record Drop(Target target, boolean ifExists, boolean cascade) implements Change {
     @Override
     public String type() {
-      return "DROP " + target.kind();
+      return "DROP " + target.kind().words();
     }
   }
 
@@ -121,7 +147,7 @@ public sealed interface Statement {
   record Rename(Target target, boolean ifExists, Target to) implements Change {
     @Override
     public String type() {
-      return "RENAME " + target.kind();
+      return "RENAME " + target.kind().words();
     }
   }
 
@@ -129,7 +155,7 @@ public sealed interface Statement {
   record SetOwner(Target target, String owner) implements Change {
     @Override
     public String type() {
-      return "SET " + target.kind() + " AUTHORIZATION";
+      return "SET " + target.kind().words() + " AUTHORIZATION";
     }
   }
 
