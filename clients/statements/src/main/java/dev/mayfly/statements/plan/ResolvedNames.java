@@ -63,7 +63,8 @@ final class ResolvedNames {
   /** The entry, which must be of the kind that the statement says. */
   CatalogEntry require(Target target) {
     CatalogEntry entry = requireAnyKind(target);
-    if ((entry.kind() == EntryKind.VIEW) != (target.kind() == Target.Kind.VIEW) || target.kind() == Target.Kind.MATERIALIZED_VIEW) {
+    if ((entry.kind() == EntryKind.VIEW) != (target.kind() == Target.Kind.VIEW)
+        || target.kind() == Target.Kind.MATERIALIZED_VIEW) {
       throw wrongKind(target, entry, "not a " + target.kind().noun());
     }
     return entry;

@@ -1,6 +1,5 @@
 package dev.mayfly.statements.plan;
 
-import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
@@ -14,6 +13,7 @@ import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.StatedColumns;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
@@ -105,7 +105,8 @@ public final class StatementPlanner {
       case Statement.CreateTableAs create -> creations.tableAs(create);
       case Statement.CreateView create -> creations.view(create);
       case Statement.CreateExternalTable create -> creations.externalTable(create, stated);
-      case Statement.CreateMaterializedView _, Statement.RefreshMaterializedView _ -> throw notBuilt(change.target(), change.type());
+      case Statement.CreateMaterializedView _, Statement.RefreshMaterializedView _ ->
+          throw notBuilt(change.target(), change.type());
       case Statement.Drop drop -> entries.drop(drop);
       case Statement.Rename rename -> entries.rename(rename);
       case Statement.SetOwner set -> entries.setOwner(set);

@@ -3,6 +3,7 @@ package dev.mayfly.sql.script;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.formats.TableOptions;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,7 +34,11 @@ public record ExternalTable(
 
   /** Reads all its columns. */
   public Plan.Scan scan(StatedColumns stated) throws IOException {
-    if (columns != null) {
+    if (IcebergOptions.areGiven(options)) {
+      throw place.error(
+          SqlException.Code.NOT_SUPPORTED,
+          "An Iceberg table can be read only by a statement that runs on a cluster");
+    } else if (columns != null) {
       return new Plan.Scan(location, columns, options);
     }
     Map<String, String> inferring = new HashMap<>(options);
@@ -107,7 +112,11 @@ public record ExternalTable(
     } while (tokens.skip(","));
     tokens.expect(")");
     try {
-      TableOptions.parse(options);
+      if (IcebergOptions.areGiven(options)) {
+        IcebergOptions.parse(options);
+      } else {
+        TableOptions.parse(options);
+      }
     } catch (BadInputException e) {
       throw tokens.error(offset, String.valueOf(e.getMessage()));
     }

@@ -116,14 +116,7 @@ public record Script(
       }
       case "BEGIN", "START", "COMMIT", "ROLLBACK" ->
           throw tokens.unsupported("Each statement commits by itself, so " + word);
-      case "ANALYZE",
-          "DEALLOCATE",
-          "DENY",
-          "EXECUTE",
-          "PREPARE",
-          "RESET",
-          "SET",
-          "USE" ->
+      case "ANALYZE", "DEALLOCATE", "DENY", "EXECUTE", "PREPARE", "RESET", "SET", "USE" ->
           throw tokens.unsupported(word);
       default -> throw tokens.expected("a query or another statement");
     };

@@ -1,6 +1,7 @@
 package dev.mayfly.sql.script;
 
 import java.util.Locale;
+
 /** What a statement names in the catalog, and what it takes that to be. */
 public record Target(Kind kind, TableName name, Place place) {
   /** The words before the name. An external table counts as a table. */
