@@ -8,6 +8,8 @@ import java.util.Arrays;
  * or a key and then a value for each entry of a map. One thread uses it.
  */
 public final class Members {
+  private static final byte[] ZERO = {NestedEncoding.DOUBLE, Byte.MIN_VALUE, 0, 0, 0, 0, 0, 0, 0};
+
   private byte[] bytes = {};
 
   /** Where each member starts, and where the last one ends. */
@@ -47,8 +49,14 @@ public final class Members {
     return bytes[starts[member]] == NestedEncoding.NULL;
   }
 
-  /** Orders two members of one type as a sort would. Nulls are equal, and come last. */
+  /**
+   * Orders two members of one type as a sort would. Nulls are equal, and come last. Members that
+   * are nested themselves must be in their canonical form.
+   */
   public int compare(int member, Members others, int other) {
+    if (isZeroDouble(member) && others.isZeroDouble(other)) {
+      return 0;
+    }
     return Arrays.compareUnsigned(
         bytes,
         starts[member],
@@ -65,7 +73,17 @@ public final class Members {
 
   /** Something that equals the same of any equal member, for as long as both can be read. */
   public Object identity(int member) {
-    return ByteBuffer.wrap(bytes, starts[member], starts[member + 1] - starts[member]);
+    return isZeroDouble(member)
+        ? ByteBuffer.wrap(ZERO)
+        : ByteBuffer.wrap(bytes, starts[member], starts[member + 1] - starts[member]);
+  }
+
+  private boolean isZeroDouble(int member) {
+    if (bytes[starts[member]] != NestedEncoding.DOUBLE) {
+      return false;
+    }
+    long ordered = word(0, starts[member] + 1, starts[member + 1]);
+    return ordered == Long.MIN_VALUE || ordered == Long.MAX_VALUE;
   }
 
   /** Appends a member to a vector of its type. */

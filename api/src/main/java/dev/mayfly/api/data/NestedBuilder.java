@@ -1,6 +1,8 @@
 package dev.mayfly.api.data;
 
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Builds one nested value after another from its {@link Members}. One thread uses it. Any method
@@ -11,6 +13,9 @@ public final class NestedBuilder {
    * The most that one value may take. A member takes a byte or two more than its text or digits.
    */
   public static final int MAX_BYTES = 16 << 20;
+
+  /** Up to this many keys are compared in pairs, with no set. */
+  private static final int FEW_KEYS = 16;
 
   private final Members entries = new Members();
   private byte[] bytes = new byte[64];
@@ -56,7 +61,7 @@ public final class NestedBuilder {
     if (values.isNull(row)) {
       addNull();
     } else if (values.type().kind() == Type.Kind.DOUBLE) {
-      long bits = Double.doubleToLongBits(values.getDouble(row) + 0.0);
+      long bits = Double.doubleToLongBits(values.getDouble(row));
       put(NestedEncoding.DOUBLE);
       putLast(Long.BYTES, bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
     } else if (!values.isText()) {
@@ -100,37 +105,32 @@ public final class NestedBuilder {
   }
 
   /**
-   * Makes a map of the keys and values that were added last.
+   * Checks that the keys and values that were added last make a map. They keep their order.
    *
    * @param from what {@link #begin} returned, or 0 if the map is the whole value
    * @throws ArithmeticException if a key is null or comes twice
    */
   public void orderEntries(int from, Type map) {
     int members = entries.open(bytes, from, size, Integer.MAX_VALUE);
-    boolean ordered = true;
+    Set<Object> seen = members > 2 * FEW_KEYS ? new HashSet<>() : null;
     for (int key = 0; key < members; key += 2) {
       if (entries.isNull(key)) {
         throw new ArithmeticException("A map's key cannot be null");
+      } else if (seen == null ? isRepeated(key) : !seen.add(entries.identity(key))) {
+        Vector repeated = new Vector(map.field(0));
+        entries.appendTo(key, repeated);
+        throw new ArithmeticException("A map has the key '%.80s' twice".formatted(repeated.get(0)));
       }
-      ordered = ordered && (key == 0 || entries.compare(key - 2, entries, key) < 0);
     }
-    if (ordered) {
-      return;
-    }
-    entries.open(Arrays.copyOfRange(bytes, from, size), 0, size - from, members);
-    Integer[] keys = new Integer[members / 2];
-    Arrays.setAll(keys, entry -> 2 * entry);
-    Arrays.sort(keys, (left, right) -> entries.compare(left, entries, right));
-    size = from;
-    for (int entry = 0; entry < keys.length; entry++) {
-      if (entry > 0 && entries.compare(keys[entry - 1], entries, keys[entry]) == 0) {
-        Vector key = new Vector(map.field(0));
-        entries.appendTo(keys[entry], key);
-        throw new ArithmeticException("A map has the key '%.80s' twice".formatted(key.get(0)));
+  }
+
+  private boolean isRepeated(int key) {
+    for (int earlier = 0; earlier < key; earlier += 2) {
+      if (entries.compare(earlier, entries, key) == 0) {
+        return true;
       }
-      add(entries, keys[entry]);
-      add(entries, keys[entry] + 1);
     }
+    return false;
   }
 
   private void putLast(int count, long word) {

@@ -1,22 +1,23 @@
 package dev.mayfly.api.data;
 
 /**
- * How a vector holds an ARRAY, a MAP or a ROW: as the bytes of its members, one after another.
- * Equal values have equal bytes, and bytes sort as their values do. So whatever hashes, sorts or
- * saves text does the same for these. Only running jobs store this form.
+ * How a vector holds an ARRAY, a MAP or a ROW: as the bytes of its members, one after another. In
+ * their canonical form, in which maps are sorted by key and no zero is negative, equal values have
+ * equal bytes, and bytes sort as their values do. The planner gives keys that form, so whatever
+ * hashes, sorts or saves text does the same for these. Only running jobs store these bytes.
  *
  * <p>A member is a tag and then, by the tag:
  *
  * <ul>
  *   <li>The fewest bytes of a flag, an integer, an unscaled decimal, a date or a time, highest
  *       first. The tag's distance from {@link #ZERO} or {@link #MINUS_ONE} counts them.
- *   <li>The eight bytes of a double. There is one zero and one NaN.
+ *   <li>The eight bytes of a double. There is one NaN.
  *   <li>Text and an {@link #END}, with the bytes 0 and 1 written as 1 1 and 1 2.
  *   <li>The members of an inner value and an {@link #END}.
  *   <li>Nothing, for a null, which sorts last.
  * </ul>
  *
- * <p>A map's members are a key and a value for each entry, in the order of the keys.
+ * <p>A map's members are a key and a value for each entry, in the order in which they came.
  */
 final class NestedEncoding {
   static final byte END = 0;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,13 +26,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Arrays, maps and rows in vectors and in files. */
 final class NestedTypesTest {
   @Test
-  void bytesSortAndTieAsTheirValuesDo() {
+  void canonicalBytesSortAndTieAsTheirValuesDo() {
     for (int seed = 0; seed < 300; seed++) {
       RandomValues random = new RandomValues(seed);
       Type type = random.nestedType(3);
       assertThat(Type.parse(type.toString())).isEqualTo(type);
       List<Object> values =
-          Stream.generate(() -> random.orNull(type)).filter(Objects::nonNull).limit(60).toList();
+          Stream.generate(() -> withSortedMaps(random.orNull(type)))
+              .filter(Objects::nonNull)
+              .limit(60)
+              .toList();
       Vector vector = new Vector(type);
       values.forEach(vector::append);
       int[] ends = vector.offsets();
@@ -45,6 +49,19 @@ final class NestedTypesTest {
             .isEqualTo(Integer.signum(compare(values.get(row - 1), values.get(row))));
       }
     }
+  }
+
+  private static Object withSortedMaps(Object value) {
+    return switch (value) {
+      case List<?> elements -> elements.stream().map(NestedTypesTest::withSortedMaps).toList();
+      case Row row -> Row.of(((List<?>) withSortedMaps(row.values())).toArray());
+      case Map<?, ?> map -> {
+        Map<Object, Object> sorted = new TreeMap<>(NestedTypesTest::compare);
+        map.forEach((key, entry) -> sorted.put(key, withSortedMaps(entry)));
+        yield sorted;
+      }
+      case null, default -> value;
+    };
   }
 
   @SuppressWarnings("unchecked")

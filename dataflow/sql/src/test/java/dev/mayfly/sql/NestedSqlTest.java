@@ -46,7 +46,7 @@ final class NestedSqlTest {
           SELECT device.os, count(*) FROM t GROUP BY t.Device.OS HAVING device.os < 'j' ORDER BY device.os => ios,1
           SELECT items[2].n, attrs['y'], tags[id], tags[CAST(id AS INT) + 1] FROM t WHERE id = 1 => 10,2,vip,eu
           SELECT element_at(items, -1).sku, element_at(tags, 3), element_at(attrs, 'z') FROM t WHERE id = 1 => a,,
-          SELECT device, attrs FROM t WHERE id = 1 => {os:ios,screen:{w:9}},{x:1,y:2}
+          SELECT device, attrs FROM t WHERE id = 1 => {os:ios,screen:{w:9}},{y:2,x:1}
           SELECT count(DISTINCT attrs), count(DISTINCT (id / 2, attrs['x'])) FROM t => 1,3
           SELECT id, contains(tags, 'vip'), cardinality(tags), length(items) FROM t => 1,true,2,2 2,,2,0 3,,,
           SELECT device->>'os', device->'screen'->>'w', items->>'$[1].n', json_array_length(tags) FROM t WHERE id = 1 => ios,9,10,2
@@ -64,24 +64,25 @@ final class NestedSqlTest {
           SELECT * FROM (VALUES (ARRAY[ROW(1, NULL)]), (ARRAY[ROW(NULL, 2.5)]), (ARRAY[])) => [] [{field0:1,field1:null}] [{field0:null,field1:2.5}]
           SELECT id, sku, n, i FROM t LEFT JOIN UNNEST(items) WITH ORDINALITY u (sku, n, i) ON TRUE => 1,a,10,2 1,b,2,1 2,,, 3,,,
           SELECT item.sku FROM t CROSS JOIN UNNEST(items) AS u (item) => a b
-          SELECT u.* FROM t, UNNEST(attrs, ARRAY[7, 8, 9]) u (k, v, n) WHERE id = 1 => ,,9 x,1,7 y,2,8
+          SELECT u.* FROM t, UNNEST(attrs, ARRAY[7, 8, 9]) u (k, v, n) WHERE id = 1 => ,,9 x,1,8 y,2,7
           SELECT b FROM UNNEST(CAST(NULL AS ARRAY(INTEGER)), ARRAY[7, 8]) u (a, b) => 7 8
           SELECT id, (SELECT sum(n) FROM UNNEST(items) u (s, n) WHERE n > id) FROM t => 1,12 2, 3,
           SELECT d FROM UNNEST(sequence(DATE '2027-01-31', DATE '2027-02-01')) u (d) => 2027-01-31 2027-02-01
           SELECT array_agg(device.os ORDER BY id DESC), array_agg(id) FILTER (WHERE id > 5) FROM t => [null,web,ios],
           SELECT array_agg(DISTINCT attrs['x'] ORDER BY attrs['x'] DESC), map_agg(device.os, id) FROM t => [1,null],{ios:1,web:2}
+          SELECT count(DISTINCT m), count(DISTINCT z), approx_distinct(m), min(z) FROM (VALUES (MAP(ARRAY[2, 1], ARRAY[4, 3]), ARRAY[0e0 * -1, 5]), (MAP(ARRAY[1, 2], ARRAY[3, 4]), ARRAY[0e0, 5]), (NULL, ARRAY[0e0, 1])) v(m, z) => 1,2,1,[0.0,1.0]
           SELECT map(array_agg(id), array_agg(-id)), count(DISTINCT tags) FROM t => {1:-1,2:-2,3:-3},2
           SELECT array_agg(id) OVER (ORDER BY id ROWS 1 PRECEDING), lag(attrs) OVER (ORDER BY id)['y'] FROM t => [1,2],2 [1], [2,3],2
           SELECT max_by(items, -id)[1].n, min_by(id, tags), max((n, sku)) FROM t, UNNEST(items) u (sku, n) => 2,1,{field0:10,field1:a}
-          SELECT split('a,,b', ','), split('a::b::c', '::', 2), split('', ','), split_to_map('b=1&a=&', '&', '=') => [a,,b],[a,b::c],[],{a:,b:1}
+          SELECT split('a,,b', ','), split('a::b::c', '::', 2), split('', ','), split_to_map('b=1&a=&', '&', '=') => [a,,b],[a,b::c],[],{b:1,a:}
           SELECT array_join(ARRAY[1, NULL, 2], '-'), array_join(ARRAY['', NULL], '-', '?'), 0 || ARRAY[1] || ARRAY[2] => 1-2,-?,[0,1,2]
           SELECT slice(a, -2, 5), array_sort(a), array_distinct(a), array_max(a), array_remove(a, 2) FROM (SELECT ARRAY[2, NULL, 1, 2] a) => [1,2],[1,2,2,null],[2,null,1],,[null,1]
           SELECT array_union(a, b), array_intersect(a, b), array_except(a, b), arrays_overlap(a, b) FROM (SELECT ARRAY[1, NULL, 1] a, ARRAY[NULL, 3] b) => [1,null,3],[null],[1],
-          SELECT map_concat(attrs, MAP(ARRAY['x'], ARRAY[7])), map_from_entries(items), map_keys(attrs) FROM t WHERE id = 1 => {x:7,y:2},{a:10,b:2},[x,y]
+          SELECT map_concat(attrs, MAP(ARRAY['x'], ARRAY[7])), map_from_entries(items), map_keys(attrs) FROM t WHERE id = 1 => {x:7,y:2},{b:2,a:10},[y,x]
           SELECT transform(items, id -> transform(tags, x -> id.n + t.id + length(x))) FROM t => [[6,5],[14,13]] []
           SELECT id, filter(tags, x -> x LIKE 'v%'), all_match(tags, x -> x <> ''), none_match(tags, x -> x = 'eu') FROM t => 1,[vip],true,false 2,[vip_trial],, 3,,,
           SELECT id, reduce(items, 0, (s, x) -> s + x.n * 0.5, s -> coalesce(s, 7)) FROM t => 1,6.0 2,0.0 3,
-          SELECT map_filter(attrs, (k, v) -> v > id), transform_keys(attrs, (k, v) -> -v), transform_values(attrs, (k, v) -> k) FROM t WHERE id = 1 => {y:2},{-2:2,-1:1},{x:x,y:y}
+          SELECT map_filter(attrs, (k, v) -> v > id), transform_keys(attrs, (k, v) -> -v), transform_values(attrs, (k, v) -> k) FROM t WHERE id = 1 => {y:2},{-2:2,-1:1},{y:y,x:x}
           SELECT zip_with(tags, ARRAY[1], (a, b) -> a || b), transform(ARRAY[props], x -> x->>'$.l[1]') FROM t WHERE id = 1 => [vip1,null],[2]
           SELECT transform(array_agg(id), x -> x * 2) FROM t => [2,4,6]
           """)

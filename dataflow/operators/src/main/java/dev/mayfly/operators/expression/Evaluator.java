@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.operators.function.GenericFunctions;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.nested.LambdaCall;
 import dev.mayfly.operators.nested.NestedComparison;
 import java.util.List;
@@ -61,7 +62,9 @@ public interface Evaluator {
     } else if (expr instanceof Expr.Compare e) {
       return Application.of(
           NestedComparison.isNeededBy(e) ? NestedComparison.bind(e) : new Comparing(e.comparison()),
-          List.of(e.left(), e.right()),
+          e.left().type().isNested()
+              ? List.of(Canonical.of(e.left()), Canonical.of(e.right()))
+              : List.of(e.left(), e.right()),
           e.type());
     } else if (expr instanceof Expr.Logic logic) {
       Evaluator membership = Membership.of(logic);

@@ -19,6 +19,8 @@ public enum NestedFunction {
   JSON_TEXT(false),
   /** The value, or null if it has a null anywhere, and so equals nothing. */
   UNLESS_IT_HAS_NULL(false),
+  /** See {@link Canonical}. */
+  CANONICAL(false),
   SUBSCRIPT(true),
   ELEMENT_AT(true),
   CARDINALITY(false),
@@ -68,7 +70,19 @@ public enum NestedFunction {
   }
 
   public Expr call(Type result, List<Expr> operands) {
-    return new Expr.Call(PREFIX + name(), operands, result);
+    boolean needsForm =
+        comparesElements() && Canonical.isNeededBy(operands.getFirst().type().field(0));
+    return new Expr.Call(
+        PREFIX + name(),
+        needsForm ? operands.stream().map(Canonical::of).toList() : operands,
+        result);
+  }
+
+  private boolean comparesElements() {
+    return switch (this) {
+      case CONTAINS, POSITION, OVERLAP, MIN, MAX, DISTINCT, INTERSECT, EXCEPT, REMOVE, SORT -> true;
+      default -> false;
+    };
   }
 
   public Expr call(Type result, Expr... operands) {
@@ -88,6 +102,7 @@ public enum NestedFunction {
     TextArrays texts = new TextArrays();
     return switch (this) {
       case MAKE -> arrays::make;
+      case CANONICAL -> strict(Canonical.ofRow(first));
       case FIELD -> lookups::field;
       case JSON_TEXT -> strict(NestedCasts.toJson(first));
       case UNLESS_IT_HAS_NULL -> strict(new NestedComparison(first)::unlessItHasNull);

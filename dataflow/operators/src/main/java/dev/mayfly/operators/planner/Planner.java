@@ -92,7 +92,7 @@ public final class Planner {
     OutputFormat format = OutputFormat.parse(output.format());
     Scans scans = new Scans(listings, slots, output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
-    Plan plan = new Rewrites(sizes, costs, listings).apply(output.plan());
+    Plan plan = new Rewrites(sizes, costs, listings).apply(NestedKeys.apply(output.plan()));
     List<TaskGraph.Stage> stages =
         Round.first(new Round.Job(plan, delivery.destination(), output.tuning(), costs, scans));
     List<TaskGraph.OutputColumn> columns =
@@ -116,6 +116,6 @@ public final class Planner {
 
   /** The same rows, which are computed once however many steps read them. */
   public static Plan computedOnce(Plan plan) {
-    return new Plan.Shared(Repeats.apply(plan));
+    return new Plan.Shared(Repeats.apply(NestedKeys.apply(plan)));
   }
 }

@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.function.JsonFunctions;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.nested.NestedComparison;
 import java.math.BigDecimal;
 import java.util.List;
@@ -114,7 +115,7 @@ public final class Coercion {
     List<Expr> sides = meet(List.of(left, right));
     Expr first = sides.getFirst();
     Expr second = sides.getLast();
-    if (NestedCoercion.hasMap(first.type())
+    if (Canonical.hasMap(first.type())
         && NestedComparison.mayFail(new Expr.Compare(comparison, first, second))) {
       throw new IllegalArgumentException("Maps can be equal, but have no order");
     }

@@ -35,11 +35,6 @@ final class NestedCoercion {
     return exprs.stream().map(each -> Coercion.fold(convert(each, type))).toList();
   }
 
-  static boolean hasMap(Type type) {
-    return type.kind() == Type.Kind.MAP
-        || type.fields().stream().anyMatch(field -> hasMap(field.type()));
-  }
-
   private static Type commonNames(Type left, Type right) {
     boolean alike = left.kind() == right.kind() && left.fields().size() == right.fields().size();
     return Exprs.commonType(

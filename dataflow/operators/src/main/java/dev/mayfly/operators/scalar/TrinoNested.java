@@ -2,6 +2,7 @@ package dev.mayfly.operators.scalar;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.nested.Canonical;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ final class TrinoNested {
     return switch (name) {
       case "[]", "element_at" -> Rule.binary((value, key) -> element(name, value, key));
       case "array_intersect" -> Rule.binary(TrinoNested::intersect);
+      case "as written" -> Rule.unary(value -> value);
       case "lone value" -> new Rule(1, 1, in -> loneValue(in.getFirst()));
       default -> null;
     };
@@ -28,6 +30,16 @@ final class TrinoNested {
     return elements.isEmpty() ? whole : TrinoComparisons.unlessAnyIsNull(elements, whole);
   }
 
+  /** Calls a function that compares elements, and so would reorder the maps that it returns. */
+  static Expr comparingElements(String name, List<Expr> operands) {
+    operands.forEach(TrinoRules::requireNoDouble);
+    Expr result = Scalars.apply(name, operands);
+    if (Canonical.hasMap(result.type())) {
+      throw TrinoRules.unsupported("Choosing among the maps in an array");
+    }
+    return result;
+  }
+
   private static Expr element(String name, Expr value, Expr key) {
     if (value.type().kind() == Type.Kind.MAP && value.type().field(0).equals(Type.DOUBLE)) {
       throw TrinoRules.unsupported("Looking up a DOUBLE key");
@@ -37,11 +49,11 @@ final class TrinoNested {
 
   /** The result has the order of the longer array. */
   private static Expr intersect(Expr left, Expr right) {
-    List.of(left, right).forEach(TrinoRules::requireNoDouble);
+
     return Scalars.apply(
         "if",
         Scalars.apply("<", Scalars.apply("cardinality", left), Scalars.apply("cardinality", right)),
-        Scalars.apply("array_intersect", right, left),
+        comparingElements("array_intersect", List.of(right, left)),
         Scalars.apply("array_intersect", left, right));
   }
 

@@ -98,7 +98,7 @@ public final class TrinoRules {
    */
   public static Expr apply(String name, List<Expr> operands) {
     if (ALIKE_WITHOUT_DOUBLES.contains(name)) {
-      operands.forEach(TrinoRules::requireNoDouble);
+      return TrinoNested.comparingElements(name, operands);
     } else if (!ALIKE.contains(name)) {
       Rule rule = find(name);
       if (rule == null) {

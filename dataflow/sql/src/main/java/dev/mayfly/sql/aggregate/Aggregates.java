@@ -14,6 +14,7 @@ import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.AnyValue;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.operators.scalar.Scalars;
 import java.math.BigDecimal;
@@ -80,8 +81,8 @@ public final class Aggregates {
               1,
               1,
               (in, _) -> new Call(of(MIN, AnyValue.candidate(in.getFirst())), AnyValue::chosen));
-      case "min" -> plain(MIN, value -> value);
-      case "max" -> plain(MAX, value -> value);
+      case "min" -> plain(MIN, Canonical::of);
+      case "max" -> plain(MAX, Canonical::of);
       case "bool_and" -> plain(MIN, Coercion::condition);
       case "bool_or" -> plain(MAX, Coercion::condition);
       case "min_by", "arg_min" -> valueAt(MIN);
@@ -128,7 +129,12 @@ public final class Aggregates {
         2,
         (in, _) ->
             new Call(
-                of(extreme, new Expr.Call("pack pair", in.reversed(), Type.VARCHAR)),
+                of(
+                    extreme,
+                    new Expr.Call(
+                        "pack pair",
+                        List.of(Canonical.of(in.getLast()), in.getFirst()),
+                        Type.VARCHAR)),
                 pair -> new Expr.Call("unpack pair", List.of(pair), in.getFirst().type())));
   }
 

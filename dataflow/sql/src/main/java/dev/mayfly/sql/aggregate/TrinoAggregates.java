@@ -118,8 +118,7 @@ public final class TrinoAggregates {
   private static Call greatest(Expr value) {
     return value.type().equals(Type.DOUBLE)
         ? new Call(
-            call("min", Scalars.apply("-", value)).measure(),
-            result -> Scalars.apply("-", Exprs.literal(0.0), result))
+            call("min", Scalars.apply("-", value)).measure(), result -> Scalars.apply("-", result))
         : call("max", value);
   }
 

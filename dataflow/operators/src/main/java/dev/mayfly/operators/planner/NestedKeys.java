@@ -1,0 +1,136 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.operators.nested.Canonical;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes steps order and group nested keys by their {@link Canonical} form, while the rows keep the
+ * form that they came with.
+ */
+final class NestedKeys {
+  private final Plan input;
+  private final List<Expr> columns;
+
+  private NestedKeys(Plan input) {
+    this.input = input;
+    this.columns = new ArrayList<>(Plans.identity(input.schema().types()));
+  }
+
+  /** A step that has several uses is still one step afterwards. */
+  static Plan apply(Plan plan) {
+    IdentityHashMap<Plan, Plan> changed = new IdentityHashMap<>();
+    for (Plan step : Plans.steps(plan)) {
+      if (Plans.inputs(step).stream().anyMatch(changed::containsKey)) {
+        changed.put(step, Plans.mapInputs(step, input -> changed.getOrDefault(input, input)));
+      }
+      Plan rewritten = rewrite(changed.getOrDefault(step, step));
+      if (rewritten != null) {
+        changed.put(step, rewritten);
+      }
+    }
+    return changed.getOrDefault(plan, plan);
+  }
+
+  /** Returns null for a step that can stay. */
+  private static @Nullable Plan rewrite(Plan step) {
+    return switch (step) {
+      case Plan.Aggregate groups -> aggregate(groups);
+      case Plan.Sort sort -> new NestedKeys(sort.input()).sort(sort);
+      case Plan.Window window -> new NestedKeys(window.input()).window(window);
+      case Plan.Fold fold -> new NestedKeys(fold.input()).fold(fold);
+      default -> null;
+    };
+  }
+
+  /** A key that has a map is shown as one of its group's rows has it. */
+  private static @Nullable Plan aggregate(Plan.Aggregate groups) {
+    List<Aggregation> measures = new ArrayList<>(groups.aggregations());
+    measures.replaceAll(
+        each ->
+            each.function() == Aggregation.Function.APPROX_COUNT_DISTINCT
+                ? each.withArgument(Canonical.of(each.argument()))
+                : each);
+    List<String> names = new ArrayList<>(groups.names());
+    List<Expr> shown = new ArrayList<>(Plans.identity(groups.schema().types()));
+    for (int at = 0; at < groups.keys().size(); at++) {
+      Expr key = groups.keys().get(at);
+      if (Canonical.hasMap(key.type())) {
+        shown.set(at, new Expr.Column(names.size(), key.type()));
+        names.add(names.get(at));
+        measures.add(Aggregation.of(Aggregation.Function.MIN, key));
+      }
+    }
+    List<Expr> keys = groups.keys().stream().map(Canonical::of).toList();
+    return keys.equals(groups.keys()) && measures.equals(groups.aggregations())
+        ? null
+        : new Plan.Project(
+            new Plan.Aggregate(groups.input(), keys, measures, names), shown, groups.names());
+  }
+
+  private @Nullable Plan sort(Plan.Sort sort) {
+    int width = columns.size();
+    List<SortKey> keys = added(sort.keys());
+    return columns.size() == width
+        ? null
+        : withoutAdded(new Plan.Sort(widened(), keys, sort.offset(), sort.limit()), width);
+  }
+
+  private @Nullable Plan window(Plan.Window window) {
+    int width = columns.size();
+    List<Integer> keys = window.keys().stream().map(this::added).toList();
+    List<SortKey> order = added(window.order());
+    List<SortKey> ties = added(window.ties());
+    return columns.size() == width
+        ? null
+        : withoutAdded(
+            new Plan.Window(widened(), keys, order, ties, window.calls(), window.origin()), width);
+  }
+
+  /** A folder would see an added column, so its keys are replaced. */
+  private @Nullable Plan fold(Plan.Fold fold) {
+    List<Expr> given = List.copyOf(columns);
+    Stream.concat(fold.keys().stream(), fold.order().stream().map(SortKey::column))
+        .forEach(key -> columns.set(key, Canonical.of(columns.get(key))));
+    return columns.equals(given) ? null : Plans.mapInputs(fold, _ -> widened());
+  }
+
+  private List<SortKey> added(List<SortKey> keys) {
+    return keys.stream().map(key -> key.breaksTies() ? key : key.of(added(key.column()))).toList();
+  }
+
+  /** The column that has the canonical form of this one. */
+  private int added(int column) {
+    if (!Canonical.isNeededBy(columns.get(column).type())) {
+      return column;
+    }
+    columns.add(Canonical.of(columns.get(column)));
+    return columns.size() - 1;
+  }
+
+  private Plan widened() {
+    List<String> names = Plans.names(input.schema());
+    return new Plan.Project(
+        input,
+        columns,
+        Plans.concat(names, Collections.nCopies(columns.size() - names.size(), "key")));
+  }
+
+  private Plan withoutAdded(Plan plan, int width) {
+    return Plans.select(
+        plan,
+        IntStream.range(0, plan.schema().size())
+            .filter(column -> column < width || column >= columns.size())
+            .boxed()
+            .toList());
+  }
+}
