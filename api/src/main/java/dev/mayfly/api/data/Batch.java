@@ -1,5 +1,6 @@
 package dev.mayfly.api.data;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,13 @@ public final class Batch {
 
   public void setSize(int rows) {
     size = rows;
+  }
+
+  /** The same vectors, and one more after them. */
+  public Batch with(Vector last) {
+    Vector[] all = Arrays.copyOf(columns, columns.length + 1);
+    all[columns.length] = last;
+    return new Batch(all, size);
   }
 
   /** The number of columns. */

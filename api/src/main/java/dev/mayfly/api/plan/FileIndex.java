@@ -11,11 +11,19 @@ import java.util.OptionalLong;
  * indexes have the same files.
  */
 public interface FileIndex extends Serializable {
-  /** One for each of the table's columns. A file that lacks a field has only nulls in it. */
+  /**
+   * One for each of the table's columns. A file that lacks a field has only nulls in it. With none,
+   * the files are read as those at a location are.
+   */
   List<StoredField> fields();
 
   /** How many rows the files hold, if that is known without a read. */
   OptionalLong rows();
+
+  /** The table's columns that have one value in each partition. */
+  default List<Integer> partitionColumns() {
+    return List.of();
+  }
 
   /**
    * Finds the files that may hold a row that meets all the conditions, always in the same order.

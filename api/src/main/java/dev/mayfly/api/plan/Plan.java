@@ -458,6 +458,9 @@ public sealed interface Plan extends Serializable {
     }
   }
 
+  /** A step that the planner adds after its other rewrites, and that only it can compile. */
+  record Internal(Plan input, Schema schema, Serializable step) implements Plan {}
+
   private static Schema named(List<String> names, List<Type> types) {
     return new Schema(
         IntStream.range(0, names.size())

@@ -52,6 +52,7 @@ final class Reference {
       case Plan.Aggregate aggregate -> aggregate(aggregate);
       case Plan.FlatMap map -> flatMap(map);
       case Plan.Fold fold -> fold(fold, fold.folder());
+      case Plan.Internal _ -> throw new IllegalArgumentException("only the planner adds those");
       case Plan.Window _, Plan.Unnest _, Plan.Shared _ ->
           throw new IllegalArgumentException("No dataflow has such a step");
     };

@@ -55,6 +55,7 @@ public final class Scan implements Closeable {
   private long cursor = FileRange.UNKNOWN;
   private Bookmark restored = Bookmark.NONE;
   private @Nullable RowReader reader;
+  private String folder = "";
 
   /** Whether the current file can only be read on from a mark. */
   private boolean whole;
@@ -172,6 +173,7 @@ public final class Scan implements Closeable {
         reopen();
       }
       RowReader current = reader == null ? openNext() : reader;
+      folder = files.get(index).folder();
       if (current.read(batch, maxRows)) {
         cursor = current.cursor();
         if (cursor != FileRange.UNKNOWN) {
@@ -294,6 +296,11 @@ public final class Scan implements Closeable {
     return reader == null || row < 0 || row >= batch.size()
         ? "input position " + position
         : reader.place(row);
+  }
+
+  /** The {@linkplain InputFile#folder folder} of the file that the last rows came from. */
+  public String folder() {
+    return folder;
   }
 
   /** The key of the file that the last batch came from, or null. */

@@ -59,6 +59,11 @@ public final class NestedShape implements Serializable {
   private @Nullable Type number;
   private @Nullable Type time;
 
+  /** Whether it has no name and no type that could change how a file's values are spelled. */
+  public boolean isPlain() {
+    return members.isEmpty() && number == null && time == null;
+  }
+
   /** Joins shapes of one column. The first names count. */
   public static NestedShape of(List<NestedShape> shapes) {
     NestedShape joined = new NestedShape();

@@ -26,11 +26,15 @@ public final class FinalAggregation implements Operator {
   private static final int BUCKETS = 8;
   private static final int CONSUMING = -1;
 
-  /** Yields the keys and then the results. */
-  public record Spec(Grouping grouping) implements Operator.Spec {
+  /** Yields the keys and then the results, or else their partial states. */
+  public record Spec(Grouping grouping, boolean yieldsStates) implements Operator.Spec {
+    public Spec(Grouping grouping) {
+      this(grouping, false);
+    }
+
     @Override
     public Operator open(Operator input, Setup setup) throws IOException {
-      return new FinalAggregation(grouping, input, setup);
+      return new FinalAggregation(grouping, yieldsStates, input, setup);
     }
 
     @Override
@@ -44,6 +48,7 @@ public final class FinalAggregation implements Operator {
   private final boolean keyless;
   private final boolean grows;
   private final boolean fromStates;
+  private final boolean yieldsStates;
   private final SavedTable table;
   private final Partitioner partitioner;
   private final Blocks codec = new Blocks();
@@ -63,7 +68,9 @@ public final class FinalAggregation implements Operator {
   /** How many groups of this pass have been delivered, or {@link #CONSUMING}. */
   private int delivered = CONSUMING;
 
-  private FinalAggregation(Grouping grouping, Operator input, Setup setup) throws IOException {
+  private FinalAggregation(Grouping grouping, boolean yieldsStates, Operator input, Setup setup)
+      throws IOException {
+    this.yieldsStates = yieldsStates;
     this.input = input;
     this.setup = setup;
     this.keyless = grouping.keyTypes().isEmpty();
@@ -109,7 +116,7 @@ public final class FinalAggregation implements Operator {
     if (delivered < groups.size()) {
       groups.choose(chosen, delivered, wanted);
       delivered += chosen.size();
-      return groups.results(chosen);
+      return yieldsStates ? groups.states(chosen) : groups.results(chosen);
     }
     table.clear();
     if (waiting.isEmpty()) {

@@ -40,7 +40,9 @@ public record Contents(StoredObject object, ByteBuffer note) {
   public static List<Contents> withDiverted(TaskContext context, int input) {
     List<Contents> all = new ArrayList<>();
     for (Segment segment : context.input(input)) {
-      all.add(new Contents(segment.object(), context.note(segment)));
+      if (!segment.object().key().endsWith(PartKeeper.SUFFIX)) {
+        all.add(new Contents(segment.object(), context.note(segment)));
+      }
     }
     return all;
   }

@@ -25,6 +25,15 @@ public interface Operator extends Closeable {
    */
   @Nullable Batch next(int wanted) throws Exception;
 
+  /**
+   * Once no more rows are wanted, takes a bounded step of what must be done all the same.
+   *
+   * @return false if nothing was left
+   */
+  default boolean finishUnasked() throws Exception {
+    return false;
+  }
+
   /** Says where a row of the last batch came from, for an error message. */
   String place(int row);
 

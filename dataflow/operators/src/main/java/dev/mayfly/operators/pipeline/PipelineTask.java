@@ -109,7 +109,12 @@ public final class PipelineTask implements ResumableTask {
     Batch batch = parts.chain().getLast().next(Batch.ROWS);
     openAheadIfDue(parts.source());
     if (batch == null) {
-      return parts.source().checkFurther() || !parts.sink().finish();
+      for (Operator operator : parts.chain().reversed()) {
+        if (operator.finishUnasked()) {
+          return true;
+        }
+      }
+      return !parts.sink().finish();
     }
     if (batch.size() > 0) {
       parts.sink().add(batch);

@@ -1,21 +1,11 @@
 package dev.mayfly.operators.pipeline;
 
-import java.io.IOException;
 import java.io.Serializable;
 
 /** The first link of a pipeline, which gives the task's positions their meaning. */
 public interface Source extends Operator {
   /** All input before this position has been delivered, or is claimed by the saved state. */
   long position();
-
-  /**
-   * Once no more rows are wanted, takes a bounded step of what must be checked all the same.
-   *
-   * @return false if nothing was left
-   */
-  default boolean checkFurther() throws IOException {
-    return false;
-  }
 
   /** Ends the range earlier, beyond the position, and returns whether it could. */
   default boolean narrow(long end) {

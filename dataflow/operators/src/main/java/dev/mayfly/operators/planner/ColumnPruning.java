@@ -81,7 +81,7 @@ final class ColumnPruning {
             wanted);
       }
       case Plan.Shared step -> pruneShared(step, wanted);
-      case Plan.Values _, Plan.FlatMap _, Plan.Fold _ ->
+      case Plan.Values _, Plan.FlatMap _, Plan.Fold _, Plan.Internal _ ->
           Plans.select(Plans.mapInputs(plan, this::whole), wanted);
     };
   }

@@ -8,12 +8,14 @@ import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.aggregate.FinalAggregation;
 import dev.mayfly.operators.aggregate.Grouping;
+import dev.mayfly.operators.exchange.PartKeeper;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.row.Closures;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.row.FlatMap;
 import dev.mayfly.operators.row.Fold;
 import dev.mayfly.operators.row.Unnest;
+import dev.mayfly.operators.row.WantedParts;
 import dev.mayfly.operators.sort.Sort;
 import dev.mayfly.operators.state.Blocks;
 import dev.mayfly.operators.table.Head;
@@ -84,7 +86,43 @@ final class Compiler {
       case Plan.Window window -> window(window);
       case Plan.Unnest unnest -> unnest(unnest);
       case Plan.Shared shared -> shared(shared);
+      case Plan.Internal internal -> internal(internal, consumer);
     };
+  }
+
+  private Flow internal(Plan.Internal plan, Consumer consumer) {
+    return switch (PartStep.of(plan)) {
+      case PartStep.Note note -> compile(plan.input(), consumer).named(note.text());
+      case PartStep.AddColumn add ->
+          compile(plan.input()).then(add.operator(), plan.schema().types());
+      case PartStep.Keep keep -> keep(plan, keep);
+      case PartStep.Finish finish -> {
+        Grouping grouping = finish.states().grouping();
+        Flow flow = compile(plan.input(), Consumer.groupingBy(Plans.identity(grouping.keyTypes())));
+        yield group(
+            flow.then(finish.states(), grouping.stateTypes()),
+            grouping,
+            plan,
+            consumer.preferred());
+      }
+    };
+  }
+
+  /** A merge could not tell its segments from the exchange's, so its flow is never split. */
+  private Flow keep(Plan.Internal plan, PartStep.Keep keep) {
+    Grouping grouping = keep.grouping();
+    List<Type> types = plan.schema().types();
+    Exchanges.Shuffle shuffle = new Exchanges.Shuffle(keep.by(), sizes.bytes(plan), grouping);
+    Flow flow =
+        exchanges
+            .shuffleWith(keep.stored(), compile(plan.input(), Consumer.SENDS), shuffle)
+            .then(new WantedParts.Spec(types, keep.column(), keep.wanted()), types);
+    if (grouping != null) {
+      flow.then(new FinalAggregation.Spec(grouping.ofStates(), true), types);
+    }
+    return flow.then(new PartKeeper.Spec(keep.cut(), Exchanges.storing(types, shuffle)), types)
+        .named("store parts")
+        .unsplittable();
   }
 
   private static Flow values(Plan.Values values) {
@@ -140,8 +178,16 @@ final class Compiler {
     Flow flow = compile(aggregate.input(), Consumer.groupingBy(keys)).project(inputs);
     Grouping grouping =
         new Grouping(keys.stream().map(Expr::type).toList(), aggregate.aggregations(), false);
-    List<Integer> keyColumns = IntStream.range(0, keys.size()).boxed().toList();
-    if (grouping.grows() || (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keyColumns))) {
+    return group(flow, grouping, aggregate, preferred);
+  }
+
+  /** Aggregates a flow whose rows are a grouping's input. */
+  private Flow group(Flow rows, Grouping ofRows, Plan aggregate, List<Integer> preferred) {
+    Flow flow = rows;
+    Grouping grouping = ofRows;
+    List<Integer> keyColumns = IntStream.of(grouping.keyColumns()).boxed().toList();
+    if ((grouping.grows() && !grouping.fromStates())
+        || (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keyColumns))) {
       long bytes = sizes.bytes(aggregate);
       List<Integer> by =
           !preferred.isEmpty() && keyColumns.containsAll(preferred) ? preferred : keyColumns;

@@ -28,6 +28,11 @@ public interface Destination extends Serializable {
     return Optional.empty();
   }
 
+  /** The same, given the stages that store parts of a materialized view. */
+  default Optional<TaskGraph.Stage> after(int writers, List<Integer> keepers) {
+    return after(writers);
+  }
+
   /**
    * Rows with equal keys go to few tasks, and each task gets its rows in order.
    *

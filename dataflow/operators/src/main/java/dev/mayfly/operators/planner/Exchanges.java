@@ -5,11 +5,14 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.PartialAggregation;
 import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.exchange.Contents;
 import dev.mayfly.operators.exchange.Diversion;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.Inlet;
+import dev.mayfly.operators.exchange.Read;
 import dev.mayfly.operators.exchange.Share;
+import dev.mayfly.operators.exchange.StoredSegment;
 import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
@@ -57,6 +60,7 @@ final class Exchanges {
    *
    * @param diverted whether it is the rows that left the flow before its sink
    * @param shuffle the one that a merger would repeat
+   * @param stored its segments that an earlier job wrote
    */
   record Sent(
       List<Integer> stages,
@@ -64,7 +68,18 @@ final class Exchanges {
       int producers,
       List<Type> types,
       int buckets,
-      Shuffle shuffle) {
+      Shuffle shuffle,
+      List<Contents> stored) {
+    Sent(
+        List<Integer> stages,
+        boolean diverted,
+        int producers,
+        List<Type> types,
+        int buckets,
+        Shuffle shuffle) {
+      this(stages, diverted, producers, types, buckets, shuffle, List.of());
+    }
+
     /** As a join's side, on the keys that it was sent by. */
     JoinSpec.Side side() {
       return new JoinSpec.Side(types, Plans.toArray(shuffle.keys()));
@@ -98,6 +113,32 @@ final class Exchanges {
     boolean cheap = isCheap(flow, shuffle);
     Sent sent = sendByKeys(flow, shuffle, cheap);
     return measures(!cheap) ? readMeasured(sent, heldBytes, null) : readGuessed(sent);
+  }
+
+  /** The same, where the tasks also get the rows that an earlier job wrote by {@link #storing}. */
+  Flow shuffleWith(List<StoredSegment> stored, Flow flow, Shuffle shuffle) {
+    Sent own = send(flow, shuffle, storedBuckets(shuffle));
+    Sent sent =
+        new Sent(
+            own.stages(),
+            false,
+            own.producers() + stored.size(),
+            own.types(),
+            own.buckets(),
+            own.shuffle(),
+            stored.stream().map(StoredSegment::contents).toList());
+    return measures(!isCheap(sent.producers(), guessReaders(shuffle), shuffle.estimate()))
+        ? readMeasured(sent, Measured::tableBytes, null)
+        : readGuessed(sent);
+  }
+
+  /** Writes the rows of a shuffle so that a later job's can take them as they are. */
+  static ExchangeWriter.Spec storing(List<Type> types, Shuffle shuffle) {
+    return writer(types, shuffle, storedBuckets(shuffle));
+  }
+
+  private static int storedBuckets(Shuffle shuffle) {
+    return shuffle.keys().isEmpty() ? 1 : BUCKETS;
   }
 
   /** Whether an exchange is so small that measuring it would take longer than it could save. */
@@ -161,8 +202,8 @@ final class Exchanges {
     List<TaskGraph.Task> tasks = new ArrayList<>();
     int count = Math.min(readers, sent.buckets());
     for (Buckets range : even(sent.buckets(), count)) {
-      tasks.add(
-          new TaskGraph.Task(0, ExchangeSource.SPAN, 0, new Share(range, List.of()).encode()));
+      byte[] payload = new Share(range, Read.of(sent.stored(), range)).encode();
+      tasks.add(new TaskGraph.Task(0, ExchangeSource.SPAN, 0, payload));
     }
     return fromLists(List.of(sent), tasks, sent.producers()).partitionBy(sent.shuffle().keys());
   }
@@ -240,20 +281,24 @@ final class Exchanges {
     return shuffle.keys().isEmpty() || sizes.arePartitionsTuned();
   }
 
-  private Sent send(Flow flow, Shuffle shuffle, int buckets) {
+  private static ExchangeWriter.Spec writer(List<Type> types, Shuffle shuffle, int buckets) {
     Grouping grouping = shuffle.grouping();
-    List<Type> types = grouping == null ? flow.types() : grouping.stateTypes();
     int[] groupKeys = grouping == null ? new int[0] : grouping.keyColumns();
     // Only an exchange that is worth measuring has this many buckets.
     boolean neverRepeats = groupKeys.length == 1 && types.get(groupKeys[0]).variesInSize();
     int[] sortKeys = buckets >= BUCKETS && !neverRepeats ? groupKeys : new int[0];
-    Sink.Spec writer =
-        new ExchangeWriter.Spec(
-            types,
-            Plans.toArray(buckets == 1 ? List.of() : shuffle.keys()),
-            buckets,
-            groupKeys,
-            sortKeys);
+    return new ExchangeWriter.Spec(
+        types,
+        Plans.toArray(buckets == 1 ? List.of() : shuffle.keys()),
+        buckets,
+        groupKeys,
+        sortKeys);
+  }
+
+  private Sent send(Flow flow, Shuffle shuffle, int buckets) {
+    Grouping grouping = shuffle.grouping();
+    List<Type> types = grouping == null ? flow.types() : grouping.stateTypes();
+    Sink.Spec writer = writer(types, shuffle, buckets);
     Shuffle again =
         new Shuffle(
             shuffle.keys(), shuffle.estimate(), grouping == null ? null : grouping.ofStates());
@@ -351,7 +396,9 @@ final class Exchanges {
   private Flow fromLists(List<Sent> inputs, List<TaskGraph.Task> tasks, long producers) {
     List<Type> types = inputs.getFirst().types();
     List<Integer> read = inputs.stream().flatMap(input -> input.stages().stream()).toList();
-    Source.Spec source = new ExchangeSource.Spec(types, read.size(), !sizes.arePartitionsTuned());
+    // Stored segments are shared out by the payloads, so the others must keep to the same buckets.
+    boolean gathers = !sizes.arePartitionsTuned() && inputs.getFirst().stored().isEmpty();
+    Source.Spec source = new ExchangeSource.Spec(types, read.size(), gathers);
     Flow flow = new Flow(source, types, tasks.size(), () -> tasks, ExchangeSource.SPAN / producers);
     flow.read(read);
     return flow;

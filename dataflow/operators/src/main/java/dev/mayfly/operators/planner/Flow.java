@@ -6,6 +6,7 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.Inlet;
+import dev.mayfly.operators.exchange.PartKeeper;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.Operator;
@@ -139,6 +140,10 @@ final class Flow {
   Flow forked(long reservedBytes, IntFunction<Flow> rest) {
     fork = new Fork(operators.size(), inputs.size(), steps.size(), reservedBytes, rest);
     return this;
+  }
+
+  boolean keepsParts() {
+    return operators.stream().anyMatch(PartKeeper.Spec.class::isInstance);
   }
 
   boolean isForked() {

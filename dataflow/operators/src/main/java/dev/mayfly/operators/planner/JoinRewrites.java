@@ -10,11 +10,17 @@ import java.util.stream.IntStream;
 /**
  * Rewrites that depend on sizes: which side of a join is held in memory, and what is grouped first.
  */
-final class JoinRewrites {
+public final class JoinRewrites {
   private final Sizes sizes;
+  private final boolean groupsFirst;
 
   JoinRewrites(Sizes sizes) {
+    this(sizes, true);
+  }
+
+  JoinRewrites(Sizes sizes, boolean groupsFirst) {
     this.sizes = sizes;
+    this.groupsFirst = groupsFirst;
   }
 
   Plan apply(Plan original) {
@@ -23,9 +29,14 @@ final class JoinRewrites {
         && join.kind() == Plan.JoinKind.INNER
         && join.strategy() != Plan.JoinStrategy.BROADCAST
         && sizes.bytes(join.right()) > 2 * sizes.bytes(join.left())) {
-      return Plans.select(swap(join), swappedColumns(join));
+      return withSidesChanged(join);
     }
-    return plan instanceof Plan.Aggregate aggregate ? groupFirst(aggregate) : plan;
+    return groupsFirst && plan instanceof Plan.Aggregate aggregate ? groupFirst(aggregate) : plan;
+  }
+
+  /** The same rows and columns, from an inner join whose left side is this one's right. */
+  public static Plan withSidesChanged(Plan.Join join) {
+    return Plans.select(swap(join), swappedColumns(join));
   }
 
   /** An inner join with its sides changed. */

@@ -298,7 +298,7 @@ public final class JsonTyping {
 
   private List<Json> findColumns(Plan plan) {
     return switch (plan) {
-      case Plan.Scan _, Plan.FlatMap _, Plan.Fold _ ->
+      case Plan.Scan _, Plan.FlatMap _, Plan.Fold _, Plan.Internal _ ->
           Collections.nCopies(plan.schema().size(), Json.NONE);
       case Plan.Values p ->
           IntStream.range(0, p.schema().size())

@@ -55,6 +55,7 @@ public final class Plans {
       case Plan.Fold p ->
           new Plan.Fold(
               change.apply(p.input()), p.keys(), p.order(), p.folder(), p.schema(), p.origin());
+      case Plan.Internal p -> new Plan.Internal(change.apply(p.input()), p.schema(), p.step());
       case Plan.Unnest p -> new Plan.Unnest(change.apply(p.input()), p.keepsEmpty());
       case Plan.Window p ->
           new Plan.Window(
@@ -133,7 +134,7 @@ public final class Plans {
     return rest.isEmpty() ? filtered : new Plan.Filter(filtered, Exprs.and(rest));
   }
 
-  static <T> List<T> concat(List<T> first, List<T> second) {
+  public static <T> List<T> concat(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
@@ -148,7 +149,7 @@ public final class Plans {
   }
 
   /** Whether an expression reads only columns in {@code [from, to)}. */
-  static boolean readsOnly(Expr expr, int from, int to) {
+  public static boolean readsOnly(Expr expr, int from, int to) {
     return Exprs.columns(List.of(expr)).stream().allMatch(index -> index >= from && index < to);
   }
 
@@ -160,7 +161,7 @@ public final class Plans {
   }
 
   /** Keys are hashed by their bits, and adding zero gives equal doubles equal bits. */
-  static Expr asKey(Expr key) {
+  public static Expr asKey(Expr key) {
     return key.type().equals(Type.DOUBLE)
         ? Exprs.arithmetic(Expr.Operator.ADD, key, Exprs.literal(0.0))
         : key;
@@ -228,7 +229,7 @@ public final class Plans {
   }
 
   /** Whether a decimal result has every digit that its operands' types could need. */
-  static boolean isWideEnough(Expr.Arithmetic expr) {
+  public static boolean isWideEnough(Expr.Arithmetic expr) {
     Type left = expr.left().type();
     Type right = expr.right().type();
     boolean product = expr.operator() == Expr.Operator.MULTIPLY;

@@ -255,7 +255,7 @@ final class Scans implements Serializable {
 
   private static @Nullable List<StoredField> fieldIds(Plan.Scan scan) {
     FileIndex index = scan.index();
-    return index == null ? null : List.copyOf(index.fields());
+    return index == null || index.fields().isEmpty() ? null : List.copyOf(index.fields());
   }
 
   private static Map<String, List<JsonPath>> jsonPaths(Plan.Scan scan) {

@@ -45,6 +45,7 @@ final class Sizes {
       case Plan.Project project -> bytes(project.input());
       case Plan.FlatMap map -> bytes(map.input());
       case Plan.Fold fold -> bytes(fold.input());
+      case Plan.Internal internal -> PartStep.of(internal).bytes(bytes(internal.input()));
       case Plan.Window window -> bytes(window.input());
       case Plan.Unnest unnest -> 2 * bytes(unnest.input());
       case Plan.Shared shared -> sharedBytes(shared);

@@ -60,6 +60,7 @@ final class Stages {
   private final int mostTasks;
   private final List<TaskGraph.Stage> planned = new ArrayList<>();
   private final Set<Integer> unread = new LinkedHashSet<>();
+  private final List<Integer> keepers = new ArrayList<>();
   private int tasks;
   private int closed;
   private int decided;
@@ -87,6 +88,11 @@ final class Stages {
     return planned;
   }
 
+  /** The closed stages that store parts of a materialized view. */
+  List<Integer> keepers() {
+    return List.copyOf(keepers);
+  }
+
   /** Ends a flow with a sink, and returns the stage's number. */
   int close(Flow flow, Sink.Spec sink) {
     return close(flow, sink, null);
@@ -109,6 +115,9 @@ final class Stages {
     int number = history.numbers.get(closed++);
     flow.consumed().forEach(unread::remove);
     unread.add(number);
+    if (flow.keepsParts()) {
+      keepers.add(number);
+    }
     return number;
   }
 
@@ -125,7 +134,7 @@ final class Stages {
    * What an exchange holds, which no closed stage reads yet. It pauses if that has still to run.
    */
   Measured measure(Exchanges.Sent sent) {
-    List<Contents> segments = new ArrayList<>();
+    List<Contents> segments = new ArrayList<>(sent.stored());
     for (int stage : sent.stages()) {
       List<Contents> known = measured.get(stage);
       if (known == null) {

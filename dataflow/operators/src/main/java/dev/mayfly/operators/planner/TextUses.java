@@ -79,7 +79,7 @@ final class TextUses {
                           ? Set.of(new Origin(scan.location(), column.name(), false))
                           : Set.<Origin>of())
               .toList();
-      case Plan.Values _, Plan.FlatMap _, Plan.Fold _ ->
+      case Plan.Values _, Plan.FlatMap _, Plan.Fold _, Plan.Internal _ ->
           Collections.nCopies(step.schema().size(), Set.of());
       case Plan.Shared _ -> in;
       case Plan.Project project -> follow(project.exprs(), in);

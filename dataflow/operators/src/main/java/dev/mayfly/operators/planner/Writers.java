@@ -11,7 +11,7 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
   void close(Flow rows, Plan plan, Destination destination) {
     Flow flow = destination.arrangement().map(wanted -> arrange(rows, plan, wanted)).orElse(rows);
     int writers = stages.close(flow.named("write"), destination.sink());
-    destination.after(writers).ifPresent(stages.planned()::add);
+    destination.after(writers, stages.keepers()).ifPresent(stages.planned()::add);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.mayfly.operators.table;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.formats.Scan;
 import dev.mayfly.formats.TableFormat;
@@ -8,6 +9,7 @@ import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads users' files. */
@@ -29,6 +31,7 @@ public final class TableSource implements Source {
   private final Scan scan;
   private final TaskContext context;
   private final boolean seeksColumns;
+  private @Nullable UnaryOperator<Finding> judge;
 
   private TableSource(Scan scan, TaskContext context, boolean seeksColumns) {
     this.seeksColumns = seeksColumns;
@@ -39,13 +42,25 @@ public final class TableSource implements Source {
   @Override
   public @Nullable Batch next(int wanted) throws IOException {
     Batch batch = scan.next(wanted);
-    scan.takeFindings().forEach(context::report);
+    for (Finding finding : scan.takeFindings()) {
+      context.report(judge == null ? finding : judge.apply(finding));
+    }
     context.resumeWouldTake(scan.sinceResumable());
     return batch;
   }
 
+  /** Has each finding changed before the job hears of it. */
+  void reportThrough(UnaryOperator<Finding> change) {
+    judge = change;
+  }
+
+  /** The folder of the file that the last rows came from. */
+  String folder() {
+    return scan.folder();
+  }
+
   @Override
-  public boolean checkFurther() throws IOException {
+  public boolean finishUnasked() throws IOException {
     return seeksColumns && !scan.hasFoundEveryColumn() && next(Batch.ROWS) != null;
   }
 

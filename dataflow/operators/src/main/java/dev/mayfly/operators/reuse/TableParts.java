@@ -1,0 +1,81 @@
+package dev.mayfly.operators.reuse;
+
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.operators.planner.PlanInputs;
+import dev.mayfly.operators.table.NumberedScan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The files that a scan reads, cut into parts by their folders.
+ *
+ * @param depth how many levels of a folder name its part
+ */
+record TableParts(int depth, List<Part> parts) {
+  /** With more folders than this, those of the deepest level share a part with their siblings. */
+  static final int MOST = 20_000;
+
+  /**
+   * The files of one part.
+   *
+   * @param digest of those files, and of each condition that some row of them may fail. A window
+   *     that has moved therefore leaves the days inside it as they were.
+   */
+  record Part(String name, List<InputFile> files, String digest) {
+    long bytes() {
+      return files.stream().mapToLong(InputFile::size).sum();
+    }
+  }
+
+  static TableParts of(FilteredScan source, PlanInputs inputs) {
+    List<InputFile> files = inputs.files(source.scan());
+    int depth = depthOf(files);
+    Function<InputFile, String> nameOf = file -> NumberedScan.partOf(file.folder(), depth);
+    Map<String, List<String>> conditions = new HashMap<>();
+    for (Expr condition : source.conditions()) {
+      String print = Fingerprint.of(condition);
+      inputs.filesThatMayFail(source.scan(), condition).stream()
+          .map(nameOf)
+          .distinct()
+          .forEach(name -> conditions.computeIfAbsent(name, _ -> new ArrayList<>()).add(print));
+    }
+    List<Part> parts = new ArrayList<>();
+    files.stream()
+        .collect(Collectors.groupingBy(nameOf, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (name, own) -> {
+              List<?> identity =
+                  List.of(name, digestOf(own), conditions.getOrDefault(name, List.of()));
+              parts.add(new Part(name, own, Fingerprint.of(identity)));
+            });
+    return new TableParts(depth, parts);
+  }
+
+  private static String digestOf(List<InputFile> files) {
+    return Fingerprint.of(files.stream().sorted(Comparator.comparing(InputFile::key)).toList());
+  }
+
+  private static int depthOf(List<InputFile> files) {
+    List<String> folders = files.stream().map(InputFile::folder).distinct().toList();
+    int deepest = folders.stream().mapToInt(each -> each.split("/", -1).length).max().orElse(0);
+    return IntStream.iterate(deepest, depth -> depth - 1)
+        .filter(
+            depth ->
+                folders.stream().map(each -> NumberedScan.partOf(each, depth)).distinct().count()
+                    <= MOST)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  long bytes() {
+    return parts.stream().mapToLong(Part::bytes).sum();
+  }
+}
