@@ -1,14 +1,23 @@
 package dev.mayfly.api.data;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between a vector's rows and the classes that {@link Row} lists. */
@@ -22,9 +31,14 @@ final class BoxedValues {
     Type.Kind kind = type.kind();
     if (value == null) {
       out.appendNull();
-    } else if (value instanceof String string && kind == Type.Kind.VARCHAR) {
+    } else if (value instanceof String string
+        && (kind == Type.Kind.VARCHAR || kind == Type.Kind.JSON)) {
       out.appendString(whole(string));
-    } else if ((value instanceof Long || value instanceof Integer) && type.isExact()) {
+    } else if ((value instanceof Long
+            || value instanceof Integer
+            || value instanceof Short
+            || value instanceof Byte)
+        && type.isExact()) {
       appendWhole(((Number) value).longValue(), out);
     } else if (value instanceof Double number && kind == Type.Kind.DOUBLE) {
       out.appendDouble(number);
@@ -35,8 +49,27 @@ final class BoxedValues {
     } else if (value instanceof LocalDate date && kind == Type.Kind.DATE) {
       out.appendLong(date.toEpochDay());
     } else if (value instanceof LocalDateTime time && kind == Type.Kind.TIMESTAMP) {
-      long micros = Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), MICROS_PER_SECOND);
-      out.appendLong(Math.addExact(micros, time.toLocalTime().toNanoOfDay() / 1000 % 1_000_000));
+      out.appendLong(micros(time.atZone(ZoneOffset.UTC)));
+    } else if (value instanceof ZonedDateTime time && type.isZoned()) {
+      out.appendZoned(micros(time), ZoneKeys.of(time.getZone()));
+    } else if (value instanceof OffsetDateTime time && type.isZoned()) {
+      append(time.toZonedDateTime(), out);
+    } else if (value instanceof Instant time && type.isZoned()) {
+      append(time.atZone(ZoneOffset.UTC), out);
+    } else if (value instanceof LocalTime time && kind == Type.Kind.TIME) {
+      out.appendLong(time.toNanoOfDay() / 1000);
+    } else if (value instanceof Float number && kind == Type.Kind.REAL) {
+      out.appendDouble(number);
+    } else if (value instanceof Binary binary && kind == Type.Kind.VARBINARY) {
+      out.appendBytes(binary.toBytes());
+    } else if (value instanceof byte[] bytes && kind == Type.Kind.VARBINARY) {
+      out.appendBytes(bytes);
+    } else if (value instanceof UUID id && kind == Type.Kind.UUID) {
+      out.appendBytes(
+          ByteBuffer.allocate(2 * Long.BYTES)
+              .putLong(id.getMostSignificantBits())
+              .putLong(id.getLeastSignificantBits())
+              .array());
     } else if (value instanceof List<?> elements && kind == Type.Kind.ARRAY) {
       appendNested(elements, out);
     } else if (value instanceof Map<?, ?> map && kind == Type.Kind.MAP) {
@@ -55,6 +88,16 @@ final class BoxedValues {
       throw new IllegalArgumentException(
           "Expected " + type + " but got the " + value.getClass().getSimpleName() + " " + value);
     }
+  }
+
+  private static long micros(ZonedDateTime time) {
+    return Math.addExact(
+        Math.multiplyExact(time.toEpochSecond(), MICROS_PER_SECOND),
+        time.get(ChronoField.MICRO_OF_SECOND));
+  }
+
+  private static ZonedDateTime timeIn(ZoneId zone, long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).atZone(zone);
   }
 
   private static void appendNested(List<? extends @Nullable Object> members, Vector out) {
@@ -111,8 +154,8 @@ final class BoxedValues {
   private static void appendWhole(long value, Vector out) {
     if (out.type().kind() == Type.Kind.DECIMAL) {
       out.appendDecimal(BigDecimal.valueOf(value));
-    } else if (out.type().kind() == Type.Kind.INTEGER && value != (int) value) {
-      throw new ArithmeticException(value + " does not fit in INTEGER");
+    } else if ((value ^ (value >> 63)) > out.type().greatestInteger()) {
+      throw new ArithmeticException(value + " does not fit in " + out.type());
     } else {
       out.appendLong(value);
     }
@@ -128,14 +171,20 @@ final class BoxedValues {
       case BIGINT -> Long.valueOf(in.getLong(row));
       case DOUBLE -> Double.valueOf(in.getDouble(row));
       case DECIMAL -> in.getDecimal(row);
-      case VARCHAR -> in.getString(row);
+      case VARCHAR, JSON -> in.getString(row);
+      case TINYINT -> Byte.valueOf((byte) in.getLong(row));
+      case SMALLINT -> Short.valueOf((short) in.getLong(row));
+      case REAL -> Float.valueOf((float) in.getDouble(row));
+      case VARBINARY -> Binary.of(in.getBytes(row));
+      case UUID -> {
+        ByteBuffer bytes = ByteBuffer.wrap(in.getBytes(row));
+        yield new UUID(bytes.getLong(), bytes.getLong());
+      }
+      case TIME -> LocalTime.ofNanoOfDay(1000 * in.getLong(row));
+      case TIMESTAMP_WITH_TIME_ZONE -> timeIn(ZoneKeys.zone(in.getZone(row)), in.getLong(row));
       case ARRAY, MAP, ROW -> getNested(in, row);
       case DATE -> LocalDate.ofEpochDay(in.getLong(row));
-      case TIMESTAMP ->
-          LocalDateTime.ofEpochSecond(
-              Math.floorDiv(in.getLong(row), MICROS_PER_SECOND),
-              (int) Math.floorMod(in.getLong(row), MICROS_PER_SECOND) * 1000,
-              ZoneOffset.UTC);
+      case TIMESTAMP -> timeIn(ZoneOffset.UTC, in.getLong(row)).toLocalDateTime();
     };
   }
 }

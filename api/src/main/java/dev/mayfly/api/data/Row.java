@@ -4,17 +4,23 @@ import java.io.Serializable;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable row, as users' functions see and return it. Values are {@link Boolean}, {@link
  * Integer}, {@link Long}, {@link Double}, {@link BigDecimal}, {@link String}, {@link LocalDate},
- * {@link LocalDateTime} or null. An ARRAY is a {@link List} of those, a MAP is a {@link Map}, and a
- * ROW is another row. The typed getters throw on a null: ask {@link #isNull} first.
+ * {@link LocalDateTime} or null. A TINYINT is a {@link Byte}, a SMALLINT a {@link Short}, a REAL a
+ * {@link Float}, a VARBINARY a {@link Binary}, a UUID a {@link UUID}, a TIME a {@link LocalTime},
+ * and a TIMESTAMP WITH TIME ZONE a {@link ZonedDateTime}. An ARRAY is a {@link List} of those, a
+ * MAP is a {@link Map}, and a ROW is another row. The typed getters throw on a null: ask {@link
+ * #isNull} first.
  */
 public final class Row implements Serializable {
   private static final long serialVersionUID = 1;
@@ -69,9 +75,12 @@ public final class Row implements Serializable {
     return typed(name, Integer.class);
   }
 
-  /** Reads a BIGINT or an INTEGER. */
+  /** Reads an integer of any width. */
   public long getLong(String name) {
-    return get(name) instanceof Integer value ? value.longValue() : typed(name, Long.class);
+    Object value = get(name);
+    return value instanceof Integer || value instanceof Short || value instanceof Byte
+        ? ((Number) value).longValue()
+        : typed(name, Long.class);
   }
 
   public double getDouble(String name) {
@@ -95,6 +104,26 @@ public final class Row implements Serializable {
 
   public LocalDateTime getTimestamp(String name) {
     return typed(name, LocalDateTime.class);
+  }
+
+  public ZonedDateTime getZonedTimestamp(String name) {
+    return typed(name, ZonedDateTime.class);
+  }
+
+  public LocalTime getTime(String name) {
+    return typed(name, LocalTime.class);
+  }
+
+  public float getFloat(String name) {
+    return typed(name, Float.class);
+  }
+
+  public byte[] getBytes(String name) {
+    return typed(name, Binary.class).toBytes();
+  }
+
+  public UUID getUuid(String name) {
+    return typed(name, UUID.class);
   }
 
   /** Reads an ARRAY. */

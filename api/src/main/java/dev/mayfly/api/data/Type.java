@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The type of a column. Every column may hold nulls.
  *
- * @param precision a decimal's digits in all; zero for other kinds
+ * @param precision a decimal's digits in all, or those of a time's fraction of a second; zero for
+ *     other kinds
  * @param scale a decimal's digits after the point; zero for other kinds
  * @param fields a ROW's fields, an ARRAY's {@code element}, or a MAP's {@code key} and {@code
  *     value}; none for other kinds
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record Type(Kind kind, int precision, int scale, List<Schema.Column> fields)
     implements Serializable {
   public static final int MAX_PRECISION = 38;
+
+  /** Times have at most microseconds. */
+  public static final int MAX_TIME_PRECISION = 6;
 
   /** The most arrays, maps and rows that can lie inside one another. */
   public static final int MAX_DEPTH = 32;
@@ -31,9 +35,21 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
   public static final Type DOUBLE = new Type(Kind.DOUBLE, 0, 0);
   public static final Type VARCHAR = new Type(Kind.VARCHAR, 0, 0);
   public static final Type DATE = new Type(Kind.DATE, 0, 0);
-  public static final Type TIMESTAMP = new Type(Kind.TIMESTAMP, 0, 0);
+  public static final Type TIMESTAMP = new Type(Kind.TIMESTAMP, MAX_TIME_PRECISION, 0);
+  public static final Type TINYINT = new Type(Kind.TINYINT, 0, 0);
+  public static final Type SMALLINT = new Type(Kind.SMALLINT, 0, 0);
+  public static final Type REAL = new Type(Kind.REAL, 0, 0);
+  public static final Type VARBINARY = new Type(Kind.VARBINARY, 0, 0);
+  public static final Type UUID = new Type(Kind.UUID, 0, 0);
+  public static final Type TIME = new Type(Kind.TIME, MAX_TIME_PRECISION, 0);
+  public static final Type TIMESTAMP_WITH_TIME_ZONE =
+      new Type(Kind.TIMESTAMP_WITH_TIME_ZONE, MAX_TIME_PRECISION, 0);
+  public static final Type JSON = new Type(Kind.JSON, 0, 0);
 
-  /** The families of types. A timestamp has microseconds and no time zone. */
+  /**
+   * The families of types. A TIMESTAMP WITH TIME ZONE is an instant and the zone in which it is
+   * shown, and only its instant is compared. JSON is held as text is.
+   */
   public enum Kind {
     BOOLEAN,
     INTEGER,
@@ -45,7 +61,20 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
     TIMESTAMP,
     ARRAY,
     MAP,
-    ROW
+    ROW,
+    TINYINT,
+    SMALLINT,
+    REAL,
+    VARBINARY,
+    UUID,
+    TIME,
+    TIMESTAMP_WITH_TIME_ZONE,
+    JSON;
+
+    /** Whether its values have a time of day. */
+    public boolean hasSeconds() {
+      return this == TIMESTAMP || this == TIME || this == TIMESTAMP_WITH_TIME_ZONE;
+    }
   }
 
   /** A type that is not nested. */
@@ -58,10 +87,14 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
     if (!fields.isEmpty() || kind == Kind.ARRAY || kind == Kind.MAP || kind == Kind.ROW) {
       checkFields(kind, fields);
     }
+    if (kind.hasSeconds() && (precision < 0 || precision > MAX_TIME_PRECISION)) {
+      throw new IllegalArgumentException(
+          "A time with " + precision + " digits of a second is not supported; the most is 6");
+    }
     boolean valid =
         kind == Kind.DECIMAL
             ? precision >= 1 && precision <= MAX_PRECISION && scale >= 0 && scale <= precision
-            : precision == 0 && scale == 0;
+            : (precision == 0 || kind.hasSeconds()) && scale == 0;
     if (!valid) {
       throw new IllegalArgumentException(
           "%s(%d,%d) is not a type: a DECIMAL has 1 to 38 digits, and no more after the point"
@@ -142,10 +175,41 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
   }
 
   /**
-   * Whether its values can take any number of bytes, as those of VARCHAR and of nested types do.
+   * Whether its values can take any number of bytes, as those of VARCHAR and of nested types do. A
+   * UUID is held as if it could.
    */
   public boolean variesInSize() {
-    return kind == Kind.VARCHAR || isNested();
+    return kind == Kind.VARCHAR || kind == Kind.JSON || isBinary() || isNested();
+  }
+
+  /** Whether this is VARBINARY or UUID, whose bytes are no text. */
+  public boolean isBinary() {
+    return kind == Kind.VARBINARY || kind == Kind.UUID;
+  }
+
+  /** Whether this is a TIMESTAMP WITH TIME ZONE. */
+  public boolean isZoned() {
+    return kind == Kind.TIMESTAMP_WITH_TIME_ZONE;
+  }
+
+  /** Whether this is a DATE or a timestamp. */
+  public boolean hasDate() {
+    return kind == Kind.DATE || kind == Kind.TIMESTAMP || isZoned();
+  }
+
+  /** Whether this is of a kind, or has one anywhere inside. */
+  public boolean holds(Kind wanted) {
+    for (Schema.Column field : fields) {
+      if (field.type().holds(wanted)) {
+        return true;
+      }
+    }
+    return kind == wanted;
+  }
+
+  /** The same kind of time, with so many digits of a second. */
+  public Type withPrecision(int digits) {
+    return new Type(kind, digits, scale);
   }
 
   /** The type of one of the {@link #fields}. */
@@ -173,9 +237,27 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
             .toList());
   }
 
-  /** Whether this is INTEGER or BIGINT. */
+  /** Whether this is TINYINT, SMALLINT, INTEGER or BIGINT. */
   public boolean isIntegral() {
-    return kind == Kind.INTEGER || kind == Kind.BIGINT;
+    return kind == Kind.INTEGER
+        || kind == Kind.BIGINT
+        || kind == Kind.SMALLINT
+        || kind == Kind.TINYINT;
+  }
+
+  /** An integral type's greatest value. Its least is one below the negation. */
+  public long greatestInteger() {
+    return switch (kind) {
+      case TINYINT -> Byte.MAX_VALUE;
+      case SMALLINT -> Short.MAX_VALUE;
+      case INTEGER -> Integer.MAX_VALUE;
+      default -> Long.MAX_VALUE;
+    };
+  }
+
+  /** Whether this is DOUBLE or REAL. */
+  public boolean isFloating() {
+    return kind == Kind.DOUBLE || kind == Kind.REAL;
   }
 
   /** Whether this is integral or DECIMAL. */
@@ -186,6 +268,8 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
   /** The most digits that an exact number has before the point. */
   public int wholeDigits() {
     return switch (kind) {
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
       case INTEGER -> 10;
       case BIGINT -> 19;
       default -> precision - scale;
@@ -193,7 +277,7 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
   }
 
   public boolean isNumeric() {
-    return isExact() || kind == Kind.DOUBLE;
+    return isExact() || isFloating();
   }
 
   /** Written out, since a cold worker would spend 10 ms to generate it. */
@@ -218,6 +302,9 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
   public String toString() {
     if (isNested()) {
       return TypeText.spell(kind, fields);
+    } else if (kind.hasSeconds()) {
+      String digits = precision == MAX_TIME_PRECISION ? "" : "(" + precision + ")";
+      return isZoned() ? Kind.TIMESTAMP + digits + TypeText.ZONED : kind.name().concat(digits);
     }
     return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
   }

@@ -7,6 +7,8 @@ import java.util.StringJoiner;
 
 /** Writes and reads the one spelling of types that manifests hold. */
 final class TypeText {
+  static final String ZONED = " WITH TIME ZONE";
+
   private TypeText() {}
 
   /** Spells a nested type. A field's name is in double quotes unless it is a plain word. */
@@ -31,6 +33,13 @@ final class TypeText {
   static Type parse(String given, int depth) {
     Type.checkDepth(depth);
     String text = given.strip();
+    int zoned = text.length() - ZONED.length();
+    if (text.regionMatches(true, zoned, ZONED, 0, ZONED.length())) {
+      Type plain = parse(text.substring(0, zoned), depth);
+      if (plain.kind() == Type.Kind.TIMESTAMP) {
+        return Type.TIMESTAMP_WITH_TIME_ZONE.withPrecision(plain.precision());
+      }
+    }
     int open = text.endsWith(")") ? text.indexOf('(') : -1;
     String name = (open < 0 ? text : text.substring(0, open).strip()).toUpperCase(Locale.ROOT);
     List<String> parts = open < 0 ? List.of() : split(text.substring(open + 1, text.length() - 1));
@@ -42,6 +51,9 @@ final class TypeText {
       return Type.row(parts.stream().map(part -> field(part, depth + 1)).toList());
     } else if (name.equals("DECIMAL") && String.join(",", parts).matches("\\d{1,3},\\d{1,3}")) {
       return Type.decimal(Integer.parseInt(parts.getFirst()), Integer.parseInt(parts.getLast()));
+    } else if (parts.size() == 1
+        && (name + " " + parts.getFirst()).matches("TIME(STAMP)? \\d{1,3}")) {
+      return parse(name, depth).withPrecision(Integer.parseInt(parts.getFirst()));
     }
     for (Type plain :
         List.of(
@@ -51,7 +63,14 @@ final class TypeText {
             Type.DOUBLE,
             Type.VARCHAR,
             Type.DATE,
-            Type.TIMESTAMP)) {
+            Type.TIMESTAMP,
+            Type.TINYINT,
+            Type.SMALLINT,
+            Type.REAL,
+            Type.VARBINARY,
+            Type.UUID,
+            Type.TIME,
+            Type.JSON)) {
       if (open < 0 && plain.toString().equals(name)) {
         return plain;
       }
@@ -59,8 +78,9 @@ final class TypeText {
     throw new IllegalArgumentException(
         "Unknown type '"
             + text
-            + "': use BOOLEAN, INTEGER, BIGINT, DOUBLE, DECIMAL(p,s), VARCHAR, DATE or TIMESTAMP,"
-            + " or an ARRAY, a MAP or a ROW of those");
+            + "': use BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL(p,s),"
+            + " VARCHAR, VARBINARY, UUID, DATE, TIME or TIMESTAMP [WITH TIME ZONE], or an ARRAY, a"
+            + " MAP or a ROW of those");
   }
 
   /** Reads names and types, with commas between them. */
@@ -81,6 +101,7 @@ final class TypeText {
     boolean isType =
         !text.startsWith("\"")
             && (text.substring(0, end).contains("(")
+                || text.substring(end).equalsIgnoreCase(ZONED)
                 || text.substring(end).strip().startsWith("("));
     return named(text, isType ? 0 : end, depth);
   }

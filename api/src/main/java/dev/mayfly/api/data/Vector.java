@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * double's bits, a decimal's unscaled value, days since 1970 or microseconds since 1970. Decimals
  * that outgrow a long also have {@link #highs}. A null holds zero or the empty string.
  *
+ * <p>A VARBINARY, and the 16 bytes of a UUID, are held as text is. A REAL is the double that equals
+ * it, and a TIME is microseconds since midnight. A TIMESTAMP WITH TIME ZONE is its instant, and
+ * keeps any zone but UTC in {@link #highs}, so whatever copies or saves wide decimals does the same
+ * for zones.
+ *
  * <p>Fill it with the append methods, or call {@link #resize} and write into {@link #longs}. Arrays
  * may be longer than {@link #size}, and are replaced when the vector grows.
  *
@@ -39,6 +44,7 @@ public final class Vector {
 
   private final Type type;
   private final boolean text;
+
   private int size;
   private int capacity;
   private long[] longs = {};
@@ -51,6 +57,7 @@ public final class Vector {
   public Vector(Type type) {
     this.type = type;
     this.text = type.variesInSize();
+
     this.bytes = new byte[text ? PADDING : 0];
   }
 
@@ -266,6 +273,12 @@ public final class Vector {
     appendLong(Double.doubleToLongBits(value));
   }
 
+  /** Appends an instant, with the {@linkplain ZoneKeys key} of its zone. */
+  public void appendZoned(long micros, int zone) {
+    appendLong(micros);
+    setWide(size - 1, (micros >> 63) ^ zone, micros);
+  }
+
   /** Appends a decimal, or throws {@link ArithmeticException} if it would lose digits. */
   public void appendDecimal(BigDecimal value) {
     appendLong(0);
@@ -289,9 +302,12 @@ public final class Vector {
     size += rows;
   }
 
+  public void appendBytes(byte[] value) {
+    appendUtf8(value, 0, value.length);
+  }
+
   public void appendString(String value) {
-    byte[] utf8 = value.getBytes(UTF_8);
-    appendUtf8(utf8, 0, utf8.length);
+    appendBytes(value.getBytes(UTF_8));
   }
 
   /** Appends a row of a vector of the same type. */
@@ -341,6 +357,17 @@ public final class Vector {
   /** The upper 64 bits of an integer or an unscaled decimal. */
   public long getHigh(int row) {
     return highs == null ? longs[row] >> 63 : highs[row];
+  }
+
+  /** The {@linkplain ZoneKeys key} of an instant's zone. */
+  public int getZone(int row) {
+    return (int) (getHigh(row) ^ (longs[row] >> 63));
+  }
+
+  /** A copy of a value's {@link #bytes}. */
+  public byte[] getBytes(int row) {
+    copyPicks();
+    return Arrays.copyOfRange(bytes, offsets[row], offsets[row + 1]);
   }
 
   public double getDouble(int row) {

@@ -1,13 +1,19 @@
 package dev.mayfly.api.plan;
 
+import dev.mayfly.api.data.Binary;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -32,6 +38,13 @@ public final class Exprs {
           case Long _ -> Type.BIGINT;
           case Double _ -> Type.DOUBLE;
           case String _ -> Type.VARCHAR;
+          case Byte _ -> Type.TINYINT;
+          case Short _ -> Type.SMALLINT;
+          case Float _ -> Type.REAL;
+          case Binary _, byte[] _ -> Type.VARBINARY;
+          case UUID _ -> Type.UUID;
+          case LocalTime _ -> Type.TIME;
+          case ZonedDateTime _, OffsetDateTime _, Instant _ -> Type.TIMESTAMP_WITH_TIME_ZONE;
           case LocalDate _ -> Type.DATE;
           case LocalDateTime _ -> Type.TIMESTAMP;
           case BigDecimal decimal -> {
@@ -64,8 +77,10 @@ public final class Exprs {
     if (left.equals(right)) {
       return left;
     }
-    if (List.of(left, right).containsAll(List.of(Type.DATE, Type.TIMESTAMP))) {
-      return Type.TIMESTAMP;
+    if ((left.hasDate() && right.hasDate())
+        || (left.kind() == Type.Kind.TIME && right.kind() == Type.Kind.TIME)) {
+      return (right.isZoned() || left.equals(Type.DATE) ? right : left)
+          .withPrecision(Math.max(left.precision(), right.precision()));
     }
     if (left.isNested()
         && left.kind() == right.kind()
@@ -74,10 +89,10 @@ public final class Exprs {
     }
     Checks.require(left.isNumeric() && right.isNumeric(), "Cannot mix %s with %s", left, right);
     if (!left.isExact() || !right.isExact()) {
-      return Type.DOUBLE;
+      return left.equals(Type.DOUBLE) || right.equals(Type.DOUBLE) ? Type.DOUBLE : Type.REAL;
     }
     if (left.isIntegral() && right.isIntegral()) {
-      return Type.BIGINT;
+      return left.wholeDigits() > right.wholeDigits() ? left : right;
     }
     return decimal(
         Math.max(left.wholeDigits(), right.wholeDigits()), Math.max(left.scale(), right.scale()));

@@ -16,6 +16,9 @@ public enum OutputFormat {
   JSONL,
   PARQUET;
 
+  /** The gateway's option of JSON Lines, with which instants have the names of their zones. */
+  public static final String ZONE_NAMES = "zone names";
+
   /** Reads a format's name, in any letter case. */
   public static OutputFormat parse(String name) {
     for (OutputFormat format : values()) {
@@ -35,14 +38,14 @@ public enum OutputFormat {
   /** Refuses what {@link #open} would, so that a job can fail before it is submitted. */
   public void check(Schema schema, Map<String, String> options) {
     for (String option : options.keySet()) {
-      if (this != CSV || !option.equalsIgnoreCase("header")) {
+      if (this == PARQUET || !option.equalsIgnoreCase(this == CSV ? "header" : ZONE_NAMES)) {
         throw new BadInputException(
             "Output as %s has no option %s. The only output option is CSV's header."
                 .formatted(extension(), option));
       }
     }
     // A CSV file without a header is the only one that doesn't name its columns.
-    boolean named = options.isEmpty() || TableOptions.parse(options).header();
+    boolean named = this != CSV || options.isEmpty() || TableOptions.parse(options).header();
     for (int column = 0; named && column < schema.size(); column++) {
       if (schema.find(schema.name(column)) != column) {
         throw new BadInputException(
@@ -62,7 +65,7 @@ public enum OutputFormat {
     check(schema, options);
     return switch (this) {
       case CSV -> CsvWriter.open(schema, TableOptions.parse(options).header(), out);
-      case JSONL -> JsonLinesWriter.open(schema, out);
+      case JSONL -> JsonLinesWriter.open(schema, out, options.containsKey(ZONE_NAMES));
       case PARQUET -> ParquetWriter.open(schema, out);
     };
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -87,6 +88,17 @@ class RoundTripTest {
     assertThat(readBack(format, "a VARCHAR", single)).isEqualTo(single);
     List<Row> far = List.of(Row.of(LocalDate.of(-5, 1, 1), LocalDateTime.of(12345, 1, 1, 1, 1)));
     assertThat(readBack(format, "d DATE, t TIMESTAMP", far)).isEqualTo(far);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyFlatTypeReadsBack(OutputFormat format) throws IOException {
+    RandomValues random = new RandomValues(1);
+    for (Type type : RandomValues.FLAT) {
+      List<Row> rows =
+          IntStream.range(0, 500).mapToObj(at -> Row.of(at, random.orNull(type))).toList();
+      assertThat(readBack(format, "n INTEGER, a " + type, rows)).as("%s", type).isEqualTo(rows);
+    }
   }
 
   @Test

@@ -14,6 +14,8 @@ import tools.jackson.core.JsonToken;
  * Collects a page of rows: turns the engine's JSON Lines into the arrays that Trino's clients read.
  */
 public final class TrinoRows {
+  private static final String NO_FRACTION = ".000000";
+
   private final List<Type> types;
   private final ByteArrayOutputStream page = new ByteArrayOutputStream();
   private final JsonGenerator out = Json.MAPPER.createGenerator(page);
@@ -40,8 +42,14 @@ public final class TrinoRows {
     return page.toString(UTF_8);
   }
 
-  private static String withFraction(String time) {
-    return time.contains(".") ? time : time + "." + "0".repeat(TrinoTypes.TIMESTAMP_DIGITS);
+  /** Gives a time as many digits of a second as its type has. The engine writes six or none. */
+  private static String withFraction(String time, Type type) {
+    int point = time.indexOf(':') + ":00:00".length();
+    boolean written = time.startsWith(".", point);
+    String fraction = written ? time.substring(point, point + NO_FRACTION.length()) : NO_FRACTION;
+    return time.substring(0, point)
+        + fraction.substring(0, type.precision() == 0 ? 0 : 1 + type.precision())
+        + time.substring(written ? point + NO_FRACTION.length() : point);
   }
 
   private void copyFields(JsonParser in, List<Type> fields) {
@@ -73,8 +81,8 @@ public final class TrinoRows {
         out.writeStartObject();
         while (in.nextToken() != JsonToken.END_OBJECT) {
           out.writeName(
-              type.field(0).equals(Type.TIMESTAMP)
-                  ? withFraction(in.currentName())
+              type.field(0).kind().hasSeconds()
+                  ? withFraction(in.currentName(), type.field(0))
                   : in.currentName());
           in.nextToken();
           copy(in, type.field(1));
@@ -82,7 +90,8 @@ public final class TrinoRows {
         out.writeEndObject();
       }
       case DECIMAL -> out.writeString(in.getString());
-      case TIMESTAMP -> out.writeString(withFraction(in.getString()));
+      case TIME, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE ->
+          out.writeString(withFraction(in.getString(), type));
       default -> {
         if (token.isNumeric()) {
           out.writeNumber(in.getStringCharacters(), in.getStringOffset(), in.getStringLength());

@@ -10,14 +10,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Mayfly's types as Trino spells them. */
 public final class TrinoTypes {
-  public static final int TIMESTAMP_DIGITS = 6;
 
   private TrinoTypes() {}
 
   public static String name(Type type) {
     return switch (type.kind()) {
       case DECIMAL -> "decimal(" + type.precision() + "," + type.scale() + ")";
-      case TIMESTAMP -> "timestamp(" + TIMESTAMP_DIGITS + ")";
+      case TIME, TIMESTAMP -> rawName(type) + "(" + type.precision() + ")";
+      case TIMESTAMP_WITH_TIME_ZONE -> "timestamp(" + type.precision() + ") with time zone";
       case ARRAY, MAP, ROW ->
           type.fields().stream()
               .map(
@@ -25,7 +25,7 @@ public final class TrinoTypes {
                       (type.kind() == Type.Kind.ROW ? fieldName(field.name()) : "")
                           + name(field.type()))
               .collect(Collectors.joining(", ", rawName(type) + "(", ")"));
-      case BOOLEAN, INTEGER, BIGINT, DOUBLE, VARCHAR, DATE -> rawName(type);
+      default -> rawName(type);
     };
   }
 
@@ -35,7 +35,7 @@ public final class TrinoTypes {
     List<Integer> numbers =
         switch (type.kind()) {
           case DECIMAL -> List.of(type.precision(), type.scale());
-          case TIMESTAMP -> List.of(TIMESTAMP_DIGITS);
+          case TIME, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> List.of(type.precision());
           case VARCHAR -> List.of(Integer.MAX_VALUE);
           default -> List.of();
         };
@@ -59,6 +59,6 @@ public final class TrinoTypes {
   }
 
   private static String rawName(Type type) {
-    return type.kind().name().toLowerCase(Locale.ROOT);
+    return type.kind().name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 }

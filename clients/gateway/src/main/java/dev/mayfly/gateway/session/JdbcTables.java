@@ -171,7 +171,7 @@ final class JdbcTables {
     Long digits =
         switch (type.kind()) {
           case DECIMAL -> Long.valueOf(type.scale());
-          case TIMESTAMP -> Long.valueOf(TrinoTypes.TIMESTAMP_DIGITS);
+          case TIME, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> Long.valueOf(type.precision());
           default -> null;
         };
     return Row.of(
@@ -197,7 +197,7 @@ final class JdbcTables {
 
   private static Row type(Type.Kind kind) {
     return Row.of(
-        kind.name().toLowerCase(Locale.ROOT),
+        kind.name().toLowerCase(Locale.ROOT).replace('_', ' '),
         code(kind),
         size(kind, Type.MAX_PRECISION),
         null,
@@ -221,21 +221,32 @@ final class JdbcTables {
       case DATE -> Types.DATE;
       case TIMESTAMP -> Types.TIMESTAMP;
       case ARRAY -> Types.ARRAY;
-      case MAP, ROW -> Types.JAVA_OBJECT;
+      case TINYINT -> Types.TINYINT;
+      case SMALLINT -> Types.SMALLINT;
+      case REAL -> Types.REAL;
+      case VARBINARY -> Types.VARBINARY;
+      case TIME -> Types.TIME;
+      case TIMESTAMP_WITH_TIME_ZONE -> Types.TIMESTAMP_WITH_TIMEZONE;
+      case MAP, ROW, UUID, JSON -> Types.JAVA_OBJECT;
     };
   }
 
   /** JDBC's size is a number's digits or bits, and otherwise the longest text of a value. */
-  private static @Nullable Long size(Type.Kind kind, long decimalDigits) {
+  private static @Nullable Long size(Type.Kind kind, long precision) {
     return switch (kind) {
       case INTEGER -> 10L;
       case BIGINT -> 19L;
       case DOUBLE -> 53L;
-      case DECIMAL -> decimalDigits;
-      case VARCHAR -> (long) Integer.MAX_VALUE;
+      case DECIMAL -> precision;
+      case TINYINT -> 3L;
+      case SMALLINT -> 5L;
+      case REAL -> 24L;
+      case VARCHAR, VARBINARY -> (long) Integer.MAX_VALUE;
       case DATE -> 14L;
-      case TIMESTAMP -> 28L;
-      case BOOLEAN, ARRAY, MAP, ROW -> null;
+      case TIME -> 8 + precision + Long.signum(precision);
+      case TIMESTAMP -> 21 + precision + Long.signum(precision);
+      case TIMESTAMP_WITH_TIME_ZONE -> 55 + precision + Long.signum(precision);
+      case BOOLEAN, UUID, JSON, ARRAY, MAP, ROW -> null;
     };
   }
 }

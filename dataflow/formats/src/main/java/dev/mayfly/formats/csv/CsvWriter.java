@@ -8,6 +8,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.BatchWriter;
 import dev.mayfly.formats.text.ByteOrderMark;
 import dev.mayfly.formats.text.TextWriter;
+import dev.mayfly.formats.value.TextBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 
@@ -15,7 +16,7 @@ import java.io.OutputStream;
 public final class CsvWriter extends TextWriter {
 
   private CsvWriter(OutputStream out) {
-    super(out);
+    super(new TextBuffer(out));
   }
 
   public static BatchWriter open(Schema schema, boolean header, OutputStream out)
@@ -39,7 +40,8 @@ public final class CsvWriter extends TextWriter {
       if (vector.isNull(row)) {
         continue;
       }
-      if (vector.isText()) {
+      if (vector.isText()
+          && (!vector.type().isBinary() || vector.offsets()[row] == vector.offsets()[row + 1])) {
         writeText(vector.bytes(), vector.offsets()[row], vector.offsets()[row + 1]);
       } else {
         text.appendValue(vector, row);

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.BatchWriter;
 import dev.mayfly.formats.text.TextWriter;
+import dev.mayfly.formats.value.TextBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 
@@ -13,8 +14,8 @@ public final class JsonLinesWriter extends TextWriter {
   private final byte[][] keys;
   private final boolean[] nested;
 
-  private JsonLinesWriter(Schema schema, OutputStream out) {
-    super(out);
+  private JsonLinesWriter(Schema schema, TextBuffer text) {
+    super(text);
     keys = new byte[schema.size()][];
     nested = new boolean[schema.size()];
     for (int column = 0; column < keys.length; column++) {
@@ -24,7 +25,12 @@ public final class JsonLinesWriter extends TextWriter {
   }
 
   public static BatchWriter open(Schema schema, OutputStream out) {
-    return new JsonLinesWriter(schema, out);
+    return open(schema, out, false);
+  }
+
+  /** With {@code namesZones}, an instant ends in the name of its zone, as SQL shows it. */
+  public static BatchWriter open(Schema schema, OutputStream out, boolean namesZones) {
+    return new JsonLinesWriter(schema, new TextBuffer(out, namesZones));
   }
 
   @Override

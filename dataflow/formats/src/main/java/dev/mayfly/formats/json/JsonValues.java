@@ -49,7 +49,7 @@ public final class JsonValues {
   /** Writes a value of any type that is not null as a string. */
   public static void writeString(Vector vector, int row, TextBuffer text) throws IOException {
     text.append('"');
-    if (!vector.isText()) {
+    if (!vector.isText() || vector.type().isBinary()) {
       text.appendValue(vector, row);
     } else if (plainEnd(vector.bytes(), vector.offsets()[row], vector.offsets()[row + 1])
         < vector.offsets()[row + 1]) {
@@ -87,9 +87,9 @@ public final class JsonValues {
 
   private static boolean isBare(Vector vector, int row) {
     return switch (vector.type().kind()) {
-      case BOOLEAN, INTEGER, BIGINT, DECIMAL -> true;
-      case DOUBLE -> Double.isFinite(vector.getDouble(row));
-      case VARCHAR, DATE, TIMESTAMP -> false;
+      case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL -> true;
+      case DOUBLE, REAL -> Double.isFinite(vector.getDouble(row));
+      case VARCHAR, JSON, VARBINARY, UUID, DATE, TIME, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> false;
       case ARRAY, MAP, ROW -> throw new IllegalArgumentException("NestedJson writes those");
     };
   }

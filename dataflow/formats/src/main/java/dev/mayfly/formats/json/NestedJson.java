@@ -13,10 +13,16 @@ import java.util.List;
 /** Spells values of any one type as JSON. Maps and rows are objects. One thread uses it. */
 public final class NestedJson {
   private final LastValue target = new LastValue();
-  private final TextBuffer text = new TextBuffer(target);
+  private final TextBuffer text;
   private final Level root;
 
   public NestedJson(Type type) {
+    this(type, false);
+  }
+
+  /** See {@link TextBuffer#TextBuffer(java.io.OutputStream, boolean)}. */
+  public NestedJson(Type type, boolean namesZones) {
+    text = new TextBuffer(target, namesZones);
     root = new Level(type);
   }
 

@@ -59,7 +59,7 @@ final class ColumnWriter {
   private static DictionaryEncoder newDictionary(SchemaElement element) {
     return new DictionaryEncoder(
         switch (element.getType()) {
-          case INT32 -> Integer.BYTES;
+          case INT32, FLOAT -> Integer.BYTES;
           case INT64, DOUBLE -> Long.BYTES;
           case FIXED_LEN_BYTE_ARRAY -> element.getType_length();
           default -> 0;
@@ -133,8 +133,14 @@ final class ColumnWriter {
       }
       case INT32 -> values.putInt(Math.toIntExact(vector.getLong(row)));
       case BYTE_ARRAY -> values.putInt(length).put(vector.bytes(), vector.offsets()[row], length);
-      case FIXED_LEN_BYTE_ARRAY ->
+      case FIXED_LEN_BYTE_ARRAY -> {
+        if (vector.isText()) {
+          values.put(vector.bytes(), vector.offsets()[row], length);
+        } else {
           putWide(values, vector.getHigh(row), vector.getLong(row), element.getType_length());
+        }
+      }
+      case FLOAT -> values.putFloat((float) vector.getDouble(row));
       default -> values.putLong(vector.getLong(row));
     }
   }

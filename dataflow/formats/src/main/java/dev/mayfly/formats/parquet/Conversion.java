@@ -40,6 +40,10 @@ final class Conversion {
   private final StoredType stored;
   private final boolean narrow;
   private final boolean int96;
+
+  /** Whether stored bytes are the value, and no text of it. */
+  private final boolean raw;
+
   private final boolean round;
   private final ValueParser parser;
 
@@ -64,7 +68,11 @@ final class Conversion {
     this.mismatch = stored.mismatch(column, options.inferred());
     this.oldCalendar = OldCalendar.of(element, stored.meaning(), keys);
     this.clamp = options.clampInfiniteTimes();
-    this.kind = column.type().kind();
+    // A file holds only the instant, which is read as one in UTC.
+    this.kind = column.type().isZoned() ? Kind.TIMESTAMP : column.type().kind();
+    this.raw =
+        column.type().isBinary()
+            && (kind == Kind.VARBINARY || element.getType_length() == 2 * Long.BYTES);
     this.stored = stored;
     this.narrow = element.getType() == Type.INT32 || element.getType() == Type.FLOAT;
     this.int96 = element.getType() == Type.INT96;
@@ -103,8 +111,7 @@ final class Conversion {
   private long largestExact() {
     int precision = column.type().precision();
     return switch (kind) {
-      case INTEGER -> Integer.MAX_VALUE;
-      case BIGINT -> Long.MAX_VALUE;
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> column.type().greatestInteger();
       case DECIMAL -> Decimals.powerOfTen(Math.min(precision, Decimals.LONG_DIGITS)) - 1;
       default -> -1;
     };
@@ -132,7 +139,7 @@ final class Conversion {
     int done = 0;
     if (stored.meaning() == Meaning.TIMESTAMP && kind == Kind.TIMESTAMP) {
       done = rescaleTimes(values, count);
-    } else if (stored.meaning() == Meaning.FLOATING && kind == Kind.DOUBLE) {
+    } else if (stored.meaning() == Meaning.FLOATING && narrow && column.type().isFloating()) {
       for (; done < count; done++) {
         values[done] = Double.doubleToLongBits(Float.intBitsToFloat((int) values[done]));
       }
@@ -212,8 +219,17 @@ final class Conversion {
           appendFloating(
               narrow ? Float.intBitsToFloat((int) value) : Double.longBitsToDouble(value), out);
       case DATE, TIMESTAMP -> appendStoredTime(value, out);
+      case TIME -> appendTimeOfDay(value, out);
       default -> throw unsuitable();
     }
+  }
+
+  private void appendTimeOfDay(long value, Vector out) {
+    long nanosEach = Decimals.powerOfTen(9 - stored.scale());
+    if (value < 0 || value >= Times.NANOS_PER_DAY / nanosEach) {
+      throw new BadValueException(column, Long.toString(value), "is not within a day.");
+    }
+    out.appendLong(Times.micros(0, value * nanosEach, column, round));
   }
 
   /** DuckDB and PostgreSQL write an infinite time as the largest or least number of its width. */
@@ -232,6 +248,10 @@ final class Conversion {
 
   /** Appends text, a wide decimal, a UUID, a 16-bit float or a timestamp of 12 bytes. */
   void appendBytes(byte[] bytes, int from, int to, Vector out) {
+    if (raw) {
+      out.appendUtf8(bytes, from, to - from);
+      return;
+    }
     if (stored.meaning() == Meaning.TEXT) {
       parser.append(bytes, from, to, out);
       return;
@@ -285,6 +305,12 @@ final class Conversion {
   private void appendFloating(double value, Vector out) {
     if (kind == Kind.DOUBLE) {
       out.appendDouble(value);
+    } else if (kind == Kind.REAL) {
+      if (Float.isInfinite((float) value) && Double.isFinite(value)) {
+        throw new BadValueException(
+            column, Double.toString(value), "is out of range. Declare the column DOUBLE.");
+      }
+      out.appendDouble((float) value);
     } else if (!(Math.abs(value) < (narrow ? 0x1p24 : ExactNumbers.INEXACT_DOUBLES))) {
       throw new BadValueException(
           column, Double.toString(value), "is not an exact number. Declare the column DOUBLE.");

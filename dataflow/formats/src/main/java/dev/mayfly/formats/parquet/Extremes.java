@@ -27,7 +27,11 @@ final class Extremes {
   private byte[] mostText = {};
 
   Extremes(SchemaElement element) {
-    this.physical = element.getType();
+    // A UUID is ordered as bytes are.
+    this.physical =
+        element.isSetLogicalType() && element.getLogicalType().isSetUUID()
+            ? Type.BYTE_ARRAY
+            : element.getType();
     this.fixedLength = element.getType_length();
   }
 
@@ -42,7 +46,7 @@ final class Extremes {
       addText(vector.bytes(), from, Math.min(vector.offsets()[row + 1], from + LONGEST_TEXT + 1));
     } else if (physical == Type.FIXED_LEN_BYTE_ARRAY) {
       addWide(vector.getHigh(row), vector.getLong(row));
-    } else if (physical == Type.DOUBLE) {
+    } else if (physical == Type.DOUBLE || physical == Type.FLOAT) {
       if (Double.isNaN(vector.getDouble(row))) {
         nans++;
         return;
@@ -127,6 +131,7 @@ final class Extremes {
       case BOOLEAN -> new byte[] {(byte) whole};
       case INT32 -> Bits.array(ColumnWriter.littleEndian(Integer.BYTES).putInt((int) whole));
       case INT64 -> Bits.array(ColumnWriter.littleEndian(Long.BYTES).putLong(whole));
+      case FLOAT -> Bits.array(ColumnWriter.littleEndian(Float.BYTES).putFloat((float) floating));
       case DOUBLE -> Bits.array(ColumnWriter.littleEndian(Long.BYTES).putDouble(floating));
       case FIXED_LEN_BYTE_ARRAY ->
           Bits.array(

@@ -1,6 +1,5 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.api.data.Type.Kind;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.RowFilter.Bounds;
 import dev.mayfly.formats.parquet.Footer.Field;
@@ -72,7 +71,7 @@ final class StoredBounds {
       int[] at = range.offsets();
       return Arrays.compareUnsigned(range.bytes(), at[0], at[1], range.bytes(), at[1], at[2]) > 0;
     }
-    return range.type().kind() == Kind.DOUBLE
+    return range.type().isFloating()
         ? range.getDouble(0) > range.getDouble(1)
         : range.getDecimal(0).compareTo(range.getDecimal(1)) > 0;
   }
@@ -108,7 +107,7 @@ final class StoredBounds {
       return null;
     }
     boolean floating = physical == Type.FLOAT || physical == Type.DOUBLE;
-    return floating && (range.type().kind() != Kind.DOUBLE || Double.isNaN(range.getDouble(0)))
+    return floating && (!range.type().isFloating() || Double.isNaN(range.getDouble(0)))
         ? null
         : range;
   }

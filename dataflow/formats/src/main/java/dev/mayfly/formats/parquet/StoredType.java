@@ -21,8 +21,9 @@ record StoredType(Meaning meaning, int scale) {
     FLOATING("DOUBLE"),
     DATE("DATE"),
     TIMESTAMP("TIMESTAMP"),
+    TIME("TIME"),
     TEXT("VARCHAR"),
-    UUID("VARCHAR"),
+    UUID("VARCHAR or UUID"),
     /** Part of a variant, which is held in a VARCHAR vector only until it is decoded. */
     BYTES("VARCHAR"),
     ALWAYS_NULL(""),
@@ -59,8 +60,8 @@ record StoredType(Meaning meaning, int scale) {
     return meaning == Meaning.ALWAYS_NULL
         || switch (element.getType()) {
           case BOOLEAN -> meaning == Meaning.BOOLEAN;
-          case INT32 -> isWhole() || meaning == Meaning.DATE;
-          case INT64 -> isWhole() || meaning == Meaning.TIMESTAMP;
+          case INT32 -> isWhole() || meaning == Meaning.DATE || meaning == Meaning.TIME;
+          case INT64 -> isWhole() || meaning == Meaning.TIMESTAMP || meaning == Meaning.TIME;
           case INT96 -> meaning == Meaning.TIMESTAMP;
           case FLOAT, DOUBLE -> meaning == Meaning.FLOATING;
           case BYTE_ARRAY -> meaning == Meaning.TEXT || decimal;
@@ -89,6 +90,8 @@ record StoredType(Meaning meaning, int scale) {
         case INT_8, INT_16, INT_32, INT_64 -> new StoredType(Meaning.EXACT);
         case UINT_8, UINT_16, UINT_32, UINT_64 -> new StoredType(Meaning.UNSIGNED);
         case DATE -> new StoredType(Meaning.DATE);
+        case TIME_MILLIS -> new StoredType(Meaning.TIME, 3);
+        case TIME_MICROS -> new StoredType(Meaning.TIME, 6);
         case TIMESTAMP_MILLIS -> new StoredType(Meaning.TIMESTAMP, 3);
         case TIMESTAMP_MICROS -> new StoredType(Meaning.TIMESTAMP, 6);
         default -> new StoredType(Meaning.UNSUPPORTED);
@@ -112,15 +115,17 @@ record StoredType(Meaning meaning, int scale) {
       case INTEGER ->
           new StoredType(logical.getINTEGER().isIsSigned() ? Meaning.EXACT : Meaning.UNSIGNED);
       case DATE -> new StoredType(Meaning.DATE);
-      case TIMESTAMP -> {
-        TimeUnit unit = logical.getTIMESTAMP().getUnit();
-        yield new StoredType(
-            Meaning.TIMESTAMP, unit.isSetMILLIS() ? 3 : unit.isSetMICROS() ? 6 : 9);
-      }
+      case TIMESTAMP ->
+          new StoredType(Meaning.TIMESTAMP, digitsOf(logical.getTIMESTAMP().getUnit()));
+      case TIME -> new StoredType(Meaning.TIME, digitsOf(logical.getTIME().getUnit()));
       case FLOAT16 -> new StoredType(Meaning.FLOATING);
       case UNKNOWN -> new StoredType(Meaning.ALWAYS_NULL);
       case null, default -> new StoredType(Meaning.UNSUPPORTED);
     };
+  }
+
+  private static int digitsOf(TimeUnit unit) {
+    return unit.isSetMILLIS() ? 3 : unit.isSetMICROS() ? 6 : 9;
   }
 
   /** A type that holds every value. */
@@ -130,6 +135,7 @@ record StoredType(Meaning meaning, int scale) {
       case EXACT, UNSIGNED -> Type.decimal(Type.MAX_PRECISION, scale);
       case FLOATING -> Type.DOUBLE;
       case DATE -> Type.DATE;
+      case TIME -> Type.TIME;
       case TIMESTAMP -> Type.TIMESTAMP;
       case TEXT, UUID, BYTES, ALWAYS_NULL, UNSUPPORTED -> Type.VARCHAR;
     };
@@ -137,12 +143,14 @@ record StoredType(Meaning meaning, int scale) {
 
   /** Why no value of it can be read into a column, or null if that depends on the value. */
   @Nullable String mismatch(Column column, boolean inferred) {
-    if (inferred && meaning == Meaning.TEXT && !column.type().equals(Type.VARCHAR)) {
+    if (inferred
+        && meaning == Meaning.TEXT
+        && (!column.type().variesInSize() || column.type().isNested())) {
       return "column %s is text here, but %s in the files that gave the table its columns. List the table's columns, or leave this file out with a glob in the location."
           .formatted(column.name(), column.type());
     }
     if (meaning == Meaning.UNSUPPORTED) {
-      return "column %s has a type that can't be read, such as a time of day. Leave it out of the query."
+      return "column %s has a type that can't be read, such as an interval. Leave it out of the query."
           .formatted(column.name());
     }
     return canBeReadAs(column.type())
@@ -156,8 +164,10 @@ record StoredType(Meaning meaning, int scale) {
     return switch (meaning) {
       case BOOLEAN -> kind == Type.Kind.BOOLEAN;
       case EXACT, UNSIGNED, FLOATING -> declared.isNumeric();
-      case DATE, TIMESTAMP -> kind == Type.Kind.DATE || kind == Type.Kind.TIMESTAMP;
-      case UUID, BYTES -> kind == Type.Kind.VARCHAR;
+      case DATE, TIMESTAMP -> declared.hasDate();
+      case TIME -> kind == Type.Kind.TIME;
+      case UUID -> kind == Type.Kind.VARCHAR || declared.isBinary();
+      case BYTES -> kind == Type.Kind.VARCHAR;
       case TEXT, ALWAYS_NULL -> true;
       case UNSUPPORTED -> false;
     };

@@ -7,15 +7,18 @@ import java.math.BigInteger;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.ListType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MapType;
 import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeType;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
+import org.apache.parquet.format.UUIDType;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a column, or a part of one, for the schema of a file that is being written. */
@@ -27,7 +30,7 @@ final class WrittenTypes {
     SchemaElement element = of(column);
     if (field != null) {
       element.setField_id(field.id());
-      if (element.isSetType_length()) {
+      if (element.isSetType_length() && element.isSetPrecision()) {
         // Iceberg wants the fewest bytes that hold the precision and a sign.
         element.setType_length(
             BigInteger.TEN.pow(element.getPrecision()).bitLength() / Byte.SIZE + 1);
@@ -53,6 +56,28 @@ final class WrittenTypes {
               .setConverted_type(ConvertedType.MAP)
               .setLogicalType(LogicalType.MAP(new MapType()));
       case BOOLEAN -> element.setType(Type.BOOLEAN);
+      case TINYINT ->
+          element
+              .setType(Type.INT32)
+              .setConverted_type(ConvertedType.INT_8)
+              .setLogicalType(LogicalType.INTEGER(new IntType((byte) Byte.SIZE, true)));
+      case SMALLINT ->
+          element
+              .setType(Type.INT32)
+              .setConverted_type(ConvertedType.INT_16)
+              .setLogicalType(LogicalType.INTEGER(new IntType((byte) Short.SIZE, true)));
+      case REAL -> element.setType(Type.FLOAT);
+      case VARBINARY -> element.setType(Type.BYTE_ARRAY);
+      case UUID ->
+          element
+              .setType(Type.FIXED_LEN_BYTE_ARRAY)
+              .setType_length(2 * Long.BYTES)
+              .setLogicalType(LogicalType.UUID(new UUIDType()));
+      case TIME ->
+          element
+              .setType(Type.INT64)
+              .setLogicalType(
+                  LogicalType.TIME(new TimeType(false, TimeUnit.MICROS(new MicroSeconds()))));
       case INTEGER -> element.setType(Type.INT32);
       case BIGINT -> element.setType(Type.INT64);
       case DOUBLE -> element.setType(Type.DOUBLE);
@@ -66,7 +91,7 @@ final class WrittenTypes {
               .setPrecision(precision)
               .setScale(scale)
               .setLogicalType(LogicalType.DECIMAL(new DecimalType(scale, precision)));
-      case VARCHAR ->
+      case VARCHAR, JSON ->
           element
               .setType(Type.BYTE_ARRAY)
               .setConverted_type(ConvertedType.UTF8)
@@ -76,12 +101,13 @@ final class WrittenTypes {
               .setType(Type.INT32)
               .setConverted_type(ConvertedType.DATE)
               .setLogicalType(LogicalType.DATE(new DateType()));
-      case TIMESTAMP ->
+      case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE ->
           element
               .setType(Type.INT64)
               .setLogicalType(
                   LogicalType.TIMESTAMP(
-                      new TimestampType(false, TimeUnit.MICROS(new MicroSeconds()))));
+                      new TimestampType(
+                          column.type().isZoned(), TimeUnit.MICROS(new MicroSeconds()))));
     };
   }
 }

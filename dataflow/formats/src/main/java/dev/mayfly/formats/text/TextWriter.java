@@ -9,7 +9,6 @@ import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.json.NestedJson;
 import dev.mayfly.formats.value.TextBuffer;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -19,8 +18,8 @@ public abstract class TextWriter implements BatchWriter {
   private final Map<Type, NestedJson> spellers = new HashMap<>();
   private long rows;
 
-  protected TextWriter(OutputStream out) {
-    this.text = new TextBuffer(out);
+  protected TextWriter(TextBuffer text) {
+    this.text = text;
   }
 
   /** Writes a row, without its line feed. Its nested values have become JSON text. */
@@ -30,7 +29,8 @@ public abstract class TextWriter implements BatchWriter {
     if (!column.type().isNested()) {
       return column;
     }
-    NestedJson speller = spellers.computeIfAbsent(column.type(), NestedJson::new);
+    NestedJson speller =
+        spellers.computeIfAbsent(column.type(), type -> new NestedJson(type, text.namesZones()));
     Vector json = new Vector(Type.VARCHAR);
     for (int row = 0; row < count; row++) {
       speller.append(column, row, json);

@@ -19,7 +19,7 @@ public final class ExactNumbers {
   /** Appends the value, or throws {@link BadValueException} if it is too large or too fine. */
   public static void append(BigDecimal value, Column column, boolean round, Vector vector) {
     Type type = column.type();
-    if (type.equals(Type.DOUBLE)) {
+    if (type.isFloating()) {
       vector.appendDouble(nearestDouble(value, column, round));
       return;
     }
@@ -35,6 +35,8 @@ public final class ExactNumbers {
     int size = vector.size();
     try {
       switch (type.kind()) {
+        case TINYINT -> vector.appendLong(scaled.byteValueExact());
+        case SMALLINT -> vector.appendLong(scaled.shortValueExact());
         case INTEGER -> vector.appendLong(scaled.intValueExact());
         case BIGINT -> vector.appendLong(scaled.longValueExact());
         default -> vector.appendDecimal(scaled);
@@ -49,14 +51,17 @@ public final class ExactNumbers {
 
   /** A double is always near a fraction and no more, but a whole number may be an id. */
   private static double nearestDouble(BigDecimal value, Column column, boolean round) {
-    double nearest = value.doubleValue();
+    boolean narrow = column.type().equals(Type.REAL);
+    double nearest = narrow ? value.floatValue() : value.doubleValue();
     if (!round
-        && Math.abs(nearest) >= INEXACT_DOUBLES
+        && Math.abs(nearest) >= (narrow ? 0x1p24 : INEXACT_DOUBLES)
         && new BigDecimal(nearest).compareTo(value) != 0) {
       throw new BadValueException(
           column,
           value.toPlainString(),
-          "has more digits than a DOUBLE holds. List the table's columns with this one as BIGINT"
+          "has more digits than a "
+              + column.type()
+              + " holds. List the table's columns with this one as BIGINT"
               + " or DECIMAL, or "
               + ROUNDING_ADVICE);
     }

@@ -10,7 +10,7 @@ import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Reads INTEGER, BIGINT, DECIMAL and DOUBLE. */
+/** Reads numbers of every type. */
 final class NumberParser extends ValueParser {
   /** Up to here a long is exactly a double, so one division rounds correctly. */
   private static final long EXACT_IN_DOUBLE = 1L << 53;
@@ -44,14 +44,15 @@ final class NumberParser extends ValueParser {
     this.options = options;
     this.pointIsCertain = pointIsCertain;
     this.point = (byte) (pointIsCertain ? '.' : options.decimalSeparator());
-    this.floating = type.kind() == Kind.DOUBLE;
+    this.floating = type.isFloating();
     this.scale = type.scale();
     this.largest =
         switch (type.kind()) {
-          case INTEGER -> Integer.MAX_VALUE;
+          // A quotient of two doubles would be rounded a second time.
+          case REAL -> -1;
           case DOUBLE -> EXACT_IN_DOUBLE;
           case DECIMAL -> Decimals.powerOfTen(Math.min(type.precision(), Decimals.LONG_DIGITS)) - 1;
-          default -> Long.MAX_VALUE;
+          default -> type.greatestInteger();
         };
   }
 
@@ -147,7 +148,8 @@ final class NumberParser extends ValueParser {
     if (!Patterns.NUMBER.matcher(number).matches()) {
       vector.appendDouble(special(text));
     } else if (floating && !wasExact) {
-      double value = Double.parseDouble(number);
+      double value =
+          column.type().kind() == Kind.REAL ? Float.parseFloat(number) : Double.parseDouble(number);
       if (Double.isInfinite(value)) {
         throw refusal(text, "is out of range.");
       }

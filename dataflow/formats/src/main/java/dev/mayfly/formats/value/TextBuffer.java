@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.data.ZoneKeys;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.LocalDate;
@@ -16,11 +17,23 @@ public final class TextBuffer {
 
   private final OutputStream out;
   private final byte[] bytes = new byte[32 << 10];
+  private final ZoneOffsets offsets = new ZoneOffsets();
   private int size;
+  private final boolean namesZones;
   private long drained;
 
   public TextBuffer(OutputStream out) {
+    this(out, false);
+  }
+
+  /** With {@code namesZones}, an instant ends in the name of its zone, and not in its offset. */
+  public TextBuffer(OutputStream out, boolean namesZones) {
     this.out = out;
+    this.namesZones = namesZones;
+  }
+
+  public boolean namesZones() {
+    return namesZones;
   }
 
   /** Appends an ASCII character or one byte. */
@@ -49,14 +62,17 @@ public final class TextBuffer {
 
   /** Appends a value that is neither null nor text. */
   public void appendValue(Vector vector, int row) throws IOException {
-    long value = vector.getLong(row);
+    long value = vector.isText() ? 0 : vector.getLong(row);
     switch (vector.type().kind()) {
       case BOOLEAN -> append(value == 0 ? FALSE : TRUE);
-      case INTEGER, BIGINT, DECIMAL -> appendExact(vector, row);
+      case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL -> appendExact(vector, row);
       case DOUBLE -> append(Double.toString(vector.getDouble(row)).getBytes(UTF_8));
       case DATE -> appendDate(value);
       case TIMESTAMP -> appendTimestamp(value);
-      case VARCHAR, ARRAY, MAP, ROW ->
+      case TIME -> appendTime(value);
+      case TIMESTAMP_WITH_TIME_ZONE -> appendZoned(value, vector.getZone(row));
+      case REAL, VARBINARY, UUID -> append(String.valueOf(vector.get(row)).getBytes(UTF_8));
+      case VARCHAR, JSON, ARRAY, MAP, ROW ->
           throw new IllegalArgumentException("Each format escapes text itself");
     }
   }
@@ -98,8 +114,22 @@ public final class TextBuffer {
 
   private void appendTimestamp(long micros) throws IOException {
     appendDate(Math.floorDiv(micros, Times.MICROS_PER_DAY));
-    long seconds = Math.floorMod(micros, Times.MICROS_PER_DAY) / Times.MICROS_PER_SECOND;
     append(' ');
+    appendTime(micros);
+  }
+
+  private void appendZoned(long instant, int zone) throws IOException {
+    long offset = offsets.at(instant, zone);
+    appendTimestamp(instant + offset);
+    String suffix =
+        namesZones
+            ? " " + ZoneKeys.name(zone)
+            : offset == 0 ? "+00:00" : ZoneKeys.name((int) (offset / Times.MICROS_PER_SECOND));
+    append(suffix.getBytes(UTF_8));
+  }
+
+  private void appendTime(long micros) throws IOException {
+    long seconds = Math.floorMod(micros, Times.MICROS_PER_DAY) / Times.MICROS_PER_SECOND;
     appendDigits(seconds / 3600, 2);
     append(':');
     appendDigits(seconds / 60 % 60, 2);

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * every other goes through a string and the JDK.
  */
 public abstract sealed class ValueParser
-    permits ValueParser.Text, ValueParser.Flag, ValueParser.Nested, NumberParser, TimeParser {
+    permits ValueParser.Text,
+        ValueParser.Flag,
+        ValueParser.Nested,
+        NumberParser,
+        TimeParser,
+        PlainParser {
   final Column column;
 
   /** What means null besides nothing at all. Text has none, since its format decides that. */
@@ -61,12 +66,13 @@ public abstract sealed class ValueParser
       Column column, TableOptions options, boolean pointIsCertain, boolean wasExact) {
     ValueParser parser =
         switch (column.type().kind()) {
-          case VARCHAR -> new Text(column);
+          case VARCHAR, JSON -> new Text(column);
           case BOOLEAN -> new Flag(column);
           case ARRAY, MAP, ROW -> new Nested(column, options);
-          case INTEGER, BIGINT, DECIMAL, DOUBLE ->
+          case VARBINARY, UUID, TIME -> new PlainParser(column, options);
+          case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL, REAL, DOUBLE ->
               new NumberParser(column, options, pointIsCertain, wasExact);
-          case DATE, TIMESTAMP -> new TimeParser(column, options);
+          case DATE, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> new TimeParser(column, options);
         };
     if (options.nullText() != null && !(parser instanceof Text)) {
       parser.nullText = options.nullText().strip().getBytes(UTF_8);

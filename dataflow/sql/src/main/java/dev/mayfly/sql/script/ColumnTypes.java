@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Reads types, nested ones as Trino, Hive and DuckDB spell them. */
 final class ColumnTypes {
-  private static final Set<String> TEXT_TYPES = Set.of("VARCHAR", "CHAR", "CHARACTER");
+  private static final Set<String> TEXT_TYPES = Set.of("VARCHAR", "CHAR", "CHARACTER", "JSON");
 
   private final Tokens tokens;
 

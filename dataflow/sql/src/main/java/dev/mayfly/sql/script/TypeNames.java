@@ -31,6 +31,9 @@ public final class TypeNames {
           case "DATETIME" -> Type.TIMESTAMP;
           default -> Type.parse(name);
         };
+    if (type.kind().compareTo(Type.Kind.ROW) > 0 && !type.equals(Type.JSON)) {
+      throw new IllegalArgumentException("Unknown type '" + name + "'");
+    }
     if (!sizes.isEmpty() && !(type.equals(Type.TIMESTAMP) && sizes.equals(List.of(6)))) {
       throw new IllegalArgumentException(word + " with a size is not supported; write " + type);
     }

@@ -72,7 +72,8 @@ public final class FileEntries {
       sizes.put(id, column.bytes());
       values.put(id, rows);
       nulls.put(id, column.nulls());
-      if (spec.schema().findType(id) instanceof Types.DoubleType) {
+      if (spec.schema().findType(id) instanceof Types.DoubleType
+          || spec.schema().findType(id) instanceof Types.FloatType) {
         nans.put(id, column.nans());
       }
       if (column.least() != null) {

@@ -1,15 +1,18 @@
 package dev.mayfly.tables.metadata;
 
+import dev.mayfly.api.data.Binary;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.DateTimeUtil;
 
 /** Converts between Mayfly's types and Iceberg's. */
@@ -20,11 +23,19 @@ public final class IcebergTypes {
   public static org.apache.iceberg.types.Type toIceberg(Type type, AtomicInteger ids) {
     return switch (type.kind()) {
       case BOOLEAN -> Types.BooleanType.get();
-      case INTEGER -> Types.IntegerType.get();
+      case TINYINT, SMALLINT, INTEGER -> Types.IntegerType.get();
       case BIGINT -> Types.LongType.get();
       case DOUBLE -> Types.DoubleType.get();
       case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
       case VARCHAR -> Types.StringType.get();
+      case REAL -> Types.FloatType.get();
+      case VARBINARY -> Types.BinaryType.get();
+      case UUID -> Types.UUIDType.get();
+      case TIME -> Types.TimeType.get();
+      case TIMESTAMP_WITH_TIME_ZONE -> Types.TimestampType.withZone();
+      case JSON ->
+          throw new IllegalArgumentException(
+              "a table can't hold JSON; store its text, from json_format");
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withoutZone();
       case ARRAY -> Types.ListType.ofOptional(ids.incrementAndGet(), toIceberg(type.field(0), ids));
@@ -59,7 +70,12 @@ public final class IcebergTypes {
       case Types.DecimalType decimal -> Type.decimal(decimal.precision(), decimal.scale());
       case Types.StringType _ -> Type.VARCHAR;
       case Types.DateType _ -> Type.DATE;
-      case Types.TimestampType time when !time.shouldAdjustToUTC() -> Type.TIMESTAMP;
+      case Types.TimestampType time ->
+          time.shouldAdjustToUTC() ? Type.TIMESTAMP_WITH_TIME_ZONE : Type.TIMESTAMP;
+      case Types.TimeType _ -> Type.TIME;
+      case Types.FloatType _ -> Type.REAL;
+      case Types.UUIDType _ -> Type.UUID;
+      case Types.BinaryType _, Types.FixedType _ -> Type.VARBINARY;
       case Types.ListType list -> Type.array(toMayfly(list.elementType()));
       case Types.MapType map -> Type.map(toMayfly(map.keyType()), toMayfly(map.valueType()));
       case Types.StructType row -> Type.row(schemaOf(row.fields()).columns());
@@ -71,7 +87,15 @@ public final class IcebergTypes {
   public static Object boxed(org.apache.iceberg.types.Type type, Object value) {
     return switch (type.typeId()) {
       case DATE -> DateTimeUtil.dateFromDays((Integer) value);
-      case TIMESTAMP -> DateTimeUtil.timestampFromMicros((Long) value);
+      case TIMESTAMP ->
+          toMayfly(type).isZoned()
+              ? DateTimeUtil.timestamptzFromMicros((Long) value).toZonedDateTime()
+              : DateTimeUtil.timestampFromMicros((Long) value);
+      case TIME -> DateTimeUtil.timeFromMicros((Long) value);
+      case BINARY, FIXED ->
+          Binary.of(
+              value instanceof byte[] bytes ? bytes : ByteBuffers.toByteArray((ByteBuffer) value));
+      case DOUBLE -> ((Number) value).doubleValue();
       case STRING -> value.toString();
       default -> value;
     };

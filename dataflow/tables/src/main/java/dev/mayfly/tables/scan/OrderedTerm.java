@@ -12,6 +12,7 @@ import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.operators.table.BoundsFilter;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Optional;
 import org.apache.iceberg.expressions.Expression;
@@ -63,7 +64,10 @@ record OrderedTerm(Expr expr, String name, boolean truncated) {
       return switch (columnType().kind()) {
         case VARCHAR -> around(constant.getString(0), sides);
         case BOOLEAN -> around(constant.getLong(0) != 0, sides);
-        case DOUBLE -> aroundDouble(constant.getDouble(0), sides);
+        case VARBINARY -> around(ByteBuffer.wrap(constant.getBytes(0)), sides);
+        // The library orders UUIDs as signed numbers, unlike the bounds that writers store.
+        case UUID -> notNull();
+        case DOUBLE, REAL -> aroundDouble(constant.getDouble(0), sides);
         default -> aroundCounted(constant, sides);
       };
     } catch (ArithmeticException | BadInputException e) {
@@ -155,7 +159,8 @@ record OrderedTerm(Expr expr, String name, boolean truncated) {
   private long least() {
     return switch (columnType().kind()) {
       case DATE -> FIRST_DAY;
-      case TIMESTAMP -> FIRST_DAY * Times.MICROS_PER_DAY;
+      case TIME -> 0;
+      case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> FIRST_DAY * Times.MICROS_PER_DAY;
       case DECIMAL -> -most();
       default -> -most() + (truncated ? WIDEST_TRUNCATION : 0);
     };
@@ -165,7 +170,8 @@ record OrderedTerm(Expr expr, String name, boolean truncated) {
     Type type = columnType();
     return switch (type.kind()) {
       case DATE -> LAST_DAY;
-      case TIMESTAMP -> LAST_DAY * Times.MICROS_PER_DAY;
+      case TIME -> Times.MICROS_PER_DAY - 1;
+      case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> LAST_DAY * Times.MICROS_PER_DAY;
       case DECIMAL -> Decimals.powerOfTen(Math.min(type.precision(), Decimals.LONG_DIGITS)) - 2;
       case INTEGER -> Integer.MAX_VALUE - 1;
       default -> Long.MAX_VALUE - 1;

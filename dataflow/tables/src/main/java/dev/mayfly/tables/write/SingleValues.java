@@ -23,8 +23,7 @@ final class SingleValues {
       case BOOLEAN -> littleEndian(values.getLong(row), 1);
       case INTEGER, DATE -> littleEndian(values.getLong(row), Integer.BYTES);
       case DECIMAL -> values.getDecimal(row).unscaledValue().toByteArray();
-      case VARCHAR ->
-          Arrays.copyOfRange(values.bytes(), values.offsets()[row], values.offsets()[row + 1]);
+      case VARCHAR, VARBINARY, UUID -> values.getBytes(row);
       default -> littleEndian(values.getLong(row), Long.BYTES);
     };
   }
@@ -39,8 +38,13 @@ final class SingleValues {
 
   /** The bound for one of a file's extremes, or null if none is short enough. */
   static byte @Nullable [] bound(Type type, byte @Nullable [] extreme, boolean upper) {
-    if (extreme == null) {
+    // Iceberg's libraries disagree about the order of UUIDs.
+    if (extreme == null || type.equals(Type.UUID)) {
       return null;
+    }
+    if (type.equals(Type.VARBINARY) && extreme.length > BOUND_CODE_POINTS) {
+      byte[] start = Arrays.copyOf(extreme, BOUND_CODE_POINTS);
+      return upper ? raised(start) : start;
     }
     if (type.equals(Type.VARCHAR)) {
       int end = endOfCodePoints(extreme, 0, extreme.length, BOUND_CODE_POINTS);
@@ -57,6 +61,16 @@ final class SingleValues {
     ByteBuffer plain = ByteBuffer.wrap(extreme).order(ByteOrder.LITTLE_ENDIAN);
     return BigInteger.valueOf(extreme.length == Long.BYTES ? plain.getLong() : plain.getInt())
         .toByteArray();
+  }
+
+  /** Bytes that come after all that have this start, if there are any. */
+  private static byte @Nullable [] raised(byte[] start) {
+    for (int last = start.length - 1; last >= 0; last--) {
+      if (++start[last] != 0) {
+        return Arrays.copyOf(start, last + 1);
+      }
+    }
+    return null;
   }
 
   /** Text that comes after all that has this start, if there is any. */

@@ -37,7 +37,9 @@ public record Transform(Kind kind, int column, int width) implements Serializabl
     if (kind != Kind.IDENTITY && kind != Kind.TRUNCATE) {
       return Type.INTEGER;
     }
-    return source.equals(Type.DOUBLE) ? Type.BIGINT : source;
+    return source.equals(Type.DOUBLE)
+        ? Type.BIGINT
+        : source.equals(Type.REAL) ? Type.INTEGER : source.isZoned() ? Type.TIMESTAMP : source;
   }
 
   /**
@@ -68,6 +70,10 @@ public record Transform(Kind kind, int column, int width) implements Serializabl
   private static void copy(Vector in, int row, Vector out) {
     if (in.type().equals(Type.DOUBLE)) {
       out.appendLong(Double.doubleToLongBits(in.getDouble(row)));
+    } else if (in.type().equals(Type.REAL)) {
+      out.appendLong(Float.floatToIntBits((float) in.getDouble(row)));
+    } else if (in.type().isZoned()) {
+      out.appendLong(in.getLong(row));
     } else {
       out.appendFrom(in, row);
     }
@@ -91,7 +97,10 @@ public record Transform(Kind kind, int column, int width) implements Serializabl
   }
 
   private void truncate(Vector in, int row, Vector out) {
-    if (in.isText()) {
+    if (in.type().equals(Type.VARBINARY)) {
+      int from = in.offsets()[row];
+      out.appendUtf8(in.bytes(), from, Math.min(width, in.offsets()[row + 1] - from));
+    } else if (in.isText()) {
       int from = in.offsets()[row];
       out.appendUtf8(
           in.bytes(),
