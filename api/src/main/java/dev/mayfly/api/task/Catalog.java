@@ -33,6 +33,20 @@ public interface Catalog {
   }
 
   /**
+   * As {@link #resolve}, for a table that may be too large to name each of its files. It may leave
+   * out the folders that are not needed, and give an {@link InputFile.Run} in place of many files.
+   */
+  default List<InputFile> survey(String location, HiddenFiles hidden, FolderChoice folders)
+      throws IOException {
+    return resolve(location, hidden);
+  }
+
+  /** Finds the files of the runs that {@link #survey} gives. */
+  default FileLister lister() {
+    return FileLister.NONE;
+  }
+
+  /**
    * Hears of each scan in a finished plan of SQL or a dataflow. A location that is resolved and has
    * no such scan counts as read in every folder.
    *

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param folder the folder that users see it in. For a published file, that is the output's path.
  * @param written for a published file, what its manifest says of it
  * @param amendments for a file of another engine's table, what that table says of its rows
+ * @param run set if this stands for several files. Its key is then that of the first, its size
+ *     their total and its ETag their digest, so it can't be read
  */
 public record InputFile(
     String key,
@@ -21,13 +23,24 @@ public record InputFile(
     List<Integer> checksums,
     String folder,
     @Nullable Contents written,
-    @Nullable Amendments amendments)
+    @Nullable Amendments amendments,
+    @Nullable Run run)
     implements Serializable {
   /** Fixed by the manifest's format. */
   public static final int BLOCK_BYTES = 1 << 20;
 
   /** The columns of a published file, and how many rows it has. */
   public record Contents(Schema columns, long rows) implements Serializable {}
+
+  /**
+   * Files of one folder and format that followed one another when they were listed. Only {@link
+   * Catalog#survey} gives runs.
+   *
+   * @param after the name in that folder that came before the first, if any
+   * @param last the name of the last
+   * @param fingerprints a short hash of each, which tells it from a file that has arrived since
+   */
+  public record Run(String after, String last, int[] fingerprints) implements Serializable {}
 
   public InputFile {
     checksums = List.copyOf(checksums);
@@ -41,7 +54,7 @@ public record InputFile(
       List<Integer> checksums,
       String folder,
       @Nullable Contents written) {
-    this(key, size, etag, checksums, folder, written, null);
+    this(key, size, etag, checksums, folder, written, null, null);
   }
 
   /** A file of which no manifest tells. */
@@ -60,7 +73,21 @@ public record InputFile(
   }
 
   public InputFile amendedBy(@Nullable Amendments table) {
-    return new InputFile(key, size, etag, checksums, folder, written, table);
+    return new InputFile(key, size, etag, checksums, folder, written, table, run);
+  }
+
+  public InputFile standingFor(@Nullable Run files) {
+    return new InputFile(key, size, etag, checksums, folder, written, amendments, files);
+  }
+
+  /** How many files it stands for. */
+  public int count() {
+    return run == null ? 1 : run.fingerprints().length;
+  }
+
+  /** How many files these stand for. */
+  public static long count(List<InputFile> files) {
+    return files.stream().mapToLong(file -> file.count()).sum();
   }
 
   /** What to call it in a message. Users know a published file by its output's path. */

@@ -52,6 +52,11 @@ public interface TaskContext {
    */
   InputStream read(InputFile file, long offset, long length) throws IOException;
 
+  /** Lists the store as it is now, so two attempts may get different answers. */
+  default FileLister lister() {
+    return FileLister.NONE;
+  }
+
   /**
    * Streams a range of an object that a task wrote. A read of the whole object checks its checksum
    * before it delivers the last byte. Whoever reads a part checks that part, and throws {@link

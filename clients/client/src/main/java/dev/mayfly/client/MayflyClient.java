@@ -95,9 +95,9 @@ public final class MayflyClient implements AutoCloseable {
     return store;
   }
 
-  /** The bucket as planning sees it. */
+  /** The bucket as planning sees it. It starts no job, so it lists even large tables itself. */
   public StoreCatalog catalog() throws IOException {
-    return StoreCatalog.open(store, api::cluster, false, notices);
+    return StoreCatalog.open(store, api::cluster, false, null, notices);
   }
 
   /** Plans a {@code Job} or a {@code TaskJob} without submitting it. */
@@ -115,7 +115,9 @@ public final class MayflyClient implements AutoCloseable {
     // With no source, a repeat of a key is recognised by its plan, which must not vary.
     boolean byLoad = submission.key() == null || !submission.source().isEmpty();
     return submitter.submit(
-        submission, StoreCatalog.open(store, api::cluster, byLoad, notices), reserved);
+        submission,
+        StoreCatalog.open(store, api::cluster, byLoad, new ListingOnWorkers(this), notices),
+        reserved);
   }
 
   /** Frees the output paths of submits that are still uploading, for a process that is ending. */

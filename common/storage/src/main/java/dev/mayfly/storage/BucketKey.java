@@ -2,6 +2,7 @@ package dev.mayfly.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A name of the form {@code s3://BUCKET/KEY}, for input that lies in another bucket. */
@@ -30,6 +31,21 @@ public record BucketKey(String bucket, String key) {
     return other == null
         ? store.read(name, offset, length, pin(etag))
         : store.bucket(other.bucket()).read(other.key(), offset, length, pin(etag));
+  }
+
+  /** As {@link RangeLister#page}, where the prefix and all keys may be such names. */
+  public static List<ObjectInfo> page(ObjectStore store, String prefix, String after, int wanted)
+      throws IOException {
+    BucketKey other = parse(prefix);
+    String start = other == null ? "" : new BucketKey(other.bucket(), "").toString();
+    return (other == null ? store : store.bucket(other.bucket()))
+            .ranges()
+            .orElseThrow(() -> new IOException("this store can't list a part of '" + prefix + "'"))
+            .page(prefix.substring(start.length()), after.substring(start.length()), wanted)
+            .objects()
+            .stream()
+            .map(object -> new ObjectInfo(start + object.key(), object.size(), object.etag()))
+            .toList();
   }
 
   /**

@@ -75,6 +75,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public Optional<RangeLister> ranges() {
+    return behind.ranges();
+  }
+
+  @Override
   public void browse(Consumer<String> keys) throws IOException {
     behind.browse(keys);
   }
@@ -151,7 +156,7 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
-  public long sentReads() {
+  public SentReads sentReads() {
     return behind.sentReads();
   }
 }

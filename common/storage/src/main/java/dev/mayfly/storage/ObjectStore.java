@@ -77,6 +77,11 @@ public interface ObjectStore {
     return list(prefix);
   }
 
+  /** Empty if only a whole listing can be believed, as on MinIO. */
+  default Optional<RangeLister> ranges() {
+    return Optional.empty();
+  }
+
   /**
    * Shows the keys of a bucket that may be too large to hold. Unlike {@link #list}, it may miss
    * some on MinIO, and it ends where the store denies it.
@@ -170,9 +175,9 @@ public interface ObjectStore {
     return false;
   }
 
-  /** How many reads have been sent to any bucket, with those that were refused or sent again. */
-  default long sentReads() {
-    return 0;
+  /** Counts the reads of any bucket. */
+  default SentReads sentReads() {
+    return new SentReads(0, 0);
   }
 
   /** An object being written. It appears on {@link #commit}; closing it first discards it. */

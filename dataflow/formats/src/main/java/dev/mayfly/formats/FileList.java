@@ -6,9 +6,11 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.FileLister;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.InputFile.Contents;
 import dev.mayfly.formats.file.Share;
+import dev.mayfly.formats.listing.FileRuns;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -17,8 +19,10 @@ import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +35,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readers how many workers may read the table at once
  */
-record FileList(List<InputFile> files, Share share, int readers) {
+public record FileList(List<InputFile> files, Share share, int readers) {
   private static final int VERSION = 3;
 
   /** The same, followed by each file's amendments. */
   private static final int AMENDED_VERSION = 4;
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out = new DataOutputStream(bytes)) {
       boolean amended = files.stream().anyMatch(file -> file.amendments() != null);
@@ -63,6 +67,8 @@ record FileList(List<InputFile> files, Share share, int readers) {
         if (file.isPublished()) {
           out.writeUTF(file.folder());
           write(file.written(), schemas, out);
+        } else {
+          write(file.run(), out);
         }
         previous = key;
       }
@@ -92,6 +98,17 @@ record FileList(List<InputFile> files, Share share, int readers) {
       }
     } catch (ClassNotFoundException e) {
       throw new IOException(e);
+    }
+  }
+
+  private static void write(InputFile.@Nullable Run run, DataOutputStream out) throws IOException {
+    out.writeInt(run == null ? 0 : run.fingerprints().length);
+    if (run != null) {
+      byte[] bytes = new byte[Integer.BYTES * run.fingerprints().length];
+      ByteBuffer.wrap(bytes).asIntBuffer().put(run.fingerprints());
+      out.write(bytes);
+      out.writeUTF(run.after());
+      out.writeUTF(run.last());
     }
   }
 
@@ -135,7 +152,7 @@ record FileList(List<InputFile> files, Share share, int readers) {
   }
 
   /** Bytes after the list are ignored, so a payload may be padded. */
-  static FileList decode(byte[] payload) throws IOException {
+  public static FileList decode(byte[] payload) throws IOException {
     DataInputStream in = new DataInputStream(new ByteArrayInputStream(payload));
     int version = in.readByte();
     if (version != VERSION && version != AMENDED_VERSION) {
@@ -158,12 +175,44 @@ record FileList(List<InputFile> files, Share share, int readers) {
                   file.checksums(),
                   in.readUTF(),
                   contents(schemas, in))
-              : file);
+              : file.standingFor(run(in)));
     }
     if (version == AMENDED_VERSION) {
       readAmendments(files, in);
     }
     return new FileList(files, share, readers);
+  }
+
+  private static InputFile.@Nullable Run run(DataInputStream in) throws IOException {
+    int[] fingerprints = new int[in.readInt()];
+    if (fingerprints.length == 0) {
+      return null;
+    }
+    ByteBuffer.wrap(in.readNBytes(Integer.BYTES * fingerprints.length))
+        .asIntBuffer()
+        .get(fingerprints);
+    return new InputFile.Run(in.readUTF(), in.readUTF(), fingerprints);
+  }
+
+  /**
+   * Names the files of the runs that a range of positions touches. A checkpoint knows a file by its
+   * index, so a run that has been passed is padded to the number of its files.
+   */
+  FileList spelledOut(long position, long end, FileLister lister) throws IOException {
+    List<InputFile> all = new ArrayList<>();
+    List<InputFile> touched = new ArrayList<>();
+    long start = 0;
+    for (InputFile file : files) {
+      if (start + file.size() < position) {
+        all.addAll(Collections.nCopies(file.count() - 1, new InputFile(file.key(), 0, "")));
+        all.add(file);
+      } else if (start < end) {
+        touched.add(file);
+      }
+      start += file.size();
+    }
+    all.addAll(FileRuns.spellOut(touched, _ -> true, lister));
+    return new FileList(all, share, readers);
   }
 
   private static List<Integer> checksums(DataInputStream in) throws IOException {

@@ -36,16 +36,32 @@ public final class FolderColumns {
     this.format = format;
   }
 
-  /** Of two folders for one column, the inner one counts. */
+  /**
+   * A folder that the location spells before any wildcard gives way to an inner one for the same
+   * column. Other folders must agree, since a filter may skip the outer one without a look inside.
+   */
   public static FolderColumns of(InputFile file, TableFormat format) {
     FolderColumns folders = new FolderColumns(file, format);
-    for (Map.Entry<String, String> pair : pairs(file.folder())) {
+    Map<Integer, Integer> places = new HashMap<>();
+    List<Map.Entry<String, String>> pairs = pairs(file.folder());
+    for (int place = 0; place < pairs.size(); place++) {
+      Map.Entry<String, String> pair = pairs.get(place);
       int column = format.declared().find(pair.getKey());
       if (column >= 0) {
-        folders.texts.put(column, pair.getValue());
+        Integer outer = places.put(column, place);
+        boolean differs = !pair.getValue().equals(folders.texts.put(column, pair.getValue()));
+        if (outer != null && differs && outer >= spelledPairs(format.location())) {
+          throw new BadInputException(
+              "the folder %s gives the column %s two values; write the outer folder in the table's location, before any wildcard, and the inner one counts"
+                  .formatted(file.folder(), pair.getKey()));
+        }
       }
     }
     return folders;
+  }
+
+  private static int spelledPairs(String location) {
+    return pairs(location.replaceFirst("(?s)[^/*?\\[{]*[*?\\[{].*", "")).size();
   }
 
   /** The keys and values of the folders in a path, outermost first. */

@@ -34,8 +34,9 @@ final class ScanWidth {
       FileKind kind = FileKind.of(file, options);
       double fetch = (double) file.size() / speeds.linkBytesPerSecond();
       double seconds = kind.compression() == Compression.NONE ? fetch : PARSING * fetch;
-      workSeconds += Math.max(leastSeconds, seconds);
-      reads += kind.syntax() == Syntax.PARQUET && file.size() > ONE_READ_BYTES ? 2 : 1;
+      workSeconds += Math.max(leastSeconds * file.count(), seconds);
+      boolean isLarge = file.size() / file.count() > ONE_READ_BYTES;
+      reads += file.count() * (kind.syntax() == Syntax.PARQUET && isLarge ? 2L : 1L);
     }
     double waitSeconds = (double) reads / speeds.scanReadsPerSecond() - BURST_SECONDS;
     return waitSeconds <= 0 ? Integer.MAX_VALUE : (int) Math.ceil(workSeconds / waitSeconds);

@@ -131,7 +131,7 @@ public final class TableFiles {
   public List<Task> tasks(long targetBytes) {
     double target = (double) Math.max(1, targetBytes);
     // Small files are packed by what it costs to open them, but that is no reason to cut one.
-    long packs = Math.min(files.size(), Math.round((double) weight() / target));
+    long packs = Math.min(InputFile.count(files), Math.round((double) weight() / target));
     return evenTasks(Math.max(1, Math.max(packs, Math.round((double) estimatedBytes() / target))));
   }
 
@@ -153,13 +153,16 @@ public final class TableFiles {
     if (kind.syntax() == Syntax.PARQUET) {
       return new TaskCutter.Weighed(file, weight(file), narrowestParquet, Cuts.AT_ROW_GROUPS);
     }
+    if (file.run() != null) {
+      return new TaskCutter.Weighed(file, weight(file), file.size() / file.count(), Cuts.ANYWHERE);
+    }
     return TextFile.isSeekable(kind, options)
         ? new TaskCutter.Weighed(file, weight(file), 1, Cuts.ANYWHERE)
         : new TaskCutter.Weighed(file, weight(file), file.size(), Cuts.NOWHERE);
   }
 
   private long weight(InputFile file) {
-    return Math.max(COST_OF_OPENING, estimatedBytes(file));
+    return Math.max(COST_OF_OPENING * file.count(), estimatedBytes(file));
   }
 
   private Task pack(List<InputFile> files) {

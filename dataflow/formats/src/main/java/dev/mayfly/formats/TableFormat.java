@@ -84,7 +84,8 @@ public record TableFormat(
    * @param state what {@link Scan#save} wrote at the task's position, or null for a new task
    */
   public Scan open(TaskContext task, @Nullable DataInput state) throws IOException {
-    FileList files = FileList.decode(task.payload());
+    FileList files =
+        FileList.decode(task.payload()).spelledOut(task.position(), task.end(), task.lister());
     return new Scan(
         this,
         task::read,

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Cuts files, in their order, into a number of tasks of even weight. One instance cuts once. */
 final class TaskCutter {
-  /** Bounds a task's payload. */
+  /** Bounds a task's payload, and what it lists when it starts. */
   private static final int MOST_FILES_IN_A_TASK = 20_000;
 
   /** A cut this near a file's edge, as a part of a task, moves to the edge and saves a request. */
@@ -51,6 +51,7 @@ final class TaskCutter {
   private long start;
   private long end;
   private double filled;
+  private int count;
   private boolean cutsParquet;
 
   // Tasks inside one large text file share a payload.
@@ -86,7 +87,7 @@ final class TaskCutter {
       long narrowest = Math.max(next.narrowest(), (long) (target / SLIVER_PARTS / weightPerByte));
       long least = rest / 2 < narrowest ? rest : narrowest;
       boolean full = room < least / 2 || (double) least * weightPerByte >= target;
-      if (!open.isEmpty() && (full || open.size() == MOST_FILES_IN_A_TASK)) {
+      if (!open.isEmpty() && (full || count >= MOST_FILES_IN_A_TASK)) {
         close();
         continue;
       }
@@ -96,6 +97,7 @@ final class TaskCutter {
         end = from;
       }
       open.add(next.file());
+      count += next.file().count();
       if (next.cuts() == Cuts.NOWHERE) {
         uncut.add(end, end + size);
       }
@@ -119,6 +121,7 @@ final class TaskCutter {
     tasks.add(new Task(start, Math.max(1, end), Math.round(filled), encoded, uncut.take(end)));
     cutsParquet = false;
     open.clear();
+    count = 0;
     weightLeft -= filled;
     filled = 0;
     tasksLeft--;

@@ -67,6 +67,16 @@ public class RememberedListings extends ForwardingStore {
     return remembered(lists, prefix, () -> List.copyOf(behind.list(prefix)));
   }
 
+  /** Whether it has an answer for this very prefix. */
+  public final boolean hasListed(String prefix) {
+    return lists.containsKey(prefix);
+  }
+
+  /** Takes a whole listing that was begun after {@link #beforeAsking}, unless it has one. */
+  public final void remember(String prefix, List<ObjectInfo> listed) throws IOException {
+    var _ = remembered(lists, prefix, () -> List.copyOf(listed));
+  }
+
   /** The engine's own objects never change, and a result may have thousands. */
   @Override
   public final Optional<ObjectInfo> head(String key) throws IOException {

@@ -1,6 +1,8 @@
 package dev.mayfly.client.input;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.FolderChoice;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Threads;
 import dev.mayfly.client.bucket.ClusterBucket;
@@ -8,6 +10,7 @@ import dev.mayfly.client.bucket.HeldResult;
 import dev.mayfly.client.bucket.RememberedListings;
 import dev.mayfly.client.bucket.Stamp;
 import dev.mayfly.client.put.PutJournal;
+import dev.mayfly.formats.listing.Likeness;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One state of a bucket, for work that reads several places in it. The work runs on remembered
@@ -45,6 +49,9 @@ final class BucketState extends RememberedListings {
   /** The keys of a location, and the last view of the journal that they were brought up to. */
   private record Watch(Predicate<String> keys, PutJournal.View since) {}
 
+  private record Question(String location, String prefix, FolderChoice folders) {}
+
+  private final Map<Question, AbridgedListing> abridged = new ConcurrentHashMap<>();
   private final PutJournal journal;
   private final FutureTask<Start> start;
   private final Map<String, Watch> watches = new ConcurrentHashMap<>();
@@ -102,6 +109,24 @@ final class BucketState extends RememberedListings {
     var _ = started();
   }
 
+  /** An earlier listing that has at least these folders. */
+  @Nullable AbridgedListing abridged(String location, String prefix, FolderChoice folders) {
+    if (abridged.isEmpty()) {
+      // A record's first hashCode would cost a small query 10 ms.
+      return null;
+    }
+    AbridgedListing whole = abridged.get(new Question(location, prefix, FolderChoice.ALL));
+    return whole == null ? abridged.get(new Question(location, prefix, folders)) : whole;
+  }
+
+  /** Takes a listing that was begun after {@link #beforeAsking}, unless it has one. */
+  AbridgedListing remember(
+      String location, String prefix, FolderChoice folders, Likeness runs, List<InputFile> found) {
+    return abridged.computeIfAbsent(
+        new Question(location, prefix, folders),
+        _ -> new AbridgedListing(behind, prefix, runs, found));
+  }
+
   /** Another bucket has a journal of its own, and no leader to vouch for it. */
   @Override
   public ObjectStore bucket(String name) {
@@ -123,6 +148,7 @@ final class BucketState extends RememberedListings {
   private int extent() {
     return questions()
         + watches.size()
+        + abridged.size()
         + others.values().stream().mapToInt(BucketState::extent).sum();
   }
 
@@ -155,6 +181,9 @@ final class BucketState extends RememberedListings {
         each.setValue(new Watch(watch.keys(), now));
       }
       boolean differs = refresh(keys);
+      for (AbridgedListing listing : abridged.values()) {
+        differs |= listing.refresh(keys);
+      }
       // Last, since it may be a long listing, which the next put would overlap.
       differs = differs || (!overlapped && refreshOutputs());
       if (!differs && !overlapped) {

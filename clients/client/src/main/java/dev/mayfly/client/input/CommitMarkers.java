@@ -84,6 +84,12 @@ final class CommitMarkers {
     return MARKER.matcher(key).matches() ? Optional.of(folder(key)) : Optional.empty();
   }
 
+  /** Whether a key is a marker, or shows that there may be markers beside it. */
+  static boolean mayMatter(String key) {
+    return key.indexOf("tid-", folder(key).length()) >= 0
+        || (key.startsWith("_", folder(key).length()) && MARKER.matcher(key).matches());
+  }
+
   private boolean isData(String key) {
     Matcher written = WRITTEN.matcher(key);
     boolean needsCommit = written.matches() && writes.contains(folder(key) + written.group(2));

@@ -6,8 +6,10 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.ObjectInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -57,6 +59,33 @@ public record Location(String spelled, Predicate<String> matches, Predicate<Stri
             || ManagedTables.tableLoggedBy(key)
                 .filter(root -> readings.stream().anyMatch(reading -> reading.reaches.test(root)))
                 .isPresent();
+  }
+
+  /** What each reading of each name in a location matches. */
+  static List<Pattern> patternsOf(String text) {
+    List<Pattern> patterns = new ArrayList<>(List.of(literalPattern(text)));
+    try {
+      for (String name : Glob.alternatives(text)) {
+        patterns.add(literalPattern(name));
+        globPattern(name).ifPresent(patterns::add);
+      }
+    } catch (BadInputException onlyAName) {
+      // It can be read only as it is spelled.
+    }
+    return patterns;
+  }
+
+  private static Optional<Pattern> globPattern(String name) {
+    try {
+      return Optional.of(name).filter(Glob::isGlob).map(glob -> Glob.of(glob).pattern());
+    } catch (BadInputException onlyAName) {
+      return Optional.empty();
+    }
+  }
+
+  private static Pattern literalPattern(String name) {
+    return Pattern.compile(
+        Pattern.quote(name) + (name.endsWith("/") ? ".*" : "(?:/.*)?"), Pattern.DOTALL);
   }
 
   /** Whether it could match a file that lies directly in a folder. */

@@ -2,6 +2,8 @@ package dev.mayfly.client.input;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
+import dev.mayfly.api.task.FolderChoice;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.files.Downloads;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
@@ -12,6 +14,7 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -33,15 +36,28 @@ import java.util.function.Consumer;
  * left: a glob is of files unless it asks for manifests, and a folder that an output has joined
  * among files stays one of files.
  *
+ * @param folders which outputs are worth reading the manifests of
  * @param output the path at which the job will publish
  * @param onMissingOutput is told that the location names that path, which has no version yet
  */
 record Resolver(
     ObjectStore store,
+    Lister lister,
+    FolderChoice folders,
     HiddenFiles hidden,
     Optional<String> output,
     Runnable onMissingOutput,
     Consumer<String> notices) {
+
+  /** Lists the location itself. */
+  interface Lister {
+    List<ObjectInfo> list(String prefix) throws IOException;
+  }
+
+  /** A manifest is small, so far more are read at once than files are. */
+  static final int SMALL_REQUESTS = 64;
+
+  private record Match(Part part, ManifestKey key) {}
 
   /** One name, with the objects that it matches and those of them that it takes. */
   private record Part(
@@ -184,6 +200,7 @@ record Resolver(
     boolean hasFiles = parts.stream().anyMatch(Part::hasFiles);
     Set<String> passedOver = new TreeSet<>();
     Set<String> doubtful = new TreeSet<>();
+    List<Match> matches = new ArrayList<>();
     for (Part part : parts) {
       List<ObjectInfo> data =
           part.isOneFile()
@@ -201,17 +218,24 @@ record Resolver(
         } else if (part.guesses()) {
           doubtful.add(matched.path());
         } else {
-          versions.add(read(part, matched));
+          matches.add(new Match(part, matched));
         }
       }
     }
-    for (Manifest version : versions) {
-      passedOver.remove(version.path());
-      doubtful.remove(version.path());
+    for (Match match : matches) {
+      passedOver.remove(match.key().path());
+      doubtful.remove(match.key().path());
     }
     parts.forEach(part -> requireOneKind(part, passedOver));
     tellOf(name, passedOver, doubtful);
+    matches.removeIf(match -> !isNeeded(match.key().path()));
+    versions.addAll(Parallel.map(matches, SMALL_REQUESTS, each -> read(each.part(), each.key())));
     return new TableMembers(List.copyOf(files.values()), List.copyOf(versions));
+  }
+
+  /** A job publishes only on top of the version that it found, even if it takes no row of that. */
+  private boolean isNeeded(String path) {
+    return folders.takes(path) || output.equals(Optional.of(path));
   }
 
   /** A folder does not become a table of its outputs because its files have gone. */
@@ -300,7 +324,7 @@ record Resolver(
 
   /** Leaves out the empty objects that stand for folders, and uncommitted or removed output. */
   private List<ObjectInfo> files(String prefix) throws IOException {
-    List<ObjectInfo> listed = store.list(prefix);
+    List<ObjectInfo> listed = lister.list(prefix);
     store.verifyListing(prefix, listed);
     return ManifestKey.withoutRemoved(listed, ObjectInfo::key).stream()
         .filter(object -> !object.key().endsWith("/") && !object.key().startsWith(Layout.ROOT))

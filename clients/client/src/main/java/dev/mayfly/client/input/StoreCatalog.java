@@ -2,16 +2,16 @@ package dev.mayfly.client.input;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.CheckedInput;
+import dev.mayfly.api.task.FileLister;
+import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.retry.FilesRead;
 import dev.mayfly.client.retry.OutputsRead;
-import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
@@ -22,13 +22,11 @@ import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
-import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -46,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreCatalog implements Catalog {
   private final ObjectStore store;
-  private final int slots;
   private final Speeds speeds;
+  private final TableListing.Workers listers;
   private final Optional<String> output;
   private final Consumer<String> notices;
   private final CheckedInput inputs = new CheckedInput(this::readUnchecked);
@@ -64,23 +62,26 @@ public final class StoreCatalog implements Catalog {
 
   /** A catalog that says which outputs a table leaves out. */
   public StoreCatalog(ObjectStore store, int slots, Consumer<String> notices) {
-    this(store, slots, Speeds.CLOUD, Optional.empty(), notices);
+    this(store, new TableListing.Workers(null, slots, ""), Speeds.CLOUD, Optional.empty(), notices);
   }
 
   /**
    * The same, for a cluster's own slots and speeds.
    *
    * @param byLoad whether plans may depend on what other jobs use at the moment
+   * @param jobs null if the client is to list large tables itself
    */
   public static StoreCatalog open(
       ObjectStore store,
       Parallel.Call<ClusterStatus> fetch,
       boolean byLoad,
+      @Nullable ListingJobs jobs,
       Consumer<String> notices)
       throws IOException {
     ClusterStatus cluster = fetch.run();
     Speeds speeds = speedsOf(cluster.speeds(), byLoad ? shareOfANewJob(cluster) : 1);
-    return new StoreCatalog(store, cluster.slots(), speeds, Optional.empty(), notices);
+    var listers = new TableListing.Workers(jobs, cluster.slots(), "");
+    return new StoreCatalog(store, listers, speeds, Optional.empty(), notices);
   }
 
   /** The slots that are free, or an even part of all if that is more. */
@@ -101,12 +102,12 @@ public final class StoreCatalog implements Catalog {
 
   private StoreCatalog(
       ObjectStore store,
-      int slots,
+      TableListing.Workers listers,
       Speeds speeds,
       Optional<String> output,
       Consumer<String> notices) {
     this.store = store;
-    this.slots = slots;
+    this.listers = listers;
     this.speeds = speeds;
     this.output = output;
     this.notices = notices;
@@ -118,7 +119,7 @@ public final class StoreCatalog implements Catalog {
   /** Reads one state of the bucket, and notes what it reads in another catalog. */
   private StoreCatalog(StoreCatalog whole, BucketState snapshot, Consumer<String> notices) {
     this.store = snapshot;
-    this.slots = whole.slots;
+    this.listers = whole.listers;
     this.speeds = whole.speeds;
     this.output = whole.output;
     this.notices = notices;
@@ -155,7 +156,13 @@ public final class StoreCatalog implements Catalog {
 
   /** The columns of a table that lists none, from the same state of the bucket as its files. */
   public Optional<Schema> columns(String location, Map<String, String> options) throws IOException {
-    return TableColumns.at(store, location, options);
+    return TableColumns.at(unnoted(store, listers, _ -> {}), location, options);
+  }
+
+  /** A catalog whose reads this one does not hear of. */
+  private StoreCatalog unnoted(
+      ObjectStore bucket, TableListing.Workers workers, Consumer<String> told) {
+    return new StoreCatalog(bucket, workers, speeds, Optional.empty(), told);
   }
 
   /**
@@ -164,7 +171,7 @@ public final class StoreCatalog implements Catalog {
    */
   public StoreCatalog publishingAt(String path) {
     return new StoreCatalog(
-        store, slots, speeds, Optional.of(OutputPaths.normalise(path)), notices);
+        store, listers, speeds, Optional.of(OutputPaths.normalise(path)), notices);
   }
 
   /** The oldest version of its own output path that the job read, or zero if it found none. */
@@ -230,7 +237,27 @@ public final class StoreCatalog implements Catalog {
 
   @Override
   public List<InputFile> resolve(String location, HiddenFiles hidden) throws IOException {
-    Table table = table(location, hidden);
+    return noted(location, new Wanted(hidden, null, true));
+  }
+
+  @Override
+  public List<InputFile> survey(String location, HiddenFiles hidden, FolderChoice folders)
+      throws IOException {
+    return noted(location, new Wanted(hidden, folders, true));
+  }
+
+  @Override
+  public FileLister lister() {
+    return TableListing.listerOf(store);
+  }
+
+  /** As {@link #survey} of all folders, but gives an output's manifest without its files. */
+  Table outline(String location, HiddenFiles hidden) throws IOException {
+    return table(location, new Wanted(hidden, FolderChoice.ALL, false));
+  }
+
+  private List<InputFile> noted(String location, Wanted wanted) throws IOException {
+    Table table = table(location, wanted);
     BucketKey url = urlOf(location);
     if (url == null || store.bucket(url.bucket()).equals(store)) {
       outputsRead.found(location, table.versions());
@@ -242,70 +269,88 @@ public final class StoreCatalog implements Catalog {
     return BucketKey.parse(location.replaceFirst("^s3[an]://", "s3://"));
   }
 
-  /** A location's files, and the manifests of its outputs, some of which may have no file. */
-  public record Table(List<InputFile> files, List<Manifest> versions) {}
+  /**
+   * A location's files, and the manifests of its outputs, some of which may have no file.
+   *
+   * @param isLarge whether there may be runs among the files, which are then just the needed ones
+   */
+  public record Table(List<InputFile> files, List<Manifest> versions, boolean isLarge) {}
 
-  Table table(String location, HiddenFiles hidden) throws IOException {
+  /**
+   * What a caller wants of a location.
+   *
+   * @param folders null if it needs every file by name
+   */
+  private record Wanted(
+      HiddenFiles hidden, @Nullable FolderChoice folders, boolean filesOfOutputs) {}
+
+  private Table table(String location, Wanted wanted) throws IOException {
     if (!(store instanceof BucketState snapshot)) {
       return BucketState.read(
-          store, state -> new StoreCatalog(this, state, notices).table(location, hidden));
+          store, state -> new StoreCatalog(this, state, notices).table(location, wanted));
     }
-    Table table = find(snapshot, location, hidden);
+    Table table = find(snapshot, location, wanted);
     filesRead.found(location, table);
     return table;
   }
 
-  private Table find(BucketState snapshot, String location, HiddenFiles hidden) throws IOException {
+  private Table find(BucketState snapshot, String location, Wanted wanted) throws IOException {
     BucketKey url = urlOf(location);
     if (url != null) {
-      return resolveIn(snapshot, url, hidden);
+      return resolveIn(snapshot, url, wanted);
     }
     String name = location.replaceFirst("^/+", "");
     if (name.isEmpty()) {
       throw new BadInputException("an input's location cannot be empty; '**' names every file");
     }
     snapshot.watch(name, Location.mayCover(name));
-    return resolveHere(location, name, hidden);
+    TableListing.Resolving resolving =
+        (lister, folders) ->
+            new Resolver(
+                    store,
+                    lister,
+                    folders,
+                    wanted.hidden(),
+                    output,
+                    () -> versionsRead.add(0L),
+                    notices)
+                .resolve(location, name);
+    FolderChoice folders = wanted.folders();
+    Table table =
+        folders == null
+            ? TableListing.tableOf(resolving.resolve(store::list, FolderChoice.ALL))
+            : new TableListing(snapshot, name, folders, listers).resolve(resolving);
+    table.files().forEach(StoreCatalog::requireUsersFile);
+    return wanted.filesOfOutputs() && !table.versions().isEmpty() ? withDataFiles(table) : table;
   }
 
-  private Table resolveHere(String location, String name, HiddenFiles hidden) throws IOException {
-    TableMembers members =
-        new Resolver(store, hidden, output, () -> versionsRead.add(0L), notices)
-            .resolve(location, name);
-    List<InputFile> pinned = new ArrayList<>();
-    members.files().forEach(file -> pinned.add(pin(file)));
-    for (Manifest version : members.versions()) {
-      pinned.addAll(dataFiles(version));
-    }
-    return new Table(pinned, members.versions());
-  }
-
-  private Table resolveIn(BucketState snapshot, BucketKey url, HiddenFiles hidden)
-      throws IOException {
+  private Table resolveIn(BucketState snapshot, BucketKey url, Wanted wanted) throws IOException {
     if (!url.bucket().matches("[A-Za-z0-9][\\w.-]+")) {
       throw new BadInputException("'" + url + "' does not start with the name of a bucket");
     }
     ObjectStore bucket = store.bucket(url.bucket());
     String location = url.key().isEmpty() ? "**" : url.key();
     if (bucket.equals(store)) {
-      return find(snapshot, location, hidden);
+      return find(snapshot, location, wanted);
     }
     String prefix = new BucketKey(url.bucket(), "").toString();
     try {
-      Table table = new StoreCatalog(bucket, slots, notices).table(location, hidden);
+      var workers = new TableListing.Workers(listers.jobs(), slots(), prefix);
+      Table table = unnoted(bucket, workers, notices).table(location, wanted);
       List<InputFile> files =
           table.files().stream()
               .map(
                   file ->
                       new InputFile(
-                          prefix + file.key(),
-                          file.size(),
-                          file.etag(),
-                          file.checksums(),
-                          prefix + file.folder(),
-                          file.written()))
+                              prefix + file.key(),
+                              file.size(),
+                              file.etag(),
+                              file.checksums(),
+                              prefix + file.folder(),
+                              file.written())
+                          .standingFor(file.run()))
               .toList();
-      return new Table(files, table.versions());
+      return new Table(files, table.versions(), table.isLarge());
     } catch (BadInputException e) {
       // The cause says whether the input is missing.
       throw new BadInputException(
@@ -333,7 +378,7 @@ public final class StoreCatalog implements Catalog {
 
   @Override
   public int slots() {
-    return slots;
+    return listers.slots();
   }
 
   @Override
@@ -341,67 +386,19 @@ public final class StoreCatalog implements Catalog {
     return speeds;
   }
 
-  private List<InputFile> dataFiles(Manifest manifest) throws IOException {
-    if (output.equals(Optional.of(manifest.path()))) {
-      versionsRead.add(manifest.version());
-    }
-    Optional<Schema> columns = columnsOf(manifest);
-    return Parallel.map(
-        manifest.files(),
-        Parallel.TRANSFERS,
-        file ->
-            store
-                .head(file.key())
-                .filter(object -> object.size() == file.size())
-                .map(
-                    object ->
-                        new InputFile(
-                            object.key(),
-                            object.size(),
-                            object.etag(),
-                            checksums(file),
-                            manifest.path(),
-                            columns
-                                .map(known -> new InputFile.Contents(known, file.rows()))
-                                .orElse(null)))
-                .orElseThrow(
-                    () ->
-                        new BadInputException(
-                            "%s names %s, which is missing or has changed"
-                                .formatted(manifest.key(), file.key()))));
+  private Table withDataFiles(Table table) throws IOException {
+    table.versions().stream()
+        .filter(version -> output.equals(Optional.of(version.path())))
+        .forEach(version -> versionsRead.add(version.version()));
+    List<InputFile> files = new ArrayList<>(table.files());
+    files.addAll(PublishedFiles.pin(store, table.versions()));
+    return new Table(files, table.versions(), false);
   }
 
-  /** A job that writes its own files may give no columns, or types of its own. */
-  private static Optional<Schema> columnsOf(Manifest manifest) {
-    boolean known =
-        Arrays.stream(OutputFormat.values())
-            .anyMatch(format -> format.extension().equals(manifest.format()));
-    try {
-      return known && !manifest.columns().isEmpty()
-          ? Optional.of(
-              new Schema(
-                  manifest.columns().stream()
-                      .map(column -> new Schema.Column(column.name(), Type.parse(column.type())))
-                      .toList()))
-          : Optional.empty();
-    } catch (IllegalArgumentException e) {
-      return Optional.empty();
-    }
-  }
-
-  private static List<Integer> checksums(Manifest.DataFile file) {
-    List<Long> blocks = file.blocks().isEmpty() ? List.of(file.crc32c()) : file.blocks();
-    if (blocks.size() != Math.max(1, Math.ceilDiv(file.size(), InputFile.BLOCK_BYTES))) {
-      throw new BadInputException("the manifest lacks a checksum for each MiB of " + file.key());
-    }
-    return blocks.stream().map(Long::intValue).toList();
-  }
-
-  private static InputFile pin(ObjectInfo object) {
-    if (object.key().startsWith(Layout.ROOT)) {
+  private static void requireUsersFile(InputFile file) {
+    if (file.key().startsWith(Layout.ROOT)) {
       throw new BadInputException(
-          object.key() + " can be checked only through its manifest; name its job's output path");
+          file.key() + " can be checked only through its manifest; name its job's output path");
     }
-    return new InputFile(object.key(), object.size(), object.etag());
   }
 }

@@ -15,11 +15,11 @@ import dev.mayfly.formats.FolderColumns;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
+import dev.mayfly.formats.listing.FileRuns;
 import dev.mayfly.formats.parquet.NestedTypes;
 import dev.mayfly.formats.parquet.StoredColumns;
 import dev.mayfly.formats.parquet.StoredColumns.Column;
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * files' footers, and then its {@code key=value} folders. A file that was not looked at is still
  * checked against them when it is read.
  */
-public final class TableColumns {
+final class TableColumns {
   /** The columns that one manifest or footer gives. */
   private record Source(String name, List<Column> columns) {}
 
@@ -51,20 +51,24 @@ public final class TableColumns {
   private TableColumns() {}
 
   /** Returns nothing if a file at the location does not state its columns' types. */
-  public static Optional<Schema> at(ObjectStore store, String location, Map<String, String> given)
+  static Optional<Schema> at(StoreCatalog catalog, String location, Map<String, String> given)
       throws IOException {
     TableOptions options = TableOptions.parse(given);
-    StoreCatalog catalog = new StoreCatalog(store, 1);
-    StoreCatalog.Table found = catalog.table(location, options.hiddenFiles());
-    List<InputFile> files = TableFiles.of(found.files(), options).files();
-    List<InputFile> plain = files.stream().filter(file -> !file.isPublished()).toList();
-    if (plain.stream()
+    StoreCatalog.Table found = catalog.outline(location, options.hiddenFiles());
+    List<InputFile> entries = TableFiles.of(found.files(), options).files();
+    if (entries.stream()
         .anyMatch(file -> FileKind.of(file, options).syntax() != FileKind.Syntax.PARQUET)) {
       return Optional.empty();
     }
+    // The sample must spread over the table, and each run is as long as a page or a folder.
+    Set<InputFile> sampled = Set.copyOf(StoredColumns.sample(entries));
+    List<InputFile> plain =
+        FileRuns.spellOut(entries, sampled::contains, catalog.lister()).stream()
+            .filter(file -> file.run() == null)
+            .toList();
     List<Source> sources = new ArrayList<>(footers(plain, catalog, _ -> false));
     List<String> folders =
-        new ArrayList<>(plain.stream().map(InputFile::folder).distinct().toList());
+        new ArrayList<>(entries.stream().map(InputFile::folder).distinct().toList());
     for (Manifest manifest : found.versions()) {
       sources.add(source(manifest));
       folders.add(manifest.path());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.input.StoreCatalog;
+import dev.mayfly.formats.listing.FileDigest;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
@@ -19,6 +20,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,7 +41,11 @@ public final class FilesRead {
 
   private record Found(String location, List<InputFile> files) {}
 
+  /** By location and digest, the tables whose files are too many to be hashed one after another. */
+  private final NavigableMap<String, List<InputFile>> large = new ConcurrentSkipListMap<>();
+
   public void clear() {
+    large.clear();
     locations.clear();
     found.clear();
     entries.clear();
@@ -48,6 +54,12 @@ public final class FilesRead {
 
   /** Notes the files of a location. */
   public void found(String location, StoreCatalog.Table table) {
+    if (table.isLarge()) {
+      String digest = location + "\0" + FileDigest.of(table.files());
+      locations.add(digest);
+      large.put(digest, table.files());
+      return;
+    }
     locations.add(hash(table.files().stream().map(FilesRead::entry)));
     table.versions().stream()
         .filter(version -> version.files().isEmpty())
@@ -113,12 +125,15 @@ public final class FilesRead {
       }
     }
     others.addAll(entries);
+    others.addAll(large.keySet());
+    List<InputFile> counted = new ArrayList<>(own);
+    large.values().forEach(counted::addAll);
     Stream<String> names = own.stream().map(file -> file.key() + "\0" + file.size());
     return new InputListing(
         shortHash(Stream.concat(names, others.stream())),
         shortHash(own.stream().map(file -> file.etag().replace("\"", ""))),
-        own.size(),
-        own.stream().mapToLong(InputFile::size).sum());
+        InputFile.count(counted),
+        counted.stream().mapToLong(InputFile::size).sum());
   }
 
   private static String shortHash(Stream<String> texts) {

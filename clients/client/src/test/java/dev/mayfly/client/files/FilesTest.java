@@ -66,7 +66,10 @@ class FilesTest {
     var cluster =
         new ClusterStatus(
             8, busy, busy, 0, jobs, 0, 0, 0, 0, null, null, List.of(), ClusterSpeeds.DEFAULTS);
-    assertThat(StoreCatalog.open(store, () -> cluster, byLoad, _ -> {}).speeds().share())
+    assertThat(
+            StoreCatalog.open(store, () -> cluster, byLoad, _ -> List.of(), _ -> {})
+                .speeds()
+                .share())
         .isEqualTo(share);
   }
 

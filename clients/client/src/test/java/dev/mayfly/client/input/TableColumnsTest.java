@@ -76,7 +76,8 @@ class TableColumnsTest {
   }
 
   private void assertColumns(String location, String expected) throws IOException {
-    assertThat(TableColumns.at(store, location, Map.of())).contains(Schema.parse(expected));
+    assertThat(new StoreCatalog(store, 1).columns(location, Map.of()))
+        .contains(Schema.parse(expected));
   }
 
   @Test
@@ -163,7 +164,7 @@ class TableColumnsTest {
     assertThatThrownBy(() -> assertColumns("t", "id INTEGER"))
         .hasMessageContaining("no column in common");
     store.put("t/c.csv", new byte[1]);
-    assertThat(TableColumns.at(store, "t", Map.of())).isEmpty();
+    assertThat(new StoreCatalog(store, 1).columns("t", Map.of())).isEmpty();
   }
 
   @Test

@@ -8,11 +8,17 @@ package dev.mayfly.scheduler.api;
  * @param readsPerSecond the requests that all jobs together may make
  * @param writesPerSecond likewise
  * @param latencyMs until a read's first byte
+ * @param findsReadRate whether scans may read more than that, if the store turns out to serve more
  */
 public record ClusterSpeeds(
-    int linkMbit, int storeMbit, int readsPerSecond, int writesPerSecond, int latencyMs) {
+    int linkMbit,
+    int storeMbit,
+    int readsPerSecond,
+    int writesPerSecond,
+    int latencyMs,
+    boolean findsReadRate) {
   /** Functions with 2 GB, and four fifths of the requests that S3 serves under one prefix. */
-  public static final ClusterSpeeds DEFAULTS = new ClusterSpeeds(625, 0, 4400, 2800, 30);
+  public static final ClusterSpeeds DEFAULTS = new ClusterSpeeds(625, 0, 4400, 2800, 30, true);
 
   private static final double BYTES_PER_MBIT = 125_000;
 
@@ -24,6 +30,12 @@ public record ClusterSpeeds(
     if (storeMbit < 0 || latencyMs < 0) {
       throw new IllegalArgumentException("the store's speed and latency can't be negative");
     }
+  }
+
+  /** With a rate of reads that is a limit. */
+  public ClusterSpeeds(
+      int linkMbit, int storeMbit, int readsPerSecond, int writesPerSecond, int latencyMs) {
+    this(linkMbit, storeMbit, readsPerSecond, writesPerSecond, latencyMs, false);
   }
 
   /** Scans read evenly, so they need none of the fifth that the budget keeps for bursts. */

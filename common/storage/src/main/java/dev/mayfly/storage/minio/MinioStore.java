@@ -5,9 +5,11 @@ import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.RangeLister;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RequestCounts;
 import dev.mayfly.storage.RetryLimits;
+import dev.mayfly.storage.SentReads;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.s3.AtOnce;
 import dev.mayfly.storage.s3.S3Delete;
@@ -78,10 +80,10 @@ public final class MinioStore extends ForwardingStore implements RemoteStore {
   }
 
   @Override
-  public long sentReads() {
-    long reads = plain.sentReads();
+  public SentReads sentReads() {
+    SentReads reads = plain.sentReads();
     for (MinioStore other : others.values()) {
-      reads += other.sentReads();
+      reads = reads.plus(other.sentReads());
     }
     return reads;
   }
@@ -140,6 +142,11 @@ public final class MinioStore extends ForwardingStore implements RemoteStore {
   @Override
   public List<ObjectInfo> listSome(String prefix) throws IOException {
     return new MinioListing(quorum, plain, prefix, ownBucket).firstPage();
+  }
+
+  @Override
+  public Optional<RangeLister> ranges() {
+    return Optional.empty();
   }
 
   @Override

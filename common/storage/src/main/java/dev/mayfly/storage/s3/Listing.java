@@ -2,11 +2,13 @@ package dev.mayfly.storage.s3;
 
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.RangeLister;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -49,8 +51,21 @@ final class Listing {
     Page first = fetch(new Stretch("", null, null));
     List<ObjectInfo> objects = new ArrayList<>(first.objects());
     if (first.rest() != null) {
-      complete(first, objects);
+      complete(divideRest(first, WIDTH - 1), Integer.MAX_VALUE, objects);
     }
+    return sorted(objects);
+  }
+
+  Optional<List<ObjectInfo>> atMost(int most, List<RangeLister.Range> ranges) throws IOException {
+    List<ObjectInfo> objects = new ArrayList<>();
+    complete(
+        ranges.stream().map(range -> new Stretch(range.after(), range.last(), null)).toList(),
+        most,
+        objects);
+    return objects.size() > most ? Optional.empty() : Optional.of(sorted(objects));
+  }
+
+  private static List<ObjectInfo> sorted(List<ObjectInfo> objects) {
     objects.sort((left, right) -> Keys.compare(left.key(), right.key()));
     return objects;
   }
@@ -70,11 +85,12 @@ final class Listing {
     }
   }
 
-  private void complete(Page first, List<ObjectInfo> objects) throws IOException {
+  private void complete(List<Stretch> stretches, int most, List<ObjectInfo> objects)
+      throws IOException {
     ExecutorService threads =
         Executors.newFixedThreadPool(WIDTH, Thread.ofPlatform().name("listing").daemon().factory());
     try {
-      addRest(first, objects, new ExecutorCompletionService<>(threads));
+      addRest(stretches, most, objects, new ExecutorCompletionService<>(threads));
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } catch (InterruptedException e) {
@@ -85,19 +101,22 @@ final class Listing {
     }
   }
 
-  private void addRest(Page first, List<ObjectInfo> objects, CompletionService<Page> pages)
+  private void addRest(
+      List<Stretch> stretches, int most, List<ObjectInfo> objects, CompletionService<Page> pages)
       throws ExecutionException, InterruptedException {
-    int open = 0;
-    for (Page page = first; ; open--) {
-      for (Stretch stretch : divideRest(page, WIDTH - open - 1)) {
+    List<Stretch> next = stretches;
+    for (int open = 0; objects.size() <= most; ) {
+      for (Stretch stretch : next) {
         var _ = pages.submit(() -> fetch(stretch));
         open++;
       }
       if (open == 0) {
         return;
       }
-      page = pages.take().get();
+      Page page = pages.take().get();
+      open--;
       objects.addAll(page.objects());
+      next = divideRest(page, WIDTH - open - 1);
     }
   }
 

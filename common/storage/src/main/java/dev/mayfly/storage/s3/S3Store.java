@@ -5,8 +5,10 @@ import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.RangeLister;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RequestCounts;
+import dev.mayfly.storage.SentReads;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.http.Reply;
 import java.io.IOException;
@@ -93,10 +95,10 @@ public final class S3Store implements RemoteStore {
   }
 
   @Override
-  public long sentReads() {
-    long reads = requests().reads();
+  public SentReads sentReads() {
+    SentReads reads = transport.sentReads();
     for (S3Store other : others.values()) {
-      reads += other.sentReads();
+      reads = reads.plus(other.sentReads());
     }
     return reads;
   }
@@ -217,6 +219,11 @@ public final class S3Store implements RemoteStore {
   @Override
   public List<ObjectInfo> listSome(String prefix) throws IOException {
     return new Listing(transport, prefix).firstPage();
+  }
+
+  @Override
+  public Optional<RangeLister> ranges() {
+    return Optional.of(new S3Ranges(transport));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RequestCounts;
 import dev.mayfly.storage.RetryLimits;
+import dev.mayfly.storage.SentReads;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.http.Endpoint;
@@ -60,6 +61,7 @@ public final class S3Transport {
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
   private final AtomicLong reads = new AtomicLong();
+  private final AtomicLong throttledReads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
   private final Set<S3Request> retrying = ConcurrentHashMap.newKeySet();
@@ -100,6 +102,10 @@ public final class S3Transport {
 
   RequestCounts requests() {
     return new RequestCounts(reads.get(), writes.get());
+  }
+
+  SentReads sentReads() {
+    return new SentReads(reads.get(), throttledReads.get());
   }
 
   long sentBytes() {
@@ -209,6 +215,9 @@ public final class S3Transport {
         return answer;
       } catch (S3Exception e) {
         request.turnedAway += e.isTurnedAway() ? 1 : 0;
+        if (request.isRead() && (e.status() == 503 || e.status() == 429)) {
+          throttledReads.incrementAndGet();
+        }
         if (e.isPassing() || mayPassOnceSignedAgain(e, retries)) {
           request.wasPutOff = true;
           retrying.add(request);

@@ -82,6 +82,14 @@ public record FileKind(Syntax syntax, Compression compression) {
         : name;
   }
 
+  /** A key without the endings that give its format and compression. */
+  public static String stem(String key) {
+    String plain = plainName(key);
+    return SYNTAXES.containsKey(extension(plain))
+        ? plain.substring(0, plain.lastIndexOf('.'))
+        : plain;
+  }
+
   /** Whether a file has this syntax. One whose name gives none has not. */
   public static boolean isNamedAs(Syntax syntax, InputFile file, TableOptions options) {
     try {

@@ -5,6 +5,8 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.FolderColumns;
 import dev.mayfly.formats.TableFormat;
@@ -56,6 +58,39 @@ final class FolderFilters {
               FolderColumns folders = FolderColumns.of(file, format);
               return scan.conditions().stream().allMatch(each -> mayHold(each, folders, scan));
             });
+  }
+
+  /** The folders that any of some scans of one location reads. */
+  record Needed(List<Plan.Scan> scans) implements FolderChoice {
+    @Override
+    public boolean takes(String path) {
+      InputFile any = new InputFile(path + "/any", 0, "");
+      try {
+        return scans.stream()
+            .anyMatch(
+                scan ->
+                    scan.conditions().isEmpty()
+                        || of(scan, TableOptions.parse(scan.options())).test(any));
+      } catch (BadInputException e) {
+        // The plan is refused for it, if the folder has a file of the table.
+        return true;
+      }
+    }
+
+    @Override
+    public boolean decidesBy(String name) {
+      return scans.stream().noneMatch(scan -> scan.conditions().isEmpty())
+          && scans.stream().anyMatch(scan -> asksAbout(scan, name));
+    }
+
+    private static boolean asksAbout(Plan.Scan scan, String name) {
+      TableOptions options = TableOptions.parse(scan.options());
+      FolderColumns folder =
+          FolderColumns.of(
+              new InputFile(name + "/any", 0, ""),
+              new TableFormat(scan.location(), scan.table(), new int[0], options));
+      return Exprs.columns(scan.conditions()).stream().anyMatch(folder::has);
+    }
   }
 
   private static boolean mayHold(Expr condition, FolderColumns folders, Plan.Scan scan) {

@@ -3,19 +3,23 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.plan.FileIndex;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.listing.FileRuns;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 
 /**
  * Lists a plan's locations side by side, since each takes several requests in turn. A location is
@@ -32,7 +36,7 @@ final class Listings implements AutoCloseable {
 
   Listings(Catalog catalog) {
     this.catalog = catalog;
-    this.previews = new Previews(catalog::read);
+    this.previews = new Previews(catalog::read, this::spelledOut);
   }
 
   Previews previews() {
@@ -43,19 +47,40 @@ final class Listings implements AutoCloseable {
     return catalog.speeds();
   }
 
-  /** Starts on every table. A failure is reported when its files are asked for. */
-  Plan start(Plan plan) {
+  /** Shows every step of a plan to the previews. */
+  Plan note(Plan plan) {
     previews.note(plan);
-    // An index is asked only once the conditions are known, since they spare most of its reads.
-    if (plan instanceof Plan.Scan scan && scan.index() == null) {
-      var _ = listing(scan);
+    return Plans.mapInputs(plan, this::note);
+  }
+
+  /**
+   * Starts on the folders that a plan needs. Any plan with the same result can do with those. A
+   * failure is reported when a table's files are asked for.
+   */
+  void start(Plan plan) {
+    // An index is asked only for each scan's final conditions, which spare most of its reads.
+    ColumnReads.scans(Rewrites.withFiltersOnScans(plan)).stream()
+        .filter(scan -> scan.index() == null)
+        .collect(Collectors.groupingBy(Listings::tableOf, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .forEach(
+            scans -> {
+              var _ = listing(scans.getFirst(), new FolderFilters.Needed(scans));
+            });
+  }
+
+  /** The same files, with none left in a run. */
+  List<InputFile> spelledOut(List<InputFile> files) {
+    try {
+      return FileRuns.spellOut(files, _ -> true, catalog.lister());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return Plans.mapInputs(plan, this::start);
   }
 
   List<InputFile> files(Plan.Scan scan) {
     try {
-      return listing(scan).get();
+      return listing(scan, FolderChoice.ALL).get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UncheckedIOException(new InterruptedIOException("interrupted while listing"));
@@ -69,7 +94,7 @@ final class Listings implements AutoCloseable {
     }
   }
 
-  private Future<List<InputFile>> listing(Plan.Scan scan) {
+  private Future<List<InputFile>> listing(Plan.Scan scan, FolderChoice folders) {
     FileIndex index = scan.index();
     if (index != null) {
       return listings.computeIfAbsent(
@@ -78,8 +103,11 @@ final class Listings implements AutoCloseable {
     }
     Catalog.HiddenFiles hidden = TableOptions.parse(scan.options()).hiddenFiles();
     return listings.computeIfAbsent(
-        List.of(scan.location(), hidden),
-        _ -> threads.submit(() -> catalog.resolve(scan.location(), hidden)));
+        tableOf(scan), _ -> threads.submit(() -> catalog.survey(scan.location(), hidden, folders)));
+  }
+
+  private static List<?> tableOf(Plan.Scan scan) {
+    return List.of(scan.location(), TableOptions.parse(scan.options()).hiddenFiles());
   }
 
   @Override

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,13 +39,15 @@ final class Previews {
   private static final int MOST_STEPS = 8;
 
   private final FileSource source;
+  private final UnaryOperator<List<InputFile>> spelledOut;
 
   /** By location. */
   private final Map<String, List<ShapeSurvey>> surveys = new HashMap<>();
 
   private boolean looksIntoJson;
 
-  Previews(FileSource source) {
+  Previews(FileSource source, UnaryOperator<List<InputFile>> spelledOut) {
+    this.spelledOut = spelledOut;
     this.source = source;
   }
 
@@ -101,9 +104,9 @@ final class Previews {
     }
     ShapeSurvey own = new ShapeSurvey(columns, source);
     // No sample will do, since any two files may be the ones that disagree.
-    own.read(read);
+    own.read(spelledOut.apply(read));
     if (read.size() < all.size()) {
-      own.read(StoredColumns.sample(all));
+      own.read(StoredColumns.sample(spelledOut.apply(StoredColumns.sample(all))));
     }
     List<ShapeSurvey> ofTable = surveys.computeIfAbsent(scan.location(), _ -> new ArrayList<>());
     ofTable.add(own);
@@ -118,7 +121,8 @@ final class Previews {
     if (options.missingColumnsAreNull() || only(Syntax.JSONL, files, options).isEmpty()) {
       return true;
     }
-    TaskGraph.Task first = TableFiles.of(files.subList(0, 1), options).whole();
+    List<InputFile> front = spelledOut.apply(files.subList(0, 1));
+    TaskGraph.Task first = TableFiles.of(front.subList(0, 1), options).whole();
     try (Scan scan =
         format.open(source, first.payload(), 0, Math.min(FIRST_BYTES, first.end()), null)) {
       for (int step = 0; step < MOST_STEPS && !scan.hasFoundEveryColumn(); step++) {

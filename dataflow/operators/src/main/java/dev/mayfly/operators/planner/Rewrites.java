@@ -20,7 +20,8 @@ final class Rewrites {
 
   Plan apply(Plan written) {
     Plan typed =
-        JsonTyping.apply(TextUses.apply(Plans.byPieces(Repeats.apply(written), listings::start)));
+        JsonTyping.apply(TextUses.apply(Plans.byPieces(Repeats.apply(written), listings::note)));
+    listings.start(typed);
     return finish(new Sharing(this::cost).apply(Plans.byPieces(typed, KnownCounts::apply)));
   }
 

@@ -2,6 +2,7 @@ package dev.mayfly.operators.reuse;
 
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.listing.FileDigest;
 import dev.mayfly.operators.planner.PlanInputs;
 import dev.mayfly.operators.table.NumberedScan;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -59,8 +61,16 @@ record TableParts(int depth, List<Part> parts) {
     return new TableParts(depth, parts);
   }
 
+  /** Users' own files may come as runs, which each listing may cut elsewhere. */
   private static String digestOf(List<InputFile> files) {
-    return Fingerprint.of(files.stream().sorted(Comparator.comparing(InputFile::key)).toList());
+    Predicate<InputFile> isRaw = file -> !file.isPublished() && file.amendments() == null;
+    return Fingerprint.of(
+        List.of(
+            FileDigest.of(files.stream().filter(isRaw).toList()).toString(),
+            files.stream()
+                .filter(isRaw.negate())
+                .sorted(Comparator.comparing(InputFile::key))
+                .toList()));
   }
 
   private static int depthOf(List<InputFile> files) {

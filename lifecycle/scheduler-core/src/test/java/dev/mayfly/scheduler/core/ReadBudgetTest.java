@@ -8,6 +8,7 @@ import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,9 +23,16 @@ class ReadBudgetTest {
   /** So that 20 workers use the whole rate. */
   private static final int READS_EACH = 275;
 
-  private final Rig rig = new Rig(SLOTS);
+  /** It is told the store's rate. */
+  private Rig rig = new Rig(SLOTS, new ClusterSpeeds(625, 0, 4400, 2800, 30));
+
   private long workerSeconds;
   private int readsEach = READS_EACH;
+  private int storeRate = STORE_RATE;
+  private boolean refuses = true;
+
+  /** How often a worker asks in the time of each read that it does not get. */
+  private int tries = 1;
 
   @ParameterizedTest
   @ValueSource(ints = {10, 20, 60, 500})
@@ -70,10 +78,43 @@ class ReadBudgetTest {
     assertThat(workersOf(job)).isBetween(36L, 44L);
   }
 
-  private static StageSpec.Builder scan(int tasks, int seconds) {
+  @ParameterizedTest
+  @ValueSource(ints = {STORE_RATE, 9_000, 16_500})
+  void aScanFindsARateThatNobodyToldIt(int real) {
+    rig = new Rig(SLOTS);
+    storeRate = real;
+    tries = 3;
+    int least = 300;
+    String job = rig.submit(ANA, scan(20, least));
+    assertThat(runToEnd(job)).isLessThan(least * 11 / 10);
+    assertThat(workerSeconds).isLessThan((long) (1.25 * least * real / READS_EACH));
+  }
+
+  @Test
+  void aScanFollowsAStoreThatGrows() {
+    rig = new Rig(SLOTS);
+    String job = rig.submit(ANA, scan(20, 1000));
+    run(60);
+    storeRate = 3 * STORE_RATE;
+    run(80);
+    assertThat(workersOf(job)).isBetween(55L, 80L);
+  }
+
+  @Test
+  void aStoreThatOnlySlowsDownDoesNotDrawEveryWorker() {
+    rig = new Rig(SLOTS);
+    storeRate = 7_000;
+    refuses = false;
+    int least = 600;
+    String job = rig.submit(ANA, scan(20, least));
+    assertThat(runToEnd(job)).isLessThan(least * 11 / 10);
+    assertThat(workerSeconds).isLessThan(2L * least * storeRate / READS_EACH);
+  }
+
+  private StageSpec.Builder scan(int tasks, int seconds) {
     StageSpec.Builder stage = StageSpec.newBuilder().setName("scan").setMinSplit(100);
     for (int i = 0; i < tasks; i++) {
-      stage.addTasks(TaskSpec.newBuilder().setEnd((long) seconds * STORE_RATE / tasks));
+      stage.addTasks(TaskSpec.newBuilder().setEnd((long) seconds * storeRate / tasks));
     }
     return stage;
   }
@@ -102,8 +143,11 @@ class ReadBudgetTest {
       List<ScriptedWorker> working = working();
       workerSeconds += working.size();
       for (ScriptedWorker worker : working) {
-        worker.storageReads += readsEach;
-        worker.positionsPerBeat = Math.min(readsEach, STORE_RATE / working.size());
+        int served = Math.min(readsEach, storeRate / working.size());
+        int throttled = refuses ? tries * (readsEach - served) : 0;
+        worker.storageReads += served + throttled;
+        worker.throttledReads += throttled;
+        worker.positionsPerBeat = served;
       }
       rig.passSeconds(1);
       for (ScriptedWorker worker : working()) {

@@ -18,6 +18,7 @@ import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.protocol.ReceiptKey;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -83,7 +84,7 @@ final class Rig {
   }
 
   Rig(int slots, Duration stuckAfter, long maxHeldBytes) {
-    this(slots, stuckAfter, maxHeldBytes, Settings.DEFAULTS);
+    this(slots, stuckAfter, maxHeldBytes, Settings.DEFAULTS.functions(), ClusterSpeeds.DEFAULTS);
   }
 
   Rig(int slots, List<String> functions) {
@@ -91,14 +92,30 @@ final class Rig {
         slots,
         Settings.DEFAULTS.stuckAfter(),
         Settings.DEFAULTS.maxHeldBytes(),
-        Settings.DEFAULTS.withFunctions(functions));
+        functions,
+        ClusterSpeeds.DEFAULTS);
   }
 
-  private Rig(int slots, Duration stuckAfter, long maxHeldBytes, Settings base) {
+  Rig(int slots, ClusterSpeeds speeds) {
+    this(
+        slots,
+        Settings.DEFAULTS.stuckAfter(),
+        Settings.DEFAULTS.maxHeldBytes(),
+        Settings.DEFAULTS.functions(),
+        speeds);
+  }
+
+  private Rig(
+      int slots,
+      Duration stuckAfter,
+      long maxHeldBytes,
+      List<String> functions,
+      ClusterSpeeds speeds) {
+    Settings base = Settings.DEFAULTS;
     settings =
         new Settings(
             slots,
-            base.functions(),
+            functions,
             base.heartbeat(),
             base.lease(),
             base.workerLifetime(),
@@ -113,7 +130,7 @@ final class Rig {
             4,
             10_000,
             maxHeldBytes,
-            base.speeds());
+            speeds);
     core = new SchedulerCore(settings, "ours", random, effects::add);
     core.lead(now);
     settle();

@@ -43,6 +43,7 @@ final class ScriptedWorker {
 
   long saveMs;
   long storageReads;
+  long throttledReads;
   long position;
   long positionsPerBeat;
   long bytesPerBeat = 1;
@@ -134,6 +135,7 @@ final class ScriptedWorker {
           .setStarvedMs(starvedMs)
           .setStorageDelayMs(storageDelayMs += delayMsPerBeat)
           .setStorageReads(storageReads)
+          .setThrottledReads(throttledReads)
           .setAwaitsStorage(awaitsStorage || writeStalls);
     }
     send(FromWorker.newBuilder().setHeartbeat(heartbeat));

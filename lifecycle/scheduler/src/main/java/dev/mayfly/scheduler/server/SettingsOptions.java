@@ -6,6 +6,8 @@ import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.Settings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** An option for each of the core's {@link Settings}. */
@@ -68,8 +70,11 @@ final class SettingsOptions {
       description = "What the store can move for all workers, or 0 for as much as their links.")
   int storeMbit = DEFAULTS.speeds().storeMbit();
 
-  @Option(names = "--store-reads", description = "The reads a second that all jobs may make.")
-  int storeReads = DEFAULTS.speeds().readsPerSecond();
+  @Option(
+      names = "--store-reads",
+      description =
+          "The reads a second that all jobs may make. By default, scans find the store's rate.")
+  @Nullable Integer storeReads;
 
   @Option(names = "--store-writes", description = "The writes a second that all jobs may make.")
   int storeWrites = DEFAULTS.speeds().writesPerSecond();
@@ -98,8 +103,9 @@ final class SettingsOptions {
         new ClusterSpeeds(
             linkMbit,
             storeMbit,
-            storeReads,
+            Objects.requireNonNullElse(storeReads, DEFAULTS.speeds().readsPerSecond()),
             storeWrites,
-            Math.toIntExact(storeLatency.toMillis())));
+            Math.toIntExact(storeLatency.toMillis()),
+            storeReads == null));
   }
 }

@@ -62,6 +62,7 @@ public final class LeaseKeeper {
   private boolean interrupted;
   private boolean retired;
   private long storageReads;
+  private long throttledReads;
   private boolean ended;
 
   /**
@@ -171,9 +172,10 @@ public final class LeaseKeeper {
     ifHeld(token, held -> held.replayTakes(time));
   }
 
-  /** Notes how many reads the process has sent to storage in all. */
-  public void sentReads(long count) {
-    storageReads = count;
+  /** Notes how many reads the process has sent to storage in all, and had turned away. */
+  public void sentReads(long all, long throttled) {
+    storageReads = all;
+    throttledReads = throttled;
   }
 
   /** Notes the key for which storage is keeping the attempt waiting, or null for none. */
@@ -265,7 +267,11 @@ public final class LeaseKeeper {
     if (link.isHeartbeatDue(now)) {
       Heartbeat.Builder heartbeat = held == null ? Heartbeat.newBuilder() : held.describe(now);
       link.heartbeat(
-          heartbeat.setStorageReads(storageReads).setTimeLeftMs(timeLeft(now).toMillis()), now);
+          heartbeat
+              .setStorageReads(storageReads)
+              .setThrottledReads(throttledReads)
+              .setTimeLeftMs(timeLeft(now).toMillis()),
+          now);
     }
   }
 

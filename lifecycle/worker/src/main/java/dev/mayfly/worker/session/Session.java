@@ -3,6 +3,7 @@ package dev.mayfly.worker.session;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.storage.SentReads;
 import dev.mayfly.worker.lease.Action;
 import dev.mayfly.worker.lease.Action.Reason;
 import dev.mayfly.worker.lease.Hindrance;
@@ -124,7 +125,8 @@ final class Session implements ControlConnection.Listener, AttemptListener {
         keeper.replayTakes(run.token(), attempt.replay());
         keeper.stalledOn(run.token(), attempt.stalledKey());
         keeper.readsOnly(run.token(), attempt.onlyInput());
-        keeper.sentReads(equipment.sandbox().store().sentReads());
+        SentReads reads = equipment.sandbox().store().sentReads();
+        keeper.sentReads(reads.all(), reads.throttled());
       }
       news.accept(now());
       if (keeper.nextTick().compareTo(wakeAt) < 0) {

@@ -2,6 +2,7 @@ package dev.mayfly.worker.task;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.FileLister;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.InputOpener;
@@ -69,6 +70,11 @@ record AttemptContext(
   @Override
   public InputStream read(InputFile file, long offset, long length) throws IOException {
     return reads.open(file, offset, length);
+  }
+
+  @Override
+  public FileLister lister() {
+    return reads::list;
   }
 
   @Override

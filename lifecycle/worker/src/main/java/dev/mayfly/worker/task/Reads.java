@@ -12,8 +12,10 @@ import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
+import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.ReadDeniedException;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.worker.task.Deliveries.Delivery;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,6 +85,24 @@ final class Reads {
   InputStream open(InputFile file, long offset, long length) throws IOException {
     noteInput(file);
     return inputs.read(file, offset, length);
+  }
+
+  /** S3 bills a listing as a write. */
+  List<InputFile> list(String prefix, String after, int wanted) throws IOException {
+    activity.checkLive();
+    activity.wrote();
+    activity.awaits(prefix);
+    try {
+      List<ObjectInfo> page = BucketKey.page(store, prefix, after, wanted);
+      activity.moved(1 + page.size());
+      return page.stream()
+          .map(each -> new InputFile(each.key(), each.size(), each.etag()))
+          .toList();
+    } catch (IOException e) {
+      throw new StorageException("list", prefix, e, S3Store.isDenial(e));
+    } finally {
+      activity.answered();
+    }
   }
 
   private synchronized void noteInput(InputFile file) {

@@ -32,6 +32,7 @@ public final class LiveAttempt {
   public final long startedAtMs;
   public final Headway headway;
   public final RecentReads reads = new RecentReads();
+  public final RecentReads throttledReads = new RecentReads();
 
   /** Whether the worker had most of its life before it. */
   public final boolean hadFreshWorker;
@@ -113,6 +114,7 @@ public final class LiveAttempt {
     storageDelayMs = heartbeat.getStorageDelayMs();
     heardAtMs = nowMs;
     reads.observe(heartbeat.getStorageReads(), nowMs);
+    throttledReads.observe(heartbeat.getThrottledReads(), nowMs);
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
     starvedMs = heartbeat.getStarvedMs();

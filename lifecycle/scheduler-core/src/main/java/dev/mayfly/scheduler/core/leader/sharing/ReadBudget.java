@@ -35,7 +35,17 @@ public final class ReadBudget {
     final SequencedSet<Task> parked = new LinkedHashSet<>();
     long decidedAtMs;
     boolean settled;
+
+    /** What each worker would read in a second if the store let it. */
     double readsEach;
+
+    /** The same, when it last did let it. */
+    double freeReadsEach = Double.POSITIVE_INFINITY;
+
+    // Of all its workers, in a second.
+    double served;
+    double throttled;
+    int workers;
 
     /** The best width at the last decision, if that did not change it, or else NaN. */
     double bestBefore = Double.NaN;
@@ -46,8 +56,16 @@ public final class ReadBudget {
   private final LeaderContext context;
   private final Map<Stage, Scan> scans = new LinkedHashMap<>();
 
+  private StoreRate rate;
+  private long observedAtMs;
+
   public ReadBudget(LeaderContext context) {
     this.context = context;
+    rate = assumedRate(context);
+  }
+
+  private static StoreRate assumedRate(LeaderContext context) {
+    return new StoreRate(context.settings.speeds().scanReadsPerSecond());
   }
 
   /** The most workers that are worth giving to a stage. */
@@ -69,9 +87,10 @@ public final class ReadBudget {
       return 0;
     }
     Scan scan = scans.computeIfAbsent(stage, _ -> newScan());
-    scan.readsEach = running.stream().mapToDouble(each -> each.reads.count()).sum() / seconds;
+    measure(scan, running, seconds);
     int now = running.size();
     if (context.since(scan.decidedAtMs) >= PERIOD_MS) {
+      observeStore();
       double best = shareOf(stage) / scan.readsEach;
       scan.width = choose(scan, now, best);
       scan.decidedAtMs = context.nowMs();
@@ -82,6 +101,30 @@ public final class ReadBudget {
     }
     long working = running.stream().filter(LiveAttempt::working).count();
     return (int) Math.max(0, working - scan.width);
+  }
+
+  private static void measure(Scan scan, List<LiveAttempt> running, double seconds) {
+    double sent = running.stream().mapToDouble(each -> each.reads.count()).sum() / seconds;
+    double throttled =
+        running.stream().mapToDouble(each -> each.throttledReads.count()).sum() / seconds;
+    double served = Math.max(0, sent - throttled);
+    if (!StoreRate.isThrottled(served, throttled)) {
+      scan.freeReadsEach = sent;
+    }
+    scan.readsEach = Math.clamp(scan.freeReadsEach, served, sent);
+    scan.workers = running.size();
+    scan.served = served * scan.workers;
+    scan.throttled = throttled * scan.workers;
+  }
+
+  private void observeStore() {
+    if (context.settings.speeds().findsReadRate() && context.since(observedAtMs) >= PERIOD_MS) {
+      observedAtMs = context.nowMs();
+      rate.observe(
+          scans.values().stream().mapToDouble(scan -> scan.served).sum(),
+          scans.values().stream().mapToDouble(scan -> scan.throttled).sum(),
+          scans.values().stream().mapToInt(scan -> scan.workers).sum());
+    }
   }
 
   /**
@@ -107,7 +150,7 @@ public final class ReadBudget {
   }
 
   private int budget() {
-    return context.settings.speeds().scanReadsPerSecond();
+    return rate.perSecond();
   }
 
   /** What a scan could have if it asked for everything, and the others for what they can use. */
@@ -136,6 +179,10 @@ public final class ReadBudget {
   /** Gives back the parked tasks for which there is now room, and forgets the scans that ended. */
   public List<Task> unpark(ToIntFunction<Stage> workers) {
     scans.keySet().removeIf(stage -> stage.finished() || stage.job().state() != JobState.RUNNING);
+    if (scans.isEmpty()) {
+      // The next scan may be of another bucket.
+      rate = assumedRate(context);
+    }
     List<Task> freed = new ArrayList<>();
     scans.forEach(
         (stage, scan) -> {
