@@ -1,5 +1,7 @@
 package dev.mayfly.gateway;
 
+import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.gateway.iceberg.IcebergCatalog;
 import dev.mayfly.gateway.flow.Cursors;
 import dev.mayfly.gateway.flow.ResultPages;
 import dev.mayfly.gateway.flow.StatementFlow;
@@ -97,6 +99,7 @@ public final class GatewayMain {
             cursors,
             new Planners(PlannerMain.command(planningMemoryMb, schedulers), planners, planningTime),
             new ResultPages(cluster.own().store()));
+    var iceberg = new IcebergCatalog(cluster.own().store(), StorageSettings.fromEnvironment(environment));
     HttpServer server =
         HttpServer.start(
             HttpServer.Options.of("the gateway", bind, port)
@@ -104,7 +107,7 @@ public final class GatewayMain {
                 .withMaxHeadBytes(ClientStatement.MOST_HEADER_BYTES),
             new Reception(
                 cluster,
-                new Routes(cursors, flow, schedulers.getFirst().resolve("/"), tls != null)));
+                new Routes(cursors, flow, iceberg, schedulers.getFirst().resolve("/"), tls != null)));
     new Housekeeping(cluster.own(), resultLifetime).start();
     return server;
   }

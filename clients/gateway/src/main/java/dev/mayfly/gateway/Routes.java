@@ -1,5 +1,6 @@
 package dev.mayfly.gateway;
 
+import dev.mayfly.gateway.iceberg.IcebergCatalog;
 import dev.mayfly.gateway.flow.Cursor;
 import dev.mayfly.gateway.flow.Cursors;
 import dev.mayfly.gateway.flow.StatementFlow;
@@ -19,8 +20,8 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The routes of Trino's client protocol. Each call blocks its caller. */
-record Routes(Cursors cursors, StatementFlow flow, URI page, boolean tls) {
+/** The routes of Trino's client protocol, and the way to Iceberg's. Each call blocks its caller. */
+record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI page, boolean tls) {
   private static final String STATEMENT = "/v1/statement";
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
 
@@ -49,6 +50,9 @@ record Routes(Cursors cursors, StatementFlow flow, URI page, boolean tls) {
       throws IOException, InterruptedException {
     if (!HOST.matcher(Objects.requireNonNullElse(exchange.header("Host"), "")).matches()) {
       return Response.text(400, "The Host header is missing or malformed");
+    }
+    if (IcebergCatalog.serves(exchange)) {
+      return iceberg.answer(user, exchange);
     }
     if (exchange.path().equals(STATEMENT)) {
       return switch (exchange.method()) {
