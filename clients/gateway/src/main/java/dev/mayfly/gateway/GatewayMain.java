@@ -1,15 +1,15 @@
 package dev.mayfly.gateway;
 
-import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.gateway.iceberg.IcebergCatalog;
 import dev.mayfly.gateway.flow.Cursors;
 import dev.mayfly.gateway.flow.ResultPages;
 import dev.mayfly.gateway.flow.StatementFlow;
+import dev.mayfly.gateway.iceberg.IcebergCatalog;
 import dev.mayfly.gateway.planning.Planners;
 import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.http.Durations;
 import dev.mayfly.http.HttpServer;
 import dev.mayfly.http.LogRotation;
+import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -99,7 +99,8 @@ public final class GatewayMain {
             cursors,
             new Planners(PlannerMain.command(planningMemoryMb, schedulers), planners, planningTime),
             new ResultPages(cluster.own().store()));
-    var iceberg = new IcebergCatalog(cluster.own().store(), StorageSettings.fromEnvironment(environment));
+    var iceberg =
+        new IcebergCatalog(cluster.own().store(), StorageSettings.fromEnvironment(environment));
     HttpServer server =
         HttpServer.start(
             HttpServer.Options.of("the gateway", bind, port)
@@ -107,7 +108,8 @@ public final class GatewayMain {
                 .withMaxHeadBytes(ClientStatement.MOST_HEADER_BYTES),
             new Reception(
                 cluster,
-                new Routes(cursors, flow, iceberg, schedulers.getFirst().resolve("/"), tls != null)));
+                new Routes(
+                    cursors, flow, iceberg, schedulers.getFirst().resolve("/"), tls != null)));
     new Housekeeping(cluster.own(), resultLifetime).start();
     return server;
   }

@@ -1,10 +1,10 @@
 package dev.mayfly.gateway;
 
-import dev.mayfly.gateway.iceberg.IcebergCatalog;
 import dev.mayfly.gateway.flow.Cursor;
 import dev.mayfly.gateway.flow.Cursors;
 import dev.mayfly.gateway.flow.StatementFlow;
 import dev.mayfly.gateway.flow.User;
+import dev.mayfly.gateway.iceberg.IcebergCatalog;
 import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.gateway.protocol.QueryResults;

@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.WholeObjects;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
@@ -140,7 +141,12 @@ public final class PreparedSql {
     return new StatementPlanner(
         script,
         new CatalogReader(
-            client.api().catalog()::read, storage, client.bucket(), system, client.api()::me),
+            client.api().catalog()::read,
+            storage,
+            client.bucket(),
+            new WholeObjects(client)::open,
+            system,
+            client.api()::me),
         storage::columns);
   }
 

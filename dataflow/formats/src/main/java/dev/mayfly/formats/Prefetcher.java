@@ -154,11 +154,9 @@ final class Prefetcher implements AutoCloseable {
         () -> {
           footersHeld -= holds;
           Amendments amended = range.file().amendments();
-          return Readers.open(
-              range,
-              format,
-              findings,
-              _ -> amended == null ? reader : liveRows().of(amended, reader));
+          return amended == null
+              ? Readers.open(range, format, findings, _ -> reader)
+              : liveRows().of(amended, reader);
         });
   }
 
@@ -178,6 +176,7 @@ final class Prefetcher implements AutoCloseable {
     }
   }
 
+  /** The folders of another engine's table look like Hive's, but give no column a value. */
   private TableFormat storedFormat(InputFile file) {
     Amendments amended = file.amendments();
     return amended == null ? FolderColumns.of(file, format).rest() : liveRows().formatOf(amended);

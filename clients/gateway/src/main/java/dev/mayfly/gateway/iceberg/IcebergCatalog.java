@@ -2,12 +2,12 @@ package dev.mayfly.gateway.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.gateway.flow.User;
 import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Response;
 import dev.mayfly.scheduler.api.Refusal;
-import dev.mayfly.client.RefusedException;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
@@ -65,7 +65,8 @@ public final class IcebergCatalog {
     try {
       if (exchange.method().matches("GET|HEAD")) {
         return read(user, path, exchange);
-      } else if (exchange.method().equals("POST") && path.matches("namespaces/[^/]+/tables/[^/]+/metrics")) {
+      } else if (exchange.method().equals("POST")
+          && path.matches("namespaces/[^/]+/tables/[^/]+/metrics")) {
         // Older clients report each scan, whatever the list of endpoints says.
         return Response.empty(204);
       }
@@ -78,7 +79,9 @@ public final class IcebergCatalog {
   }
 
   private static String nameOfWrite(String method, String path) {
-    String shape = path.replaceFirst("^namespaces/[^/]+", "N").replaceFirst("^(N/(tables|views))/[^/]+", "$1/T");
+    String shape =
+        path.replaceFirst("^namespaces/[^/]+", "N")
+            .replaceFirst("^(N/(tables|views))/[^/]+", "$1/T");
     return switch (method + " " + shape) {
       case "POST namespaces" -> "to create a namespace";
       case "DELETE N" -> "to drop a namespace";
@@ -88,7 +91,8 @@ public final class IcebergCatalog {
       case "POST N/tables/T", "POST transactions/commit" -> "to commit to a table";
       case "DELETE N/tables/T" -> "to drop a table";
       case "POST tables/rename" -> "to rename a table";
-      case "POST N/views", "POST N/views/T", "DELETE N/views/T", "POST views/rename" -> "to change views";
+      case "POST N/views", "POST N/views/T", "DELETE N/views/T", "POST views/rename" ->
+          "to change views";
       default -> method + " " + ROOT + path;
     };
   }
@@ -98,9 +102,12 @@ public final class IcebergCatalog {
     if (path.equals("config")) {
       return json(
           Map.of(
-              "defaults", user.signedIn().trusted() ? whereFilesAre : Map.of(),
-              "overrides", Map.of(),
-              "endpoints", ENDPOINTS));
+              "defaults",
+              user.signedIn().trusted() ? whereFilesAre : Map.of(),
+              "overrides",
+              Map.of(),
+              "endpoints",
+              ENDPOINTS));
     } else if (path.equals("namespaces")) {
       return namespaces(user, Objects.requireNonNullElse(exchange.query("parent"), ""));
     }
@@ -192,12 +199,15 @@ public final class IcebergCatalog {
   }
 
   private static void requireSchema(User user, String schema) throws IOException {
-    if (entries(user, CatalogRequest.named(List.of(EntryName.ofSchema(schema)))).findAny().isEmpty()) {
+    if (entries(user, CatalogRequest.named(List.of(EntryName.ofSchema(schema))))
+        .findAny()
+        .isEmpty()) {
       throw new RestError(404, "NoSuchNamespaceException", "Namespace does not exist: " + schema);
     }
   }
 
-  private static Stream<CatalogEntry> entries(User user, CatalogRequest request) throws IOException {
+  private static Stream<CatalogEntry> entries(User user, CatalogRequest request)
+      throws IOException {
     try {
       return user.api().catalog().read(request).entries().stream();
     } catch (RefusedException e) {

@@ -25,6 +25,8 @@ final class RestError extends RuntimeException {
     return Response.json(
         status,
         Json.MAPPER.writeValueAsBytes(
-            Map.of("error", Map.of("message", String.valueOf(getMessage()), "type", type, "code", status))));
+            Map.of(
+                "error",
+                Map.of("message", String.valueOf(getMessage()), "type", type, "code", status))));
   }
 }

@@ -1,9 +1,13 @@
 package dev.mayfly.statements.catalog;
 
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.input.StoreCatalog;
+import dev.mayfly.formats.IcebergOptions;
+import dev.mayfly.formats.TableOptions;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
@@ -15,6 +19,8 @@ import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableDefinition;
+import dev.mayfly.tables.outside.OutsideFiles;
+import dev.mayfly.tables.outside.OutsideTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -37,6 +43,7 @@ public final class CatalogReader {
   private final Entries entries;
   private final StoreCatalog storage;
   private final String bucket;
+  private final OutsideFiles outside;
   private final SystemTables system;
   private final Parallel.Call<SignedIn> user;
   private final Map<CatalogRequest, List<CatalogEntry>> listings = new HashMap<>();
@@ -44,16 +51,21 @@ public final class CatalogReader {
   /** A write finds its conflicts from the reads of the very same object. */
   private final Map<Read, Table> tables = new ConcurrentHashMap<>();
 
+  /** Every use of one in a statement reads the same version. */
+  private final Map<List<?>, OutsideTable> outsideTables = new ConcurrentHashMap<>();
+
   public CatalogReader(
       Entries entries,
       StoreCatalog storage,
       String bucket,
+      OutsideFiles.Store objects,
       SystemTables system,
       Parallel.Call<SignedIn> user) {
     this.user = user;
     this.entries = entries;
     this.storage = storage;
     this.bucket = bucket;
+    this.outside = new OutsideFiles(objects, bucket);
     this.system = system;
   }
 
@@ -105,6 +117,31 @@ public final class CatalogReader {
     return tables.computeIfAbsent(Read.of(entry), _ -> opened);
   }
 
+  /** The Iceberg table that an external table stands for, as it is now. */
+  public OutsideTable outsideTable(StoredDefinition external) throws IOException {
+    StoredDefinition.Files files = Objects.requireNonNull(external.files());
+    Map<String, String> options = new HashMap<>(files.options());
+    boolean listsColumns = options.remove(TableOptions.INFERRED) == null;
+    List<?> address = List.of(files.location(), options);
+    OutsideTable table = outsideTables.get(address);
+    if (table == null) {
+      OutsideTable opened =
+          OutsideTable.open(files.location(), IcebergOptions.parse(options), outside);
+      table = outsideTables.computeIfAbsent(address, _ -> opened);
+      storage.willRead(List.of(Row.of(files.location(), table.version())));
+    }
+    return listsColumns ? table.withColumns(external.schema()) : table;
+  }
+
+  /** One outside catalog that is down must not fail a listing of every table's columns. */
+  private StoredDefinition withCurrentColumns(StoredDefinition stored) throws IOException {
+    try {
+      return stored.isIceberg() ? stored.withColumns(outsideTable(stored).scan().schema()) : stored;
+    } catch (BadInputException unreadable) {
+      return stored;
+    }
+  }
+
   /** That of a view or an external table. */
   public StoredDefinition definition(CatalogEntry entry) throws IOException {
     Head head = Objects.requireNonNull(entry.head());
@@ -125,7 +162,7 @@ public final class CatalogReader {
 
   public Description describe(CatalogEntry entry) throws IOException {
     if (entry.kind() != EntryKind.TABLE) {
-      return definition(entry).describe(nameOf(entry));
+      return withCurrentColumns(definition(entry)).describe(nameOf(entry));
     }
     TableDefinition table = table(entry).definition();
     return new Description(

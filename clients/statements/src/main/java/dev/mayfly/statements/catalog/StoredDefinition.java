@@ -1,16 +1,22 @@
 package dev.mayfly.statements.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.client.submit.HeadUpload;
+import dev.mayfly.formats.IcebergOptions;
+import dev.mayfly.formats.TableOptions;
 import dev.mayfly.sql.Dialect;
+import dev.mayfly.sql.script.ExternalTable;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.TableName;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -65,6 +71,37 @@ public record StoredDefinition(
         null,
         null,
         new Files(scan.location(), new TreeMap<>(scan.options())));
+  }
+
+  /** An Iceberg table as it is declared. If it lists no columns, it has none yet. */
+  public static StoredDefinition ofIceberg(ExternalTable table) {
+    Map<String, String> options = new TreeMap<>(table.options());
+    if (table.columns() == null) {
+      options.put(TableOptions.INFERRED, "true");
+    }
+    return new StoredDefinition(
+        FORMAT,
+        columnsOf(Objects.requireNonNullElse(table.columns(), Schema.of())),
+        null,
+        null,
+        new Files(table.location(), options));
+  }
+
+  /** Whether it stands for another engine's Iceberg table. */
+  @JsonIgnore
+  public boolean isIceberg() {
+    return files != null && IcebergOptions.areGiven(files.options());
+  }
+
+  /** A column keeps the comment that its name had. */
+  public StoredDefinition withColumns(Schema schema) {
+    Map<String, @Nullable String> comments = new HashMap<>();
+    columns.forEach(old -> comments.put(old.name(), old.comment()));
+    List<Column> changed =
+        columnsOf(schema).stream()
+            .map(each -> new Column(each.name(), each.type(), comments.get(each.name())))
+            .toList();
+    return new StoredDefinition(format, changed, comment, query, files);
   }
 
   private static List<Column> columnsOf(Schema schema) {

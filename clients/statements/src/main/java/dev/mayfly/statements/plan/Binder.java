@@ -2,6 +2,7 @@ package dev.mayfly.statements.plan;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
@@ -9,6 +10,7 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.AsOf;
+import dev.mayfly.sql.script.ExternalTable;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;
@@ -22,7 +24,7 @@ import dev.mayfly.sql.script.Target;
 import dev.mayfly.sql.subquery.Relations;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.StoredDefinition;
-import dev.mayfly.tables.Table;
+import dev.mayfly.tables.scan.Snapshots;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -102,9 +104,21 @@ final class Binder {
 
   /** The same, with the only entries that its system tables need to list. */
   Stream<Plan> plans(ParsedQuery query, @Nullable List<CatalogEntry> listed) throws IOException {
+    Map<String, Plan> declared = new HashMap<>();
+    for (Map.Entry<String, ExternalTable> table : script.tables().entrySet()) {
+      declared.put(table.getKey(), scan(table.getValue()));
+    }
     return query
-        .plans(script.scans(stated), rowsOf(query))
+        .plans(declared, rowsOf(query))
         .map(plan -> catalog.system().fill(plan, catalog, listed));
+  }
+
+  /** What the catalog keeps of an external table, which must be readable now. */
+  StoredDefinition define(ExternalTable table) throws IOException {
+    Plan.Scan rows = scan(table);
+    return IcebergOptions.areGiven(table.options())
+        ? StoredDefinition.ofIceberg(table).withColumns(rows.schema())
+        : StoredDefinition.ofFiles(rows);
   }
 
   List<Read> reads() {
@@ -141,7 +155,11 @@ final class Binder {
     }
     catalog.storage().willRead(entry);
     String suffix = name.table().substring(entry.name().name().length());
-    if (table.asOf() != null && (entry.kind() != EntryKind.TABLE || !suffix.isEmpty())) {
+    StoredDefinition external =
+        entry.kind() == EntryKind.EXTERNAL ? catalog.definition(entry) : null;
+    if (external != null && external.isIceberg() && suffix.isEmpty()) {
+      return scan(catalog.outsideTable(external), table);
+    } else if (table.asOf() != null && (entry.kind() != EntryKind.TABLE || !suffix.isEmpty())) {
       throw table
           .place()
           .error(Code.NOT_SUPPORTED, "'" + name + "' has no snapshots to go back to");
@@ -153,20 +171,29 @@ final class Binder {
       return rows.orElseThrow(() -> ResolvedNames.missing(name, table.place()));
     }
     return switch (entry.kind()) {
-      case TABLE -> scan(catalog.table(entry), table);
+      case TABLE ->
+          table.withRowIds() && table.asOf() == null
+              ? catalog.table(entry).scanWithRowIds()
+              : scan(catalog.table(entry), table);
       case VIEW -> view(entry, table.place());
       default -> {
-        StoredDefinition definition = catalog.definition(entry);
+        StoredDefinition definition = Objects.requireNonNull(external);
         StoredDefinition.Files files = Objects.requireNonNull(definition.files());
         yield new Plan.Scan(files.location(), definition.schema(), files.options());
       }
     };
   }
 
-  private static Plan scan(Table table, TableReference use) {
+  private Plan.Scan scan(ExternalTable table) throws IOException {
+    return IcebergOptions.areGiven(table.options())
+        ? catalog.outsideTable(StoredDefinition.ofIceberg(table)).scan()
+        : table.scan(stated);
+  }
+
+  private static Plan scan(Snapshots table, TableReference use) {
     AsOf asOf = use.asOf();
     if (asOf == null) {
-      return use.withRowIds() ? table.scanWithRowIds() : table.scan();
+      return table.scan();
     } else if (!asOf.isVersion() && asOf.value() > System.currentTimeMillis()) {
       throw use.place().error(Code.NOT_SUPPORTED, "FOR TIMESTAMP AS OF needs a time in the past");
     }

@@ -7,7 +7,6 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.Amendments.KeyField;
 import dev.mayfly.formats.TableFormat;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -89,10 +88,6 @@ final class KeyColumns {
   }
 
   private static @Nullable Object leafOf(@Nullable Object value) {
-    return switch (value) {
-      case Row struct -> leafOf(struct.get(0));
-      case byte[] bytes -> ByteBuffer.wrap(bytes);
-      case null, default -> value;
-    };
+    return value instanceof Row struct ? leafOf(struct.get(0)) : value;
   }
 }

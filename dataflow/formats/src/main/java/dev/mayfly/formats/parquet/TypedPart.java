@@ -9,6 +9,7 @@ import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.StoredRows;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -134,8 +135,12 @@ abstract class TypedPart implements Vector.Source {
     /** Adds the members of a value that is not null, whose place in the builder is given. */
     abstract void addMembers(NestedBuilder built, int place) throws IOException;
 
+    final boolean isNull() throws IOException {
+      return leaves[0].definition() < definition;
+    }
+
     private boolean passIfNull() throws IOException {
-      boolean isNull = leaves[0].definition() < definition;
+      boolean isNull = isNull();
       if (isNull) {
         AssemblingReader.pass(leaves);
       }
@@ -228,7 +233,27 @@ abstract class TypedPart implements Vector.Source {
 
     @Override
     public void field(int field, int[] rows, int count, Vector out) {
-      members[field].fill(out, rows, count);
+      if (members[field] instanceof Absent absent && absent.given != null) {
+        fillUnlessNull(absent, rows, count, out);
+      } else {
+        members[field].fill(out, rows, count);
+      }
+    }
+
+    /** A given value has no leaf of its own to say where the struct is null. */
+    private void fillUnlessNull(Absent member, int[] rows, int count, Vector out) {
+      try {
+        for (int index = 0; index < count; index++) {
+          leaves[0].moveTo(rows[index]);
+          if (isNull()) {
+            out.appendNull();
+          } else {
+            member.appendNext(out);
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 }

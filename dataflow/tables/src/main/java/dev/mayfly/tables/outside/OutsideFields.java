@@ -1,0 +1,143 @@
+package dev.mayfly.tables.outside;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.Amendments;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.tables.metadata.IcebergTypes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of another engine's table, as Mayfly reads them.
+ *
+ * @param schema that of the snapshot that is read
+ */
+record OutsideFields(TableMetadata table, org.apache.iceberg.Schema schema) {
+
+  /** The columns that the user has listed, or all. */
+  List<NestedField> columns(@Nullable Schema listed) {
+    if (listed != null) {
+      return listed.columns().stream().map(this::find).toList();
+    }
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    try {
+      for (NestedField column : schema.columns()) {
+        var _ = typeOf(column);
+        if (!names.add(column.name())) {
+          throw new BadInputException("Two columns are named " + column.name() + ", but for case.");
+        }
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException(e.getMessage() + " To read the other columns, list them.");
+    }
+    return schema.columns();
+  }
+
+  private NestedField find(Schema.Column listed) {
+    NestedField exact = schema.asStruct().field(listed.name());
+    List<NestedField> found =
+        exact != null
+            ? List.of(exact)
+            : schema.columns().stream()
+                .filter(each -> each.name().equalsIgnoreCase(listed.name()))
+                .toList();
+    if (found.size() != 1) {
+      throw new BadInputException("It has no column " + listed.name() + ".");
+    }
+    Type type = typeOf(found.getFirst());
+    if (!type.equals(listed.type())) {
+      throw new BadInputException(
+          "Column %s is %s, but is listed as %s.".formatted(listed.name(), type, listed.type()));
+    }
+    return found.getFirst();
+  }
+
+  private Type typeOf(NestedField column) {
+    try {
+      Type type = IcebergTypes.toMayfly(column.type());
+      within(List.of(column)).values().forEach(this::refuseFormerDate);
+      return type;
+    } catch (BadInputException | IllegalArgumentException e) {
+      throw new BadInputException("Column " + column.name() + ": " + e.getMessage());
+    }
+  }
+
+  /** Version 3 allows the change, but the library would take old bounds for microseconds. */
+  private void refuseFormerDate(NestedField field) {
+    if (field.type() instanceof Types.TimestampType
+        && table.schemas().stream()
+            .anyMatch(each -> each.findType(field.fieldId()) instanceof Types.DateType)) {
+      throw new BadInputException("Mayfly can't read a date that was changed to a timestamp.");
+    }
+  }
+
+  /** Some columns and all the fields inside them, by id. */
+  static Map<Integer, NestedField> within(List<NestedField> columns) {
+    return TypeUtil.indexById(Types.StructType.of(columns));
+  }
+
+  /** A delete still compares a field that has been dropped. */
+  private org.apache.iceberg.Schema schemaWith(int fieldId) {
+    return Stream.concat(Stream.of(schema), table.schemas().reversed().stream())
+        .filter(each -> each.findField(fieldId) != null)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "An equality delete compares field %d, which no schema has."
+                        .formatted(fieldId)));
+  }
+
+  /** A field that an equality delete compares. */
+  NestedField compared(int fieldId) {
+    return schemaWith(fieldId).findField(fieldId);
+  }
+
+  /** The same, for a scan. */
+  Amendments.KeyField keyField(int fieldId) {
+    org.apache.iceberg.Schema owner = schemaWith(fieldId);
+    String name = owner.findColumnName(fieldId);
+    Map<Integer, Integer> parents = TypeUtil.indexParents(owner.asStruct());
+    List<Integer> ids = new ArrayList<>();
+    for (Integer id = fieldId; id != null; id = parents.get(id)) {
+      var type = owner.findType(id);
+      if (ids.isEmpty() ? type.isNestedType() : !type.isStructType()) {
+        throw new BadInputException(
+            "An equality delete compares " + name + ", which is not one plain value.");
+      }
+      ids.addFirst(id);
+    }
+    return new Amendments.KeyField(name, ids, typeOf(owner.findField(fieldId)));
+  }
+
+  @Nullable Map<String, Amendments.Mapped> nameMapping() {
+    String json = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    return json == null ? null : byName(NameMappingParser.fromJson(json).asMappedFields());
+  }
+
+  private static Map<String, Amendments.Mapped> byName(@Nullable MappedFields fields) {
+    Map<String, Amendments.Mapped> byName = new HashMap<>();
+    for (MappedField field : fields == null ? List.<MappedField>of() : fields.fields()) {
+      if (field.id() != null) {
+        var mapped = new Amendments.Mapped(field.id(), byName(field.nestedMapping()));
+        field.names().forEach(name -> byName.put(name, mapped));
+      }
+    }
+    return byName;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.mayfly.tables.outside;
+
+import dev.mayfly.api.task.BadInputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.SeekableByteArrayInput;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+
+/** The objects that another engine's table may name: those in any bucket of the cluster's store. */
+public final class OutsideFiles implements FileIO {
+  private static final long serialVersionUID = 1;
+
+  /** Each metadata file is held whole. */
+  static final int MOST_BYTES = 256 << 20;
+
+  private static final Pattern URL = Pattern.compile("(?s)s3[an]?://([A-Za-z0-9][\\w.-]+)/(.+)");
+
+  /** Reads whole objects. Thread-safe. */
+  @FunctionalInterface
+  public interface Store {
+    /**
+     * Opens a key of the cluster's bucket, or {@code s3://BUCKET/KEY}.
+     *
+     * @throws BadInputException if it is missing
+     */
+    InputStream open(String key) throws IOException;
+  }
+
+  private final transient Store store;
+  private final String bucket;
+
+  /** The bucket is the cluster's. */
+  public OutsideFiles(Store store, String bucket) {
+    this.store = store;
+    this.bucket = bucket;
+  }
+
+  /** A user may also give a key of the cluster's bucket. */
+  String locationOf(String given) {
+    return given.contains("://") ? given : "s3://" + bucket + "/" + given.replaceFirst("^/+", "");
+  }
+
+  /** What scans call the object at a location. */
+  String keyOf(String location) {
+    Matcher url = URL.matcher(location);
+    if (!url.matches()) {
+      throw new BadInputException(
+          "%s is not like s3://BUCKET/KEY, and Mayfly reads only from its cluster's store."
+              .formatted(location));
+    } else if (!url.group(1).equals(bucket)) {
+      return "s3://" + url.group(1) + "/" + url.group(2);
+    } else if (url.group(2).matches("(?s)(.*/)?_mayfly/.*")) {
+      // That would go around their grants, and around the pins that keep them from expiry.
+      throw new BadInputException(
+          location + " is one of this cluster's own objects. Read its table by name.");
+    }
+    return url.group(2);
+  }
+
+  byte[] read(String location) throws IOException {
+    try (InputStream in = store.open(keyOf(location))) {
+      return bounded(in, location);
+    }
+  }
+
+  static byte[] bounded(InputStream in, String name) throws IOException {
+    byte[] bytes = in.readNBytes(MOST_BYTES);
+    if (in.read() >= 0) {
+      throw new BadInputException("%s has over %d MiB.".formatted(name, MOST_BYTES >> 20));
+    }
+    return bytes;
+  }
+
+  @Override
+  public InputFile newInputFile(String location) {
+    return newInputFile(location, 0);
+  }
+
+  /** Avro's reader would take a file that is cut off for one with fewer entries. */
+  @Override
+  public InputFile newInputFile(String location, long length) {
+    try {
+      byte[] bytes = read(location);
+      if (bytes.length < length || !endsWithABlock(bytes)) {
+        throw new BadInputException(location + " is damaged: it is cut off, or is not Avro.");
+      }
+      return new InMemoryInputFile(location, bytes);
+    } catch (IOException e) {
+      throw new StorageFault(e);
+    }
+  }
+
+  /** The header and every block end with the same random marker. */
+  private static boolean endsWithABlock(byte[] avro) {
+    try (var blocks =
+        new DataFileReader<>(new SeekableByteArrayInput(avro), new GenericDatumReader<>())) {
+      int headerEnd = (int) blocks.previousSync();
+      int marker = DataFileConstants.SYNC_SIZE;
+      return Arrays.equals(
+          avro, headerEnd - marker, headerEnd, avro, avro.length - marker, avro.length);
+    } catch (IOException | AvroRuntimeException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public OutputFile newOutputFile(String location) {
+    throw new UnsupportedOperationException("another engine's table is only read");
+  }
+
+  @Override
+  public void deleteFile(String location) {
+    throw new UnsupportedOperationException("another engine's table is only read");
+  }
+
+  /** The library reports damaged bytes as a plain {@link UncheckedIOException}. */
+  static final class StorageFault extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
+
+    StorageFault(IOException cause) {
+      super(cause);
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.mayfly.tables.outside;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.IcebergOptions;
+import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.scan.SnapshotIndex;
+import dev.mayfly.tables.scan.Snapshots;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of an Iceberg table that another engine writes. What can't be read is a {@link
+ * BadInputException} that names the table and the cause.
+ */
+public final class OutsideTable implements Snapshots {
+  private static final int NEWEST_FORMAT = 3;
+
+  private interface Step<T> {
+    T run() throws IOException;
+  }
+
+  private final String name;
+  private final TableMetadata metadata;
+  private final OutsideFiles files;
+  private final @Nullable Schema listed;
+
+  private OutsideTable(
+      String name, TableMetadata metadata, OutsideFiles files, @Nullable Schema listed) {
+    this.name = name;
+    this.metadata = metadata;
+    this.files = files;
+    this.listed = listed;
+  }
+
+  /** Reads a metadata file, or what a catalog has under a name. */
+  public static OutsideTable open(String location, IcebergOptions options, OutsideFiles files)
+      throws IOException {
+    try {
+      return new OutsideTable(
+          location, reading(location, () -> parse(fetch(location, options, files))), files, null);
+    } catch (OutsideFiles.StorageFault e) {
+      throw e.getCause();
+    }
+  }
+
+  private static JsonNode fetch(String location, IcebergOptions options, OutsideFiles files)
+      throws IOException {
+    if (options.catalog() != null) {
+      try (var catalog = new RestCatalog(options, files)) {
+        return catalog.load(location);
+      }
+    } else if (!location.matches("(?s).*\\.metadata\\.json(\\.gz)?")) {
+      throw new BadInputException(
+          "A folder does not say which version is committed. Name a file that ends in"
+              + " .metadata.json, or set the option catalog.");
+    }
+    InputStream stored = new ByteArrayInputStream(files.read(files.locationOf(location)));
+    boolean zipped =
+        TableMetadataParser.Codec.fromFileName(location) == TableMetadataParser.Codec.GZIP;
+    try (InputStream text = zipped ? new GZIPInputStream(stored) : stored) {
+      return JsonUtil.mapper().readTree(OutsideFiles.bounded(text, location));
+    } catch (IOException quotesTheFile) {
+      throw new BadInputException("Its metadata is damaged: it is not JSON.");
+    }
+  }
+
+  private static TableMetadata parse(JsonNode json) {
+    int version = json.path("format-version").asInt();
+    if (version < 1) {
+      throw new BadInputException("Its metadata is damaged: it has no format-version.");
+    } else if (version > NEWEST_FORMAT) {
+      throw new BadInputException(
+          "It has format version %d, and Mayfly reads 1 to %d.".formatted(version, NEWEST_FORMAT));
+    } else if (json.path("properties").has(TableProperties.ENCRYPTION_TABLE_KEY)
+        || !json.path("encryption-keys").isEmpty()) {
+      throw new BadInputException("It is encrypted.");
+    }
+    return TableMetadataParser.fromJson(json);
+  }
+
+  /** The library has many exceptions for damage, and wraps those from its threads. */
+  private static <T> T reading(String name, Step<T> step) {
+    try {
+      return step.run();
+    } catch (IOException e) {
+      throw new OutsideFiles.StorageFault(e);
+    } catch (RuntimeException e) {
+      String problem = "Its metadata is damaged or unknown to Mayfly: " + e.getMessage();
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof OutsideFiles.StorageFault fault) {
+          throw fault;
+        } else if (cause instanceof BadInputException) {
+          problem = cause.getMessage();
+        }
+      }
+      throw new BadInputException(
+          "Can't read the Iceberg table '%s'. %s".formatted(name, problem), e);
+    }
+  }
+
+  /** The same table, with only these of its columns. */
+  public OutsideTable withColumns(Schema columns) {
+    return new OutsideTable(name, metadata, files, columns);
+  }
+
+  /** Differs between any two versions of tables whose rows may differ. */
+  public String version() {
+    Snapshot current = metadata.currentSnapshot();
+    return String.join(
+        " ",
+        metadata.location(),
+        metadata.uuid(),
+        Long.toString(metadata.lastUpdatedMillis()),
+        Integer.toString(metadata.currentSchemaId()),
+        current == null ? "" : Long.toString(current.snapshotId()));
+  }
+
+  @Override
+  public Plan.Scan scan() {
+    return scan(metadata.currentSnapshot(), metadata.schema());
+  }
+
+  @Override
+  public Plan.Scan scanVersion(long snapshotId) {
+    Snapshot snapshot = Snapshots.withId(snapshotId, metadata, name);
+    Integer schema = snapshot.schemaId();
+    return scan(
+        snapshot,
+        schema == null
+            ? metadata.schema()
+            : metadata.schemasById().getOrDefault(schema, metadata.schema()));
+  }
+
+  @Override
+  public Plan.Scan scanAsOf(Instant time) {
+    return scanVersion(Snapshots.idAt(time, metadata, name));
+  }
+
+  private Plan.Scan scan(@Nullable Snapshot snapshot, org.apache.iceberg.Schema schema) {
+    var fields = new OutsideFields(metadata, schema);
+    List<NestedField> columns = reading(name, () -> fields.columns(listed));
+    var identity =
+        new SnapshotIndex.Identity(
+            version(),
+            snapshot == null ? null : snapshot.snapshotId(),
+            IcebergTypes.fieldsOf(columns),
+            "");
+    // Other writers' totals are optional and ignore deletes, so every count reads the files.
+    var index =
+        new SnapshotIndex(
+            identity,
+            null,
+            wanted ->
+                snapshot == null
+                    ? List.of()
+                    : reading(
+                        name,
+                        () ->
+                            new ScannedFiles(metadata, files, fields, columns)
+                                .in(snapshot, wanted)));
+    return new Plan.Scan(name, IcebergTypes.schemaOf(columns), Map.of("format", "parquet"))
+        .withIndex(index);
+  }
+}

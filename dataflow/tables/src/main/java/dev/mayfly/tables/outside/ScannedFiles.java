@@ -1,0 +1,206 @@
+package dev.mayfly.tables.outside;
+
+import dev.mayfly.api.task.Amendments;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.scan.Filters;
+import dev.mayfly.tables.scan.Wanted;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.PartitionMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the files of one scan of another engine's table, each with all that changes its rows. */
+final class ScannedFiles {
+  private static final int CONCURRENT_READS = 16;
+
+  private record Found(String partition, long sequence, InputFile file) {}
+
+  /** A partition's files are neighbours, since they share their delete files. */
+  private static final Comparator<Found> ORDER =
+      Comparator.comparing(Found::partition)
+          .thenComparingLong(Found::sequence)
+          .thenComparing(found -> found.file().key());
+
+  private final TableMetadata table;
+  private final OutsideFiles files;
+  private final OutsideFields fields;
+  private final Map<Integer, NestedField> scanned;
+  private final @Nullable Map<String, Amendments.Mapped> names;
+  private final Set<String> locations = new HashSet<>();
+  private final PartitionMap<Integer> scopes;
+
+  // One object for each, so that a task's payload has it once.
+  private final Map<List<?>, Amendments.Deletes> deletes = new HashMap<>();
+  private final Map<Integer, Amendments.KeyField> keyFields = new HashMap<>();
+  private final Map<Set<Integer>, Map<Integer, Object>> defaults = new HashMap<>();
+
+  ScannedFiles(
+      TableMetadata table, OutsideFiles files, OutsideFields fields, List<NestedField> columns) {
+    this.table = table;
+    this.files = files;
+    this.fields = fields;
+    this.scanned = OutsideFields.within(columns);
+    this.names = fields.nameMapping();
+    this.scopes = PartitionMap.create(table.specsById());
+  }
+
+  List<InputFile> in(Snapshot snapshot, Wanted rows) throws IOException {
+    if (snapshot.allManifests(files).isEmpty()
+        && snapshot.summary() != null
+        && !snapshot
+            .summary()
+            .getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0")
+            .equals("0")) {
+      throw new BadInputException(
+          snapshot.manifestListLocation() + " is damaged: it lists none of the snapshot's files.");
+    }
+    // Filters use today's names, and with useSnapshot the library would bind them to older ones.
+    @SuppressWarnings("serial")
+    BaseTable asOfSnapshot =
+        new BaseTable(new Draft(table, files), table.location(), _ -> {}) {
+          @Override
+          public Snapshot currentSnapshot() {
+            return snapshot;
+          }
+        };
+    List<Found> found = new ArrayList<>();
+    try (ExecutorService threads =
+            Executors.newFixedThreadPool(CONCURRENT_READS, Thread.ofVirtual().factory());
+        CloseableIterable<FileScanTask> tasks =
+            asOfSnapshot
+                .newScan()
+                .filter(Filters.anyOf(List.of(rows), table))
+                // Or an equality delete could be pruned by a column that is not in its key.
+                .ignoreResiduals()
+                .planWith(threads)
+                .planFiles()) {
+      for (FileScanTask task : tasks) {
+        DataFile file = task.file();
+        if (!locations.add(file.location())) {
+          throw new BadInputException("Its snapshot lists " + file.location() + " twice.");
+        }
+        found.add(
+            new Found(
+                task.spec().partitionToPath(file.partition()),
+                file.dataSequenceNumber(),
+                inputOf(file, FileFormat.PARQUET).amendedBy(amendmentsOf(task))));
+      }
+    }
+    return found.stream().sorted(ORDER).map(Found::file).toList();
+  }
+
+  /** Iceberg never changes a file, so none is pinned by its ETag. Its folders mean nothing. */
+  private InputFile inputOf(ContentFile<?> file, FileFormat readable) {
+    if (file.format() != readable) {
+      throw new BadInputException(
+          "%s is %s, and Mayfly reads only a table's Parquet files."
+              .formatted(file.location(), file.format()));
+    } else if (file.keyMetadata() != null && file.keyMetadata().hasRemaining()) {
+      throw new BadInputException(file.location() + " is encrypted.");
+    }
+    return new InputFile(files.keyOf(file.location()), file.fileSizeInBytes(), "", List.of(), "");
+  }
+
+  private Amendments amendmentsOf(FileScanTask task) {
+    Set<Integer> compared = new HashSet<>();
+    List<Amendments.Deletes> applied = new ArrayList<>();
+    for (DeleteFile file : task.deletes()) {
+      applied.add(
+          deletes.computeIfAbsent(
+              Arrays.asList(
+                  file.location(), file.contentOffset(), file.dataSequenceNumber(), scopeOf(file)),
+              _ -> deletesOf(file)));
+      if (file.content() == FileContent.EQUALITY_DELETES) {
+        compared.addAll(file.equalityFieldIds());
+      }
+    }
+    applied.sort(Comparator.comparing(each -> each.file().key()));
+    return new Amendments(
+        task.file().location(),
+        partitionOf(task, compared),
+        names,
+        defaults.computeIfAbsent(compared, this::defaultsWith),
+        List.copyOf(applied));
+  }
+
+  private int scopeOf(DeleteFile file) {
+    return file.content() == FileContent.EQUALITY_DELETES
+        ? scopes.computeIfAbsent(file.specId(), file.partition(), scopes::size)
+        : 0;
+  }
+
+  private Amendments.Deletes deletesOf(DeleteFile file) {
+    if (file.content() == FileContent.EQUALITY_DELETES) {
+      if (file.equalityFieldIds() == null || file.equalityFieldIds().isEmpty()) {
+        throw new BadInputException(file.location() + " is an equality delete with no key.");
+      }
+      return new Amendments.Keys(
+          inputOf(file, FileFormat.PARQUET),
+          file.equalityFieldIds().stream()
+              .sorted()
+              .map(id -> keyFields.computeIfAbsent(id, fields::keyField))
+              .toList(),
+          scopeOf(file),
+          file.dataSequenceNumber());
+    }
+    return file.format() == FileFormat.PUFFIN
+        ? new Amendments.DeletionVector(
+            inputOf(file, FileFormat.PUFFIN),
+            file.contentOffset(),
+            file.contentSizeInBytes(),
+            file.recordCount())
+        : new Amendments.Positions(inputOf(file, FileFormat.PARQUET));
+  }
+
+  /** Fields that are not read are left out, since Mayfly may have no type for them. */
+  private Map<Integer, @Nullable Object> partitionOf(FileScanTask task, Set<Integer> compared) {
+    Map<Integer, @Nullable Object> values = new HashMap<>();
+    List<PartitionField> partitioning = task.spec().fields();
+    for (int index = 0; index < partitioning.size(); index++) {
+      int id = partitioning.get(index).sourceId();
+      NestedField field = compared.contains(id) ? fields.compared(id) : scanned.get(id);
+      if (field != null && partitioning.get(index).transform().isIdentity()) {
+        Object value = task.file().partition().get(index, Object.class);
+        values.put(id, value == null ? null : IcebergTypes.boxed(field.type(), value));
+      }
+    }
+    return values;
+  }
+
+  private Map<Integer, Object> defaultsWith(Set<Integer> compared) {
+    List<NestedField> read = new ArrayList<>(scanned.values());
+    compared.forEach(id -> read.add(fields.compared(id)));
+    Map<Integer, Object> values = new HashMap<>();
+    for (NestedField field : read) {
+      if (field.initialDefault() != null) {
+        values.put(field.fieldId(), IcebergTypes.boxed(field.type(), field.initialDefault()));
+      }
+    }
+    return values;
+  }
+}
