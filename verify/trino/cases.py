@@ -5,6 +5,8 @@ import random
 import re
 from collections.abc import Iterator
 
+import clauses
+
 
 def pool(kind: str, values: str, spelling: str = "{}") -> list[str]:
     return [spelling.format(each) for each in values.split("|")] + [f"CAST(NULL AS {kind})"]
@@ -184,3 +186,4 @@ def queries(seed: int, each: int) -> Iterator[str]:
         for values in random.Random(f"{seed} {template}").sample(choices, min(each, len(choices))):
             yield "SELECT " + re.sub(r"{\w+}", "{}", template).format(*values)
     yield from QUERIES
+    yield from clauses.QUERIES

@@ -1,5 +1,6 @@
 package dev.mayfly.sql;
 
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.scalar.SessionTime;
 import dev.mayfly.sql.calcite.Analyzer;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -23,6 +25,7 @@ public final class ParsedQuery {
   private final QueryText text;
   private final SessionTime time;
   private final Analyzer analyzer;
+  private IntFunction<List<Schema.Column>> targets = _ -> List.of();
 
   /**
    * Parses a query.
@@ -31,9 +34,9 @@ public final class ParsedQuery {
    * @throws SqlException if it is wrong
    */
   public ParsedQuery(QueryText text, Set<String> declared, SqlSettings settings) {
-    this.text = text;
+    this.text = text.in(settings.dialect());
     this.time = SessionTime.boundOrNew(settings.timeZone());
-    this.analyzer = refusing(() -> new Analyzer(text, declared, settings));
+    this.analyzer = refusing(() -> new Analyzer(this.text, declared, settings));
   }
 
   /** Its uses of the catalog's tables and views. */
@@ -54,7 +57,17 @@ public final class ParsedQuery {
             Optional.of(Allowance.full()),
             Optional::isPresent,
             last -> last.flatMap(Allowance::smaller))
-        .map(each -> refusing(() -> Translator.translate(query, each.orElseThrow())));
+        .map(each -> refusing(() -> Translator.translate(query, each.orElseThrow(), targets)));
+  }
+
+  /** Says which columns of a table take a row of so many values, before any plan is taken. */
+  public void assignTo(IntFunction<List<Schema.Column>> columns) {
+    targets = columns;
+  }
+
+  /** Refuses a compiled query whose columns need names to be stored, as in Trino's dialect. */
+  public void requireNames() {
+    analyzer.requireNames(text.place());
   }
 
   private <T> T refusing(Supplier<T> step) {

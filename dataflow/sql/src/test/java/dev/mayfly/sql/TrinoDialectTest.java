@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
 import dev.mayfly.testkit.TaskFailedException;
@@ -14,8 +15,11 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,22 +49,41 @@ class TrinoDialectTest {
     new JobTester()
         .run(new Output(plan, "jsonl"))
         .lines()
-        .forEach(line -> values.addAll(JSON.readTree(line).values()));
+        .forEach(line -> values.addAll(withSignedZeros(line).values()));
     return values;
+  }
+
+  /** A BigDecimal has no negative zero, so a number that rounds to one stands for it. */
+  private static JsonNode withSignedZeros(String json) {
+    return JSON.readTree(json.replaceAll("(?<=[:,\\[])-0\\.0(?=[,\\]}])", "-1e-999"));
+  }
+
+  private static List<String> recorded() throws IOException {
+    String chosen = System.getProperty("mayfly.trino");
+    if (chosen != null) {
+      return Files.readAllLines(Path.of(chosen));
+    }
+    List<String> cases = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(Path.of("src/test/resources"), "trino-434*.jsonl")) {
+      for (Path file : files) {
+        cases.addAll(Files.readAllLines(file));
+      }
+    }
+    assertThat(cases).hasSizeGreaterThan(3000);
+    return cases;
   }
 
   @Test
   void eachRecordedQueryHasTrinosAnswerAndTypeOrFailsAsThere() throws IOException {
-    Path recorded =
-        Path.of(System.getProperty("mayfly.trino", "src/test/resources/trino-434.jsonl"));
-    List<String> cases = Files.readAllLines(recorded);
+    List<String> cases = recorded();
 
-    assertThat(cases).hasSizeGreaterThan(3000);
     assertThat(
             cases.parallelStream()
                 .flatMap(
                     line ->
-                        difference(JSON.readTree(line)).map(ours -> line + " but " + ours).stream())
+                        difference(withSignedZeros(line))
+                            .map(ours -> line + " but " + ours)
+                            .stream())
                 .collect(Collectors.joining("\n")))
         .isEmpty();
   }
@@ -133,13 +156,12 @@ class TrinoDialectTest {
         "(1, 7) IN (SELECT 1, CAST(NULL AS INTEGER))",
         "1 FROM (VALUES 1) t(k) WHERE (k, 7) NOT IN (SELECT 1, CAST(NULL AS INTEGER))",
         "ARRAY[1, 7] <> ALL (SELECT ARRAY[1, NULL])",
-        "a FROM (VALUES (ROW(1))) t(a)",
+        "a FROM (VALUES (CAST(ROW(1) AS ROW(b INTEGER)))) t(a)",
         "element_at(MAP(ARRAY[nan()], ARRAY[1]), nan())",
         "CAST(ARRAY[TIMESTAMP '2020-01-01 00:00:00.1236'] AS ARRAY(TIMESTAMP))",
         "hour(TIMESTAMP '2020-01-01 00:00:00+02:00')",
         "TIMESTAMP '2020-01-01 00:00:00.1234567'",
         "DATE '2020-01-31' + INTERVAL '24' HOUR",
-        "U&'\\+01F600'",
         "CAST(TIMESTAMP '2027-01-04 00:00:00' AS VARCHAR)",
         "1e0 IN (SELECT nan())"
       })
@@ -161,11 +183,25 @@ class TrinoDialectTest {
           date_format(from_unixtime(1799107200), '%Y-%m')  | 2027-01
           json_extract_scalar('{"plan":"pro"}', '$.plan')  | pro
           concat('a', NULL)                                | a
+          U&'\\+01F600'                                    | 😀
+          count(*) OVER (PARTITION BY m) FROM (VALUES MAP(ARRAY[1, 2], ARRAY[3, 4]), MAP(ARRAY[2, 1], ARRAY[4, 3])) t(m) | 2
+          y FROM (VALUES ROW(1, 2), ROW(3, 4)) t(x, y) WHERE x > 1 | 4
           """)
   void theDefaultDialectTakesOnlyTheMeaningsThatDoNotClash(String expression, String value)
       throws IOException {
     assertThat(values(plan("SELECT " + expression, Dialect.MAYFLY)).get(0).asString())
         .isEqualTo(value);
+  }
+
+  @Test
+  void aStoredColumnNeedsAName() {
+    var query =
+        new ParsedQuery(
+            QueryText.of("SELECT 1 AS _col0, * FROM (VALUES 2)"),
+            Set.of(),
+            SqlSettings.DEFAULT.inDialect(Dialect.TRINO));
+    assertThat(query.plans(Map.of(), Map.of()).findFirst()).isPresent();
+    assertThatThrownBy(query::requireNames).hasMessageContaining("position 2");
   }
 
   @Test

@@ -110,6 +110,9 @@ final class Creations {
     }
     Iterator<Plan> ways = binder.plans(query).iterator();
     Plan best = ways.next();
+    if (create.names().isEmpty()) {
+      query.requireNames();
+    }
     List<TableColumn> columns =
         NewColumns.of(best.schema(), create.names(), create.query().place()).columns().stream()
             .map(column -> new TableColumn(column.name(), column.type(), false, null))
@@ -142,6 +145,7 @@ final class Creations {
       return Draft.NOTHING;
     }
     Plan rows = binder.plans(query, List.of()).findFirst().orElseThrow();
+    query.requireNames();
     CatalogEntry old = vacancy.replaced();
     if (old != null && binder.reads().stream().anyMatch(read -> read.id().equals(old.id()))) {
       throw create

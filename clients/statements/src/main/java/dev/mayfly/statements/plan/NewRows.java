@@ -22,6 +22,8 @@ import dev.mayfly.tables.TableColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +47,7 @@ final class NewRows {
    */
   Plan inserted(Plan query, List<Identifier> named, Map<Integer, Expr> fixed, Place place) {
     int width = query.schema().size();
-    List<Integer> targets = new ArrayList<>(targets(named));
-    if (named.isEmpty() && width != schema.size()) {
-      targets.removeAll(fixed.keySet());
-    }
+    List<Integer> targets = targets(named, fixed.keySet()).apply(width);
     requireCount(targets, width, place);
     List<Expr> row = nulls();
     fixed.forEach(row::set);
@@ -101,6 +100,15 @@ final class NewRows {
                     ? row.get(at)
                     : new Expr.Case(condition, row.get(at), otherwise.get(at)))
         .toList();
+  }
+
+  /** The columns that take the values of an INSERT's rows, by their number. */
+  IntFunction<List<Integer>> targets(List<Identifier> named, Set<Integer> fixed) {
+    List<Integer> all = targets(named);
+    return width ->
+        named.isEmpty() && width != schema.size()
+            ? all.stream().filter(column -> !fixed.contains(column)).toList()
+            : all;
   }
 
   private List<Integer> targets(List<Identifier> named) {

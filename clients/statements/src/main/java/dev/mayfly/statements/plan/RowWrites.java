@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -61,7 +62,10 @@ final class RowWrites {
   }
 
   private Bound bind(Target target, QueryText text) throws IOException {
-    ParsedQuery query = binder.parse(text);
+    return bind(target, binder.parse(text));
+  }
+
+  private Bound bind(Target target, ParsedQuery query) throws IOException {
     CatalogEntry entry = binder.resolve(List.of(target), query.tables()).requireTable(target);
     Table table = catalog.table(entry);
     return new Bound(entry, table, new NewRows(table, settings.dialect()), binder.plans(query));
@@ -76,7 +80,8 @@ final class RowWrites {
   }
 
   private Draft insert(Statement.Insert insert) throws IOException {
-    Bound bound = bind(insert.target(), insert.query());
+    ParsedQuery query = binder.parse(insert.query());
+    Bound bound = bind(insert.target(), query);
     Table table = bound.table();
     Map<Integer, Expr> fixed = new TreeMap<>();
     List<Expr> named = new ArrayList<>();
@@ -90,6 +95,8 @@ final class RowWrites {
               ? new Expr.IsNull(stored)
               : new Expr.Compare(Expr.Comparison.EQUAL, stored, value));
     }
+    IntFunction<List<Integer>> targets = bound.rows().targets(insert.columns(), fixed.keySet());
+    query.assignTo(width -> table.schema().select(targets.apply(width)).columns());
     UnaryOperator<Plan> shape =
         rows -> bound.rows().inserted(rows, insert.columns(), fixed, insert.query().place());
     if (!insert.overwrites()) {

@@ -8,7 +8,6 @@ import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.join.JoinSpec;
-import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -68,13 +67,9 @@ final class Joins {
 
   Flow compile(Plan.Join join, Consumer consumer, BiFunction<Plan, Consumer, Flow> inputs) {
     List<Expr> leftExprs =
-        join.keys().stream()
-            .map(key -> Plans.asKey(Canonical.of(key.left()), key.nullSafe()))
-            .toList();
+        join.keys().stream().map(key -> Plans.asKey(key.left(), key.nullSafe())).toList();
     List<Expr> rightExprs =
-        join.keys().stream()
-            .map(key -> Plans.asKey(Canonical.of(key.right()), key.nullSafe()))
-            .toList();
+        join.keys().stream().map(key -> Plans.asKey(key.right(), key.nullSafe())).toList();
     // The right goes first, so that the right sides of a chain of joins are measured together.
     Flow right = inputs.apply(join.right(), Consumer.SENDS);
     List<Integer> rightKeys = right.addColumns(rightExprs);

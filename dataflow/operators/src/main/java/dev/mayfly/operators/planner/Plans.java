@@ -8,6 +8,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Functions;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.nested.NestedComparison;
 import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
@@ -164,13 +165,13 @@ public final class Plans {
   public static Expr asKey(Expr key) {
     return key.type().equals(Type.DOUBLE)
         ? Exprs.arithmetic(Expr.Operator.ADD, key, Exprs.literal(0.0))
-        : key;
+        : Canonical.of(key);
   }
 
   /** The same for one side of a join's key. A nested value with a null in it equals nothing. */
   static Expr asKey(Expr side, boolean nullSafe) {
     return side.type().isNested() && !nullSafe
-        ? NestedFunction.UNLESS_IT_HAS_NULL.call(side.type(), side)
+        ? NestedFunction.UNLESS_IT_HAS_NULL.call(side.type(), asKey(side))
         : asKey(side);
   }
 

@@ -2,6 +2,7 @@ package dev.mayfly.sql.calcite;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.sql.Dialect;
+import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
@@ -112,6 +113,9 @@ public final class Analyzer {
   /** The catalog's tables, by the names that they have in {@link #parsed}. */
   private final Map<String, TableReference> references;
 
+  /** The first column of the result that has no name, from 1, or else 0. */
+  private int unnamed;
+
   /** Parses a query, in which the declared names are not the catalog's. */
   public Analyzer(QueryText text, Set<String> declared, SqlSettings settings) {
     this.settings = settings;
@@ -165,12 +169,26 @@ public final class Analyzer {
       RelRoot root =
           new Converter(validator, catalog, cluster)
               .convertQuery(validator.validate(query), false, true);
+      unnamed =
+          1
+              + root.validatedRowType.getFieldNames().stream()
+                  .map(names::isUnnamed)
+                  .toList()
+                  .indexOf(true);
       return new Analysis(
           root,
           names.headings(root.validatedRowType.getFieldNames(), settings.dialect()),
           settings);
     } catch (RuntimeException | AssertionError e) {
       throw explain(e, parsed);
+    }
+  }
+
+  /** Refuses an analyzed query in Trino's dialect if a column has no name. */
+  public void requireNames(Place place) {
+    if (unnamed > 0 && settings.dialect() == Dialect.TRINO) {
+      throw place.error(
+          SqlException.Code.GENERIC_USER_ERROR, "Column name not specified at position " + unnamed);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.mayfly.sql.calcite;
 
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.Respellings;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.TableName;
@@ -79,7 +80,10 @@ final class StoredNames {
         rest.add(new Visit(with.body, local));
         continue;
       } else if (visit.node() instanceof SqlSelect select && select.getFrom() != null) {
-        select.setFrom(item(select.getFrom(), local));
+        boolean added =
+            select.getFrom() instanceof SqlIdentifier table
+                && table.names.equals(List.of(Respellings.NO_TABLE));
+        select.setFrom(added ? null : item(select.getFrom(), local));
       } else if (visit.node() instanceof SqlIdentifier name && name.names.size() > 2) {
         longNames.add(name);
       }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -35,9 +34,6 @@ final class TrinoLiterals {
           !tagged.getValue().strip().matches("[\\d-]+([ T]+[\\d:]+(\\.\\d{0,6}0*)?)?"),
           node,
           "In Trino's dialect, a TIMESTAMP with more than a date and a time in microseconds");
-    } else if (node instanceof SqlCharStringLiteral) {
-      Refusals.refuseIf(
-          spelling(node).matches("(?is)U&'.*\\\\\\+.*"), node, "The escape \\+ in Trino's dialect");
     }
   }
 

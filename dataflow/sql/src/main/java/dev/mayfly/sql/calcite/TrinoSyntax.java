@@ -1,12 +1,16 @@
 package dev.mayfly.sql.calcite;
 
+import dev.mayfly.sql.script.Respellings;
 import org.apache.calcite.sql.SqlBasicCall;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSpecialOperator;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the differences in Trino's syntax that would be lost before names are bound. */
@@ -34,29 +38,43 @@ final class TrinoSyntax {
           && cast.operand(1) instanceof SqlDataTypeSpec type
           && type.toString().matches("(?i)\\W?TIMESTAMP\\W?")) {
         // With no precision, it has milliseconds.
-        cast.setOperator(
-            new SqlSpecialOperator(
-                cast.getOperator().getName() + " to milliseconds", SqlKind.OTHER));
+        cast.setOperator(operator(cast.getOperator().getName() + " to milliseconds"));
       } else if (call instanceof SqlBasicCall trim
           && trim.getKind() == SqlKind.TRIM
           && trim.operand(1).getParserPosition().equals(trim.getParserPosition())) {
         // No characters were named, and Calcite has filled in a space.
-        trim.setOperator(new SqlSpecialOperator("trim white space", SqlKind.OTHER));
+        trim.setOperator(operator("trim white space"));
+      } else if (call instanceof SqlBasicCall kept
+          && kept.getOperator().getName().equals(Respellings.AS_WRITTEN)) {
+        kept.setOperator(operator(Respellings.AS_WRITTEN));
       } else if (call.getKind() == SqlKind.VALUES) {
-        call.getOperandList().forEach(TrinoSyntax::markLoneValue);
+        for (int row = 0; row < call.operandCount(); row++) {
+          call.setOperand(row, spread(call.operand(row)));
+        }
       }
     }
   }
 
+  /** An operator with a name that no query can spell. */
+  private static SqlOperator operator(String name) {
+    return new SqlSpecialOperator(name, SqlKind.OTHER) {
+      @Override
+      public void unparse(SqlWriter writer, SqlCall call, int left, int right) {
+        SqlUtil.unparseFunctionSyntax(this, writer, call, false);
+      }
+    };
+  }
+
   /** Trino spreads a lone value into columns if it is a row, which only its type can tell. */
-  private static void markLoneValue(SqlNode node) {
+  private static SqlNode spread(SqlNode node) {
     if (node instanceof SqlCall row
         && row.operandCount() == 1
         && row.operand(0) instanceof SqlCall value) {
-      row.setOperand(
-          0,
-          new SqlSpecialOperator("lone value", SqlKind.OTHER)
-              .createCall(value.getParserPosition(), value));
+      if (value.getOperator().getName().equalsIgnoreCase("row")) {
+        return row.getOperator().createCall(row.getParserPosition(), value.getOperandList());
+      }
+      row.setOperand(0, operator("lone value").createCall(value.getParserPosition(), value));
     }
+    return node;
   }
 }

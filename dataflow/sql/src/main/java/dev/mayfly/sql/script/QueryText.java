@@ -1,11 +1,14 @@
 package dev.mayfly.sql.script;
 
 import dev.mayfly.operators.scalar.Lambdas;
+import dev.mayfly.sql.Dialect;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 
 /**
  * A query, or a part of one, as Calcite is given it. Comments are blanked, or it would take some
@@ -14,6 +17,14 @@ import java.util.function.IntPredicate;
 public final class QueryText {
   /** The one key of a GROUP BY ALL, which Calcite's grammar lacks. */
   public static final String ALL_KEYS = "GROUP BY ALL";
+
+  /** A text after one of these is cast to it. */
+  private static final Pattern TYPE_OF_CONSTANT =
+      Pattern.compile(
+          "(?i)boolean|(tiny|small|big)?int|integer|real|double|varchar|varbinary|uuid");
+
+  /** What takes the place of some characters in Trino's dialect. */
+  private record Edit(int length, String spelling) {}
 
   /** Calcite wants the unit outside the quotes. */
   private static final String WHOLE_INTERVAL =
@@ -24,6 +35,10 @@ public final class QueryText {
   /** For the start of each token in {@link #text}, its place in the file. */
   private final TreeMap<Integer, Integer> origins = new TreeMap<>();
 
+  /** By their places in {@link #text}. */
+  private final Map<Integer, Edit> trinoEdits = new HashMap<>();
+
+  private final Respellings respellings;
   private final Tokens tokens;
   private final String file;
   private final int start;
@@ -32,6 +47,7 @@ public final class QueryText {
   private QueryText(Tokens tokens, int start) {
     this.file = tokens.text();
     this.tokens = tokens;
+    this.respellings = new Respellings(tokens);
     this.start = start;
     this.copied = start;
   }
@@ -72,6 +88,7 @@ public final class QueryText {
       int shift = whole.text.length();
       if (part instanceof QueryText written) {
         written.origins.forEach((at, origin) -> whole.origins.put(shift + at, origin));
+        written.trinoEdits.forEach((at, edit) -> whole.trinoEdits.put(shift + at, edit));
         whole.text.append(written.text);
       } else {
         whole.text.append(part);
@@ -79,6 +96,24 @@ public final class QueryText {
       whole.text.append(' ');
     }
     return whole;
+  }
+
+  /** The text that Calcite is given in a dialect. */
+  public QueryText in(Dialect dialect) {
+    if (dialect != Dialect.TRINO) {
+      return this;
+    }
+    QueryText edited = new QueryText(tokens, start);
+    int done = 0;
+    for (Map.Entry<Integer, Integer> token : origins.entrySet()) {
+      Edit edit = trinoEdits.getOrDefault(token.getKey(), new Edit(0, ""));
+      edited.text.append(text, done, token.getKey());
+      edited.origins.put(edited.text.length(), token.getValue());
+      edited.text.append(edit.spelling());
+      done = token.getKey() + edit.length();
+    }
+    edited.text.append(text, done, text.length());
+    return edited;
   }
 
   /** Where it starts in the file. */
@@ -92,6 +127,11 @@ public final class QueryText {
     Tokens.Token token = tokens.take();
     if (token.is("::")) {
       cast(token);
+    } else if (tokens.peek().isString() && TYPE_OF_CONSTANT.matcher(token.text()).matches()) {
+      String type = spelling(token, previous);
+      write(token, "CAST(" + tokens.take().text() + " AS " + type + ")");
+    } else if (UnicodeEscapes.startAt(tokens)) {
+      write(token, UnicodeEscapes.read(tokens));
     } else if (token.is("->") || token.is("->>")) {
       arrow(token);
     } else if (token.is("[") && !(previous.equalsIgnoreCase("ARRAY") && !tokens.peek(-3).is("."))) {
@@ -123,7 +163,12 @@ public final class QueryText {
       write(token, ") " + token.text() + " NULLS");
       return tokens.peek(-1);
     } else {
-      write(token, spelling(token, previous));
+      String usual = respellings.inDefault(spelling(token, previous));
+      String inTrino = respellings.inTrino(usual);
+      write(token, usual);
+      if (!inTrino.equals(usual)) {
+        trinoEdits.put(text.length() - usual.length(), new Edit(usual.length(), inTrino));
+      }
     }
     return token;
   }
@@ -191,7 +236,7 @@ public final class QueryText {
     int at = -1;
     for (int closed = 0; closed >= 0 && !tokens.peek(at).is(""); at--) {
       Tokens.Token token = tokens.peek(at);
-      closed += token.is("]") ? 1 : token.is("[") ? -1 : -depthChange(token);
+      closed += token.is("]") ? 1 : token.is("[") ? -1 : -Respellings.depthChange(token);
     }
     return tokens.peek(at).text().toLowerCase(Locale.ROOT);
   }
@@ -210,13 +255,9 @@ public final class QueryText {
   }
 
   private void copyParentheses() {
-    for (int depth = depthChange(copyNext()); depth > 0 && !tokens.atEnd(); ) {
-      depth += depthChange(copyNext());
+    for (int depth = Respellings.depthChange(copyNext()); depth > 0 && !tokens.atEnd(); ) {
+      depth += Respellings.depthChange(copyNext());
     }
-  }
-
-  private static int depthChange(Tokens.Token token) {
-    return token.is("(") ? 1 : token.is(")") ? -1 : 0;
   }
 
   /** Copies a constant or a column. */

@@ -4,6 +4,8 @@ import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.expression.Assignments;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
@@ -16,8 +18,9 @@ import org.apache.calcite.sql.SqlKind;
 final class SetOperations {
   private SetOperations() {}
 
-  static Plan translate(SetOp node, List<Plan> untyped) {
-    List<Plan> inputs = unify(untyped);
+  /** Translates an operation whose rows go to these columns of a table, or to none. */
+  static Plan translate(SetOp node, List<Plan> untyped, List<Schema.Column> targets) {
+    List<Plan> inputs = unify(untyped, targets);
     if (node.kind == SqlKind.UNION) {
       return node.all ? unite(inputs) : Relations.distinct(unite(inputs));
     }
@@ -36,11 +39,16 @@ final class SetOperations {
   }
 
   /** Gives each column one type. A constant stands for its column, so that NULL can take any. */
-  private static List<Plan> unify(List<Plan> inputs) {
+  private static List<Plan> unify(List<Plan> inputs, List<Schema.Column> targets) {
     List<List<Expr>> rows = inputs.stream().map(Relations::row).toList();
     List<List<Expr>> columns =
         IntStream.range(0, rows.getFirst().size())
-            .mapToObj(column -> Coercion.unify(rows.stream().map(row -> row.get(column)).toList()))
+            .mapToObj(
+                column -> {
+                  List<Expr> values = rows.stream().map(row -> row.get(column)).toList();
+                  return Coercion.unify(
+                      targets.isEmpty() ? values : assigned(values, targets.get(column)));
+                })
             .toList();
     return IntStream.range(0, inputs.size())
         .mapToObj(
@@ -48,6 +56,24 @@ final class SetOperations {
                 Relations.project(
                     Relations.source(inputs.get(input)),
                     columns.stream().map(column -> column.get(input)).toList()))
+        .toList();
+  }
+
+  /** Meeting in a DOUBLE would round exact numbers, so each goes to its column's type by itself. */
+  private static List<Expr> assigned(List<Expr> values, Schema.Column target) {
+    boolean rounds =
+        values.stream()
+            .anyMatch(
+                value ->
+                    Canonical.holds(value.type(), type -> type.isNumeric() && !type.isExact()));
+    return values.stream()
+        .map(
+            value ->
+                rounds
+                        && Assignments.converts(
+                            value.type(), target.type(), value instanceof Expr.Literal)
+                    ? Assignments.of(value, target)
+                    : value)
         .toList();
   }
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
@@ -34,6 +35,7 @@ import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.core.Values;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
 
 /** Translates the operators of one query or subquery. */
 public final class Translator {
@@ -64,17 +66,38 @@ public final class Translator {
     this.depth = depth;
   }
 
-  /** Translates a whole query. */
-  public static Plan translate(Analyzer.Analysis query, Allowance allowance) {
+  /**
+   * Translates a whole query.
+   *
+   * @param targets the columns of a table that take a row of so many values; none for a plain query
+   */
+  public static Plan translate(
+      Analyzer.Analysis query, Allowance allowance, IntFunction<List<Schema.Column>> targets) {
     RelRoot root = query.root();
+    Dialect dialect = query.settings().dialect();
+    // Trino does round the rows of VALUES to their common type.
     Plan plan =
-        new Translator(List.of(), 0, new IdentityHashMap<>(), allowance, query.settings().dialect())
-            .translate(root.rel);
+        new Translator(List.of(), 0, new IdentityHashMap<>(), allowance, dialect)
+            .toward(
+                root.rel, dialect == Dialect.TRINO ? List.of() : targets.apply(root.fields.size()));
     List<Expr> columns = Relations.columns(plan);
     return new Plan.Project(
         plan,
         root.fields.stream().map(field -> columns.get(field.getKey())).toList(),
         query.headings());
+  }
+
+  private Plan toward(RelNode node, List<Schema.Column> targets) {
+    return node instanceof SetOp set
+            && set.kind == SqlKind.UNION
+            && targets.size() == set.getRowType().getFieldCount()
+        ? SetOperations.translate(
+            set,
+            set.getInputs().stream()
+                .map(input -> Orderings.unordered(toward(input, targets)))
+                .toList(),
+            targets)
+        : translate(node);
   }
 
   /** The translator of a subquery that reads these outer values. */
@@ -122,7 +145,7 @@ public final class Translator {
               () -> members(join, members, inputs.getFirst()));
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst(), dialect);
-      case SetOp set -> SetOperations.translate(set, inputs);
+      case SetOp set -> SetOperations.translate(set, inputs, List.of());
       case Sort sort -> Orderings.translate(sort, inputs.getFirst());
       default -> throw new IllegalArgumentException(node.getRelTypeName() + " is not supported");
     };

@@ -34,6 +34,19 @@ class RowChangesTest {
   }
 
   @Test
+  void aDoubleInOneRowDoesNotRoundTheOthers() throws Exception {
+    Analyst sql = Analyst.inNewSchema(cluster, "digits");
+    sql.run("CREATE TABLE t (id BIGINT, share DECIMAL(21,20))");
+    sql.run("INSERT INTO t VALUES (9007199254740993, 1e0), (1e0, 1.00000000000000000001)");
+    sql.run("INSERT INTO t (share, id) SELECT NULL, 9007199254740995 UNION ALL SELECT NULL, 2e0");
+    sql.run("INSERT INTO digits.t (id) VALUES -1");
+
+    assertThat(sql.rows("SELECT id, coalesce(share > 1, false) FROM t ORDER BY id"))
+        .containsExactly(
+            "-1 false", "1 true", "2 false", "9007199254740993 false", "9007199254740995 false");
+  }
+
+  @Test
   void changesAndTheirCountsAreDuckDbs() throws Exception {
     Analyst sql = Analyst.inNewSchema(cluster, "shop");
     String table = "CREATE TABLE t (id BIGINT, day DATE, price DECIMAL(9,2), note VARCHAR)";
