@@ -12,15 +12,9 @@ import java.util.stream.IntStream;
  */
 public final class JoinRewrites {
   private final Sizes sizes;
-  private final boolean groupsFirst;
 
   JoinRewrites(Sizes sizes) {
-    this(sizes, true);
-  }
-
-  JoinRewrites(Sizes sizes, boolean groupsFirst) {
     this.sizes = sizes;
-    this.groupsFirst = groupsFirst;
   }
 
   Plan apply(Plan original) {
@@ -31,7 +25,7 @@ public final class JoinRewrites {
         && sizes.bytes(join.right()) > 2 * sizes.bytes(join.left())) {
       return withSidesChanged(join);
     }
-    return groupsFirst && plan instanceof Plan.Aggregate aggregate ? groupFirst(aggregate) : plan;
+    return plan instanceof Plan.Aggregate aggregate ? groupFirst(aggregate) : plan;
   }
 
   /** The same rows and columns, from an inner join whose left side is this one's right. */

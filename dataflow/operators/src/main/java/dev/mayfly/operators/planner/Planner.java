@@ -50,8 +50,29 @@ public final class Planner {
   /** The same, for rows that go elsewhere than to an output's files. */
   public static TaskGraph planDelivery(Stream<Delivery> ways, Catalog catalog, Costs costs)
       throws IOException {
+    return firstThatFits(
+        ways.map(
+            way ->
+                new Way(
+                    way.output(),
+                    true,
+                    (plan, _) -> new LastRewrite.Result(plan, way.destination()))),
+        catalog,
+        costs);
+  }
+
+  /** The same, with a last pass that also says where the rows go. */
+  public static TaskGraph planRewriting(
+      Stream<Output> ways, LastRewrite last, Catalog catalog, Costs costs) throws IOException {
+    return firstThatFits(ways.map(way -> new Way(way, false, last)), catalog, costs);
+  }
+
+  private record Way(Output output, boolean groupsFirst, LastRewrite last) {}
+
+  private static TaskGraph firstThatFits(Stream<Way> ways, Catalog catalog, Costs costs)
+      throws IOException {
     try (Listings listings = new Listings(catalog)) {
-      Iterator<Delivery> rest = ways.iterator();
+      Iterator<Way> rest = ways.iterator();
       while (true) {
         try {
           Planned planned = plan(rest.next(), listings, catalog.slots(), costs);
@@ -85,16 +106,19 @@ public final class Planner {
 
   private record Planned(Plan rewritten, TaskGraph graph) {}
 
-  private static Planned plan(Delivery delivery, Listings listings, int slots, Costs costs)
+  private static Planned plan(Way way, Listings listings, int slots, Costs costs)
       throws IOException {
-    Output output = delivery.output();
+    Output output = way.output();
     Schema schema = output.plan().schema();
     OutputFormat format = OutputFormat.parse(output.format());
     Scans scans = new Scans(listings, slots, output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
-    Plan plan = new Rewrites(sizes, costs, listings).apply(NestedKeys.apply(output.plan()));
+    Plan plan =
+        new Rewrites(way.groupsFirst() ? sizes : sizes.neverGroupingFirst(), costs, listings)
+            .apply(NestedKeys.apply(output.plan()));
+    LastRewrite.Result last = way.last().apply(plan, new PlanInputs(listings, sizes));
     List<TaskGraph.Stage> stages =
-        Round.first(new Round.Job(plan, delivery.destination(), output.tuning(), costs, scans));
+        Round.first(new Round.Job(last.plan(), last.destination(), output.tuning(), costs, scans));
     List<TaskGraph.OutputColumn> columns =
         schema.columns().stream()
             .map(column -> new TaskGraph.OutputColumn(column.name(), column.type().toString()))

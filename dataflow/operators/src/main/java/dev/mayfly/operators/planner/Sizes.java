@@ -27,9 +27,17 @@ final class Sizes {
   private final Tuning tuning;
   private final IdentityHashMap<Plan, Long> ofShared = new IdentityHashMap<>();
 
+  private boolean mayGroupFirst = true;
+
   Sizes(Scans scans, Tuning tuning) {
     this.scans = scans;
     this.tuning = tuning;
+  }
+
+  /** For a plan whose {@link LastRewrite} groups rows below joins itself, whatever their sizes. */
+  Sizes neverGroupingFirst() {
+    mayGroupFirst = false;
+    return this;
   }
 
   int slots() {
@@ -117,7 +125,8 @@ final class Sizes {
   boolean isWorthGroupingFirst(Plan.Join join, boolean crossesKeys) {
     long right = bytes(join.right());
     long ignorable = crossesKeys ? MOST_BROADCAST_BYTES : TRIVIAL_BYTES;
-    return join.strategy() != Plan.JoinStrategy.BROADCAST
+    return mayGroupFirst
+        && join.strategy() != Plan.JoinStrategy.BROADCAST
         && (right > ignorable || join.strategy() == Plan.JoinStrategy.PARTITIONED)
         && bytes(join.left()) > 8 * right;
   }

@@ -8,6 +8,7 @@ import dev.mayfly.operators.planner.JoinRewrites;
 import dev.mayfly.operators.planner.PlanInputs;
 import dev.mayfly.operators.planner.Plans;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ record JoinPath(RowSteps rows, List<Step> steps, List<Expr> columns, int width) 
         Expr condition = below.inline(List.of(filter.condition())).getFirst();
         yield below.then(new Step(null, List.of(), condition));
       }
+      case Plan.Join join when makesCopies(join) -> of(join.left(), inputs).copyingFirst(join);
       case Plan.Join join when isLargerOnTheRight(join, inputs) ->
           of(JoinRewrites.withSidesChanged(join), inputs);
       case Plan.Join join -> {
@@ -68,6 +70,44 @@ record JoinPath(RowSteps rows, List<Step> steps, List<Expr> columns, int width) 
       case Plan.UnionAll _ -> throw new NotCovered("a UNION comes before its rows are grouped");
       default -> throw new NotCovered("several steps use its rows before they are grouped");
     };
+  }
+
+  /** As grouping sets and several distinct counts do. */
+  private static boolean makesCopies(Plan.Join join) {
+    return join.kind() == Plan.JoinKind.INNER
+        && join.keys().isEmpty()
+        && join.condition().equals(Exprs.TRUE)
+        && RowSteps.isConstant(join.right());
+  }
+
+  /** Copies the table's rows before the other joins, so that each copy can have keys of its own. */
+  private JoinPath copyingFirst(Plan.Join copies) {
+    int own = rows.plan().schema().size();
+    int added = copies.right().schema().size();
+    Plan copied =
+        new Plan.Join(
+            rows.plan(),
+            copies.right(),
+            copies.kind(),
+            List.of(),
+            Exprs.TRUE,
+            Plan.JoinStrategy.BROADCAST);
+    UnaryOperator<Expr> moved =
+        expr -> Plans.renumber(expr, index -> index < own ? index : index + added);
+    return new JoinPath(
+        new RowSteps(copied, rows.source()),
+        steps.stream()
+            .map(
+                step ->
+                    new Step(
+                        step.join(),
+                        step.keys().stream().map(moved).toList(),
+                        moved.apply(step.condition())))
+            .toList(),
+        Plans.concat(
+            columns.stream().map(moved).toList(),
+            Plans.identity(copied.schema().types()).subList(own, own + added)),
+        width + added);
   }
 
   static boolean isLargerOnTheRight(Plan.Join join, PlanInputs inputs) {

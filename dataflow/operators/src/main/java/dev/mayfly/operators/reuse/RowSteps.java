@@ -24,17 +24,20 @@ record RowSteps(Plan plan, FilteredScan source) {
     boolean byRow =
         switch (plan) {
           case Plan.Filter _, Plan.Project _, Plan.Unnest _ -> true;
-          case Plan.Join join ->
-              Plans.steps(join.right()).stream()
-                  .allMatch(
-                      step ->
-                          step instanceof Plan.Values
-                              || step instanceof Plan.Project
-                              || step instanceof Plan.Filter);
+          case Plan.Join join -> isConstant(join.right());
           default -> false;
         };
     RowSteps rest = byRow ? of(below(plan)) : null;
     return rest == null ? null : new RowSteps(plan, rest.source);
+  }
+
+  static boolean isConstant(Plan plan) {
+    return Plans.steps(plan).stream()
+        .allMatch(
+            step ->
+                step instanceof Plan.Values
+                    || step instanceof Plan.Project
+                    || step instanceof Plan.Filter);
   }
 
   private static Plan below(Plan step) {

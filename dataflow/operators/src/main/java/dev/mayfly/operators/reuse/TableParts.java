@@ -7,9 +7,9 @@ import dev.mayfly.operators.planner.PlanInputs;
 import dev.mayfly.operators.table.NumberedScan;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,25 +40,38 @@ record TableParts(int depth, List<Part> parts) {
   static TableParts of(FilteredScan source, PlanInputs inputs) {
     List<InputFile> files = inputs.files(source.scan());
     int depth = depthOf(files);
-    Function<InputFile, String> nameOf = file -> NumberedScan.partOf(file.folder(), depth);
-    Map<String, List<String>> conditions = new HashMap<>();
+    Function<InputFile, String> nameOf = file -> NumberedScan.partOf(folderOf(file), depth);
+    Map<String, Set<String>> mayFail = new TreeMap<>();
     for (Expr condition : source.conditions()) {
-      String print = Fingerprint.of(condition);
-      inputs.filesThatMayFail(source.scan(), condition).stream()
-          .map(nameOf)
-          .distinct()
-          .forEach(name -> conditions.computeIfAbsent(name, _ -> new ArrayList<>()).add(print));
+      mayFail.put(
+          Fingerprint.of(condition),
+          inputs.filesThatMayFail(source.scan(), condition).stream()
+              .map(InputFile::key)
+              .collect(Collectors.toSet()));
     }
     List<Part> parts = new ArrayList<>();
     files.stream()
         .collect(Collectors.groupingBy(nameOf, TreeMap::new, Collectors.toList()))
         .forEach(
             (name, own) -> {
-              List<?> identity =
-                  List.of(name, digestOf(own), conditions.getOrDefault(name, List.of()));
+              List<String> conditions =
+                  mayFail.entrySet().stream()
+                      .filter(
+                          each ->
+                              own.stream().map(InputFile::key).anyMatch(each.getValue()::contains))
+                      .map(Map.Entry::getKey)
+                      .toList();
+              List<?> identity = List.of(name, digestOf(own), conditions);
               parts.add(new Part(name, own, Fingerprint.of(identity)));
             });
     return new TableParts(depth, parts);
+  }
+
+  /** As a worker sees it. A task's payload has the folders only of files that Mayfly wrote. */
+  private static String folderOf(InputFile file) {
+    return file.isPublished() || !file.folder().isEmpty()
+        ? file.folder()
+        : new InputFile(file.key(), 0, "").folder();
   }
 
   /** Users' own files may come as runs, which each listing may cut elsewhere. */
@@ -74,7 +87,7 @@ record TableParts(int depth, List<Part> parts) {
   }
 
   private static int depthOf(List<InputFile> files) {
-    List<String> folders = files.stream().map(InputFile::folder).distinct().toList();
+    List<String> folders = files.stream().map(TableParts::folderOf).distinct().toList();
     int deepest = folders.stream().mapToInt(each -> each.split("/", -1).length).max().orElse(0);
     return IntStream.iterate(deepest, depth -> depth - 1)
         .filter(

@@ -9,4 +9,9 @@ package dev.mayfly.operators.reuse;
  * @param bytes the size of the files that it reads
  * @param note the same as a phrase, with the reasons
  */
-public record TableUse(String table, int reused, int read, int dropped, long bytes, String note) {}
+public record TableUse(String table, int reused, int read, int dropped, long bytes, String note) {
+  /** The same scan, in a refresh that has nothing to do. */
+  public TableUse unread() {
+    return new TableUse(table, reused + read, 0, 0, 0, "nothing has changed, so no job runs");
+  }
+}

@@ -6,10 +6,12 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.formats.parquet.ColumnMetrics;
 import dev.mayfly.tables.write.WrittenFile;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -106,6 +108,20 @@ public final class FileEntries {
     for (ByteBuffer rest = stored.slice().position(1); rest.hasRemaining(); ) {
       checksums.add(rest.getInt());
     }
-    return new InputFile(key, entry.fileSizeInBytes(), "", checksums, "");
+    return new InputFile(key, entry.fileSizeInBytes(), "", checksums, folderOf(entry));
+  }
+
+  /**
+   * Stands for its partition and then its commit, by which a materialized view cuts a table into
+   * parts.
+   */
+  private static String folderOf(DataFile entry) {
+    StringBuilder partition = new StringBuilder().append(entry.specId());
+    for (int field = 0; field < entry.partition().size(); field++) {
+      partition.append('/').append(entry.partition().get(field, Object.class));
+    }
+    return UUID.nameUUIDFromBytes(partition.toString().getBytes(StandardCharsets.UTF_8))
+        + "/"
+        + entry.dataSequenceNumber();
   }
 }

@@ -9,6 +9,7 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +32,20 @@ public final class SnapshotIndex implements FileIndex {
 
   private final Identity identity;
   private final @Nullable Long rows;
+  private final transient List<Integer> partitionFields;
   private final transient Function<Wanted, List<InputFile>> finder;
 
   public SnapshotIndex(
       Identity identity, @Nullable Long rows, Function<Wanted, List<InputFile>> finder) {
+    this(identity, rows, List.of(), finder);
+  }
+
+  public SnapshotIndex(
+      Identity identity,
+      @Nullable Long rows,
+      List<Integer> partitionFields,
+      Function<Wanted, List<InputFile>> finder) {
+    this.partitionFields = partitionFields;
     this.identity = identity;
     this.rows = rows;
     this.finder = finder;
@@ -47,6 +58,14 @@ public final class SnapshotIndex implements FileIndex {
   @Override
   public List<StoredField> fields() {
     return identity.fields();
+  }
+
+  @Override
+  public List<Integer> partitionColumns() {
+    return IntStream.range(0, fields().size())
+        .filter(column -> partitionFields.contains(fields().get(column).id()))
+        .boxed()
+        .toList();
   }
 
   @Override
