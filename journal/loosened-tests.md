@@ -228,3 +228,12 @@ A model that wrote none of these changes judged them. A verdict rests on reading
 | `RefusalTest` | As strict. Each changed line still requires a refusal, its place and its cause. What is no longer refused is now a feature with its own tests |
 | `DriftingFilesTest` | As strict. The old query was run, and is still refused, now for ordering a nested value as text. With the cast it reaches the check of letter case |
 | `OddParquetTest` | As strict. It requires the list's new type exactly |
+
+## A count that a hiccup changed
+
+`ExactOutputTest.aNodeDiesAndComesBack` failed once in CI: it expected no lost worker, and there was one. Its logs were not kept. I first guessed that a worker had been saving as storage died,
+but 30 runs with outages of 4 to 12 s, and pauses before or during them, lost none. A pause of 1 to 2.5 s just as the tasks were released gave the same failure in six runs of seven, and in none of three with
+remedies off. A backup had overtaken the paused worker, as it should, and that counts as a loss. So this is the likely cause, though not a proven one.
+
+The test now runs both ways. With remedies off, its counts are exact as before. With them on, only an attempt that a remedy ended may be lost besides. `MemberTest`'s replacement counted attempts too, and now
+has remedies off. To look for others of the kind, `scripts/with-hiccups` pauses a twelfth of the workers for 1.2 s every 2 s. All 400 system tests passed under it, in one run.

@@ -54,7 +54,7 @@ class MemberTest {
   void aReplacementOnAnotherHostCatchesUpAndMakesTheMajority() throws Exception {
     Counting counting = Counting.of(folder, 4).holdingFrom(2);
     try (TestCluster cluster =
-        TestCluster.start(
+        TestCluster.countingAttempts(
             folder, spec -> spec.schedulers(3).schedulerOption("snapshot-entries", "3"))) {
       RunningJob job = cluster.submit(counting);
       job.awaitFinished(2);

@@ -1,5 +1,6 @@
 package dev.mayfly.system.promises;
 
+import dev.mayfly.system.fixture.Remedies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.platform.admin.Injection;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The output equals a single-machine run's, whatever the platform does to the workers. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -115,10 +116,14 @@ class ExactOutputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"platform", "host-1", "storage-1"})
-  void aNodeDiesAndComesBack(String node) throws Exception {
+  @CsvSource({
+    "platform, 0, ON", "platform, 0, OFF",
+    "host-1, 4, ON", "host-1, 4, OFF",
+    "storage-1, 0, ON", "storage-1, 0, OFF"
+  })
+  void aNodeDiesAndComesBack(String node, int itsWorkers, Remedies remedies) throws Exception {
     Counting counting = Counting.of(folder, 12).withStoredState().holdingFrom(4);
-    try (TestCluster cluster = TestCluster.start(folder)) {
+    try (TestCluster cluster = TestCluster.start(folder, remedies)) {
       RunningJob job = cluster.submit(counting);
       counting.awaitHeld(4);
       job.awaitCheckpointAt(counting.middle(4));
@@ -130,9 +135,11 @@ class ExactOutputTest {
       counting.release();
 
       JobStatus status = job.awaitExact(counting);
+      // A worker that stands still for a second is rightly overtaken, and then counts as lost.
+      long overtaken = remedies == Remedies.ON ? job.audit().endedByRemedies() : 0;
       assertThat(status.counts().lost())
-          .as("workers lost")
-          .isEqualTo(node.equals("host-1") ? 4 : 0);
+          .as("workers lost, of %s", job.audit().done("end_lease"))
+          .isBetween((long) itsWorkers, itsWorkers + overtaken);
       // Only a new invocation shows that the platform is in use again.
       Eventually.until("the workers have left", () -> cluster.client().api().workers().isEmpty());
       cluster.runExactly(Counting.of(folder, 1));
