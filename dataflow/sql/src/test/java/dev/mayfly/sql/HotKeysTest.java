@@ -121,6 +121,19 @@ final class HotKeysTest {
   }
 
   @Test
+  void hotAndRareRowsAreSortedTogether() throws Exception {
+    String query = "SELECT t.n, u.n, t.k FROM t JOIN u ON t.k = u.k ORDER BY 2, 1 DESC, 3";
+    try (Engines engines = engines(row -> row % 8 == 0 ? row : row % 5, row -> row)) {
+      JobOutput output =
+          engines.assertAnswer(
+              query, engines.duck.query(query), true, TUNING, Costs.AS_IF_LARGE, 1);
+
+      assertThat(has(output, "join hot keys")).isTrue();
+      assertThat(has(output, "deal into ranges")).isTrue();
+    }
+  }
+
+  @Test
   void evenKeysCostOnlyASample() throws Exception {
     try (Engines engines = engines(_ -> random.nextInt(4 * LEFT_ROWS), row -> row)) {
       JobOutput output = check(engines, TOTALS, 1);

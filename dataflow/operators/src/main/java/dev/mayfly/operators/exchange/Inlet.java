@@ -1,7 +1,10 @@
 package dev.mayfly.operators.exchange;
 
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.state.Blocks;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -20,6 +23,23 @@ public record Inlet(int from, int to, boolean diverted, boolean broadcast) imple
   public Fetcher fetch(Setup setup, Fetcher.Cursor start) throws IOException {
     TaskContext context = setup.context();
     return new Fetcher(setup, Read.of(segments(context), buckets(context)), start);
+  }
+
+  /** All of the task's rows, which must be known to be few. */
+  public Batch readAll(Setup setup, List<Type> types) throws IOException {
+    Blocks codec = new Blocks();
+    Batch all = new Batch(types);
+    Batch rows = new Batch(types);
+    try (Fetcher fetcher = fetch(setup, Fetcher.Cursor.START)) {
+      while (!fetcher.isDone()) {
+        byte[] block = fetcher.poll();
+        if (block != null) {
+          codec.decode(block, rows);
+          all.appendRange(rows, 0, rows.size());
+        }
+      }
+    }
+    return all;
   }
 
   /** About the most rows that it may fetch. */

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Type;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Deals a batch's rows to partitions by their hashes. */
 public final class Partitioner {
@@ -24,6 +25,32 @@ public final class Partitioner {
     this.keys = keys;
     this.ends = new int[partitions];
     this.part = new Batch(types);
+  }
+
+  /** For each partition, a {@code BIGINT} key that the seed zero deals to it. */
+  public static long[] aKeyOfEach(int partitions) {
+    long[] found = new long[partitions];
+    Hasher hasher = new Hasher();
+    Batch tried = new Batch(List.of(Type.BIGINT));
+    int missing = partitions;
+    for (long first = 1; missing > 0; first += Batch.ROWS) {
+      tried.clear();
+      LongStream.range(first, first + Batch.ROWS).forEach(tried.column(0)::appendLong);
+      tried.setSize(Batch.ROWS);
+      long[] hashes = hasher.hash(tried);
+      for (int row = 0; row < Batch.ROWS; row++) {
+        int partition = partitionOf(hashes[row], 0, partitions);
+        if (found[partition] == 0) {
+          found[partition] = first + row;
+          missing--;
+        }
+      }
+    }
+    return found;
+  }
+
+  private static int partitionOf(long hash, int seed, int partitions) {
+    return Hasher.partition(Hasher.mix(hash + seed), partitions);
   }
 
   /** Deals the rows. Another {@code seed} divides the same keys in an unrelated way. */
@@ -58,7 +85,7 @@ public final class Partitioner {
   private void sort(long[] hashes, int rows, int seed) {
     Arrays.fill(ends, 0);
     for (int row = 0; row < rows; row++) {
-      int partition = Hasher.partition(Hasher.mix(hashes[row] + seed), ends.length);
+      int partition = partitionOf(hashes[row], seed, ends.length);
       hashes[row] = partition;
       ends[partition]++;
     }

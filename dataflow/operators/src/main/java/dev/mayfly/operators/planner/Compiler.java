@@ -40,13 +40,16 @@ final class Compiler {
   private final Joins joins;
   private final Map<Plan.Shared, Exchanges.Sent> kept = new HashMap<>();
   private final FirstRows firstRows;
+  private final RangeSort rangeSort;
 
   Compiler(
       Function<Plan.Scan, Scans.Reading> scans,
       Sizes sizes,
       Exchanges exchanges,
       Joins joins,
-      FirstRows firstRows) {
+      FirstRows firstRows,
+      RangeSort rangeSort) {
+    this.rangeSort = rangeSort;
     this.firstRows = firstRows;
     this.scans = scans;
     this.sizes = sizes;
@@ -208,7 +211,9 @@ final class Compiler {
     Flow flow = compile(sort.input(), Consumer.SENDS);
     List<Type> types = flow.types();
     long end = sort.end();
-    if (flow.width() > 1) {
+    if (rangeSort.isWorthMeasuring(sort, flow)) {
+      flow = rangeSort.divide(sort, flow);
+    } else if (flow.width() > 1) {
       if (end != Plan.Sort.NO_LIMIT) {
         flow.then(new Sort.Spec(types, sort.keys(), 0, end), types).named("first " + end);
       }

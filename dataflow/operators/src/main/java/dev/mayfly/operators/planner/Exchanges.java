@@ -80,6 +80,17 @@ final class Exchanges {
       this(stages, diverted, producers, types, buckets, shuffle, List.of());
     }
 
+    /** The same rows, for one task to read. */
+    Sent forOneTask() {
+      return new Sent(
+          stages,
+          diverted,
+          producers,
+          types,
+          buckets,
+          new Shuffle(List.of(), shuffle.estimate(), null));
+    }
+
     /** As a join's side, on the keys that it was sent by. */
     JoinSpec.Side side() {
       return new JoinSpec.Side(types, Plans.toArray(shuffle.keys()));
@@ -192,6 +203,22 @@ final class Exchanges {
         .partitionBy(reading.groups() == 1 ? sent.shuffle().keys() : List.of());
   }
 
+  /** Starts a flow of up to this many tasks, which share some buckets of a measured exchange. */
+  Flow readBuckets(Sent sent, Buckets range, int tasks) {
+    Reading reading =
+        stages.decide(
+            () -> {
+              int segments = (int) load(sent).segments();
+              int groups = Math.clamp(segments, 1, tasks);
+              return new Reading(
+                  List.of(range),
+                  groups,
+                  Math.max(1, segments / groups),
+                  stages.measure(sent).describe());
+            });
+    return listed(sent, reading, "read");
+  }
+
   /** The second half of {@link #shuffle}, sized from its estimate. */
   Flow readGuessed(Sent sent) {
     return readEvenly(sent, guessReaders(sent.shuffle()));
@@ -295,7 +322,8 @@ final class Exchanges {
         sortKeys);
   }
 
-  private Sent send(Flow flow, Shuffle shuffle, int buckets) {
+  /** Ends a flow with an exchange of this many buckets. */
+  Sent send(Flow flow, Shuffle shuffle, int buckets) {
     Grouping grouping = shuffle.grouping();
     List<Type> types = grouping == null ? flow.types() : grouping.stateTypes();
     Sink.Spec writer = writer(types, shuffle, buckets);

@@ -105,9 +105,10 @@ final class Round implements PlanningTask {
     HotKeys hotKeys = new HotKeys(stages, exchanges, sizes, job.costs(), taskMemory);
     Joins joins = new Joins(stages, exchanges, hotKeys, sizes, job.costs(), taskMemory);
     FirstRows firstRows = new FirstRows(stages, exchanges, sizes, job.costs());
+    RangeSort rangeSort = new RangeSort(job.plan(), stages, exchanges, sizes, job.costs());
     try {
       Flow flow =
-          new Compiler(job.scans().inOrder(), sizes, exchanges, joins, firstRows)
+          new Compiler(job.scans().inOrder(), sizes, exchanges, joins, firstRows, rangeSort)
               .compile(job.plan());
       if (flow.isForked()) {
         throw new IllegalStateException("The last stage lacks the rows that left its flow");

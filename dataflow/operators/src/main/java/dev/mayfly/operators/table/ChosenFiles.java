@@ -5,11 +5,9 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.RowFilter;
 import dev.mayfly.formats.TableFormat;
-import dev.mayfly.operators.exchange.Fetcher;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Source;
-import dev.mayfly.operators.state.Blocks;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -33,18 +31,9 @@ public record ChosenFiles(TableSource.Spec scan, String pathColumn, Inlet chosen
 
   private Set<String> load(Setup setup) throws IOException {
     Set<String> paths = new HashSet<>();
-    Blocks codec = new Blocks();
-    Batch rows = new Batch(List.of(Type.VARCHAR));
-    try (Fetcher fetcher = chosen.fetch(setup, Fetcher.Cursor.START)) {
-      while (!fetcher.isDone()) {
-        byte[] block = fetcher.poll();
-        if (block != null) {
-          codec.decode(block, rows);
-          for (int row = 0; row < rows.size(); row++) {
-            paths.add(rows.column(0).getString(row));
-          }
-        }
-      }
+    Batch rows = chosen.readAll(setup, List.of(Type.VARCHAR));
+    for (int row = 0; row < rows.size(); row++) {
+      paths.add(rows.column(0).getString(row));
     }
     return paths;
   }

@@ -1,6 +1,5 @@
 package dev.mayfly.system.promises;
 
-import dev.mayfly.system.fixture.Remedies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.platform.admin.Injection;
@@ -10,6 +9,7 @@ import dev.mayfly.system.fixture.Audit;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Nightly;
+import dev.mayfly.system.fixture.Remedies;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.Totals;
