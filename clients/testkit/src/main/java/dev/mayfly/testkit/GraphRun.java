@@ -137,6 +137,8 @@ final class GraphRun {
         for (TableCommit.NewHead table : heads.tables()) {
           dead.remove(table.head().key());
           table.added().forEach(dead::remove);
+          table.cached().forEach(dead::remove);
+          table.releaseLists().forEach(dead::remove);
         }
       }
       sandbox.store().delete(List.copyOf(dead));

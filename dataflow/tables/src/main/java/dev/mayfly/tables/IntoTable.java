@@ -1,9 +1,9 @@
 package dev.mayfly.tables;
 
+import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.planner.Destination;
-import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.write.DataFileSink;
 import dev.mayfly.tables.write.TallySink;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.Optional;
  *
  * @param hasTallies whether some rows are no data, but name the files that the others replace
  */
-record IntoTable(DataFileSink.Spec files, boolean hasTallies, Commit commit)
+record IntoTable(DataFileSink.Spec files, boolean hasTallies, TableCommit commit)
     implements Destination {
   @Override
   public Sink.Spec sink() {

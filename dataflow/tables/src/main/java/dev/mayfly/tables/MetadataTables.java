@@ -6,11 +6,13 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.scan.Wanted;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +74,9 @@ final class MetadataTables {
 
   private Plan snapshots() {
     return values(
-        metadata.snapshots(),
+        History.whole(metadata, table.storage).snapshots().stream()
+            .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
+            .toList(),
         List.of(
             new Column<>(
                 "committed_at",

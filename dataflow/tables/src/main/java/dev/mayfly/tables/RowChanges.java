@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,39 +44,26 @@ final class RowChanges {
   RowChanges(Table table, List<Wanted> reads, List<DataFile> unread) {
     types = table.schema().types();
     someGoUnread = !unread.isEmpty();
-    Set<String> gone =
-        unread.stream()
-            .map(file -> MetadataFiles.keyOf(file.location()))
-            .collect(Collectors.toSet());
+    Set<String> gone = unread.stream().map(MetadataFiles::keyOfFile).collect(Collectors.toSet());
     List<InputFile> files =
         table.holding(reads).in(table.metadata.currentSnapshot(), FileEntries::inputOf).stream()
             .filter(file -> !gone.contains(file.key()))
             .toList();
-    Plan.Scan whole = table.scanWithRowIds();
+    candidates = only(files, table.scanWithRowIds(), table);
+  }
+
+  /** A scan of some of a table's files. A plan may have one such choice for each table. */
+  static Plan.Scan only(List<InputFile> files, Plan.Scan whole, Table table) {
     List<StoredField> fields = Objects.requireNonNull(whole.index()).fields();
     var identity = new SnapshotIndex.Identity(table.metadata.uuid(), null, fields, "to be changed");
-    candidates = whole.withIndex(new SnapshotIndex(identity, null, _ -> files));
+    return whole.withIndex(new SnapshotIndex(identity, null, _ -> files));
   }
 
   /** If a plan only filters the table for row ids, a file whose rows all pass need not be read. */
   static Commit.Removal wholeFilesOf(Plan rowIds) {
-    List<Expr> conditions = new ArrayList<>();
-    for (Plan step = rowIds; ; step = Plans.inputs(step).getFirst()) {
-      switch (step) {
-        case Plan.Filter filter -> conditions.add(filter.condition());
-        case Plan.Project project
-            when Exprs.inlinesCheaply(
-                /* exprs= */ conditions, /* definitions= */ project.exprs()) ->
-            conditions.replaceAll(each -> Exprs.inline(each, project.exprs()));
-        case Plan.Scan scan when scan.index() instanceof SnapshotIndex index -> {
-          conditions.replaceAll(each -> Plans.renumber(each, scan.columns()::get));
-          return new Commit.Deleted(new Wanted(index.fields(), Exprs.and(conditions)));
-        }
-        default -> {
-          return new Commit.Nothing();
-        }
-      }
-    }
+    return OverScan.of(rowIds, List.of())
+        .<Commit.Removal>map(filter -> new Commit.Deleted(filter.rows()))
+        .orElseGet(Commit.Nothing::new);
   }
 
   Plan deleting(Plan rowIds) {
@@ -90,11 +78,15 @@ final class RowChanges {
   }
 
   Plan merging(Plan given) {
-    Plan changes = Planner.computedOnce(given);
+    Optional<MergeSource> source = MergeSource.of(given);
+    Plan changes = Planner.computedOnce(source.map(MergeSource::changes).orElse(given));
     List<Expr> columns = Plans.identity(changes.schema().types());
     Plan newRows =
         asData(new Plan.Filter(changes, columns.get(2)), columns.subList(3, columns.size()));
-    return new Plan.UnionAll(List.of(survivors(changes), newRows, tallies(changes)));
+    List<Plan> parts = new ArrayList<>(List.of(survivors(changes), newRows, tallies(changes)));
+    List<Expr> ofNoRows = List.of(PATH, Exprs.literal(0L), Exprs.literal(0L));
+    source.ifPresent(found -> parts.add(project(found.keys(), nulls(types), ofNoRows)));
+    return new Plan.UnionAll(parts);
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
+import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.scan.FileChoice;
@@ -88,6 +89,11 @@ public final class Table implements Snapshots {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /** The same table, with a head that lists all its snapshots and not just the latest. */
+  public Table withHistory() {
+    return new Table(name, bucket, History.whole(metadata, storage), storage);
   }
 
   /** The table as it would be after a change. */
@@ -170,7 +176,7 @@ public final class Table implements Snapshots {
 
   @Override
   public Plan.Scan scanAsOf(Instant time) {
-    return scanVersion(Snapshots.idAt(time, metadata, name));
+    return scanVersion(Snapshots.idAt(time, History.whole(metadata, storage), name));
   }
 
   /** The catalog's version of the table whose commit made a snapshot. */
@@ -180,7 +186,8 @@ public final class Table implements Snapshots {
   }
 
   private Snapshot snapshot(long id) {
-    return Snapshots.withId(id, metadata, name);
+    return Snapshots.withId(
+        id, metadata.snapshot(id) == null ? History.whole(metadata, storage) : metadata, name);
   }
 
   private Plan.Scan scan(

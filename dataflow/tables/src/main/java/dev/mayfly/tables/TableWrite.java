@@ -137,7 +137,7 @@ public final class TableWrite {
     return reads;
   }
 
-  private Commit commit(List<Wanted> reads, Commit.Removal removal) {
+  Commit commit(List<Wanted> reads, Commit.Removal removal) {
     TableMetadata now = table.metadata;
     Snapshot snapshot = now.currentSnapshot();
     return new Commit(

@@ -14,7 +14,6 @@ import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -85,32 +84,9 @@ final class Alterations {
           making.apply(new TableChange.DropNotNull(existing(drop.column(), table)));
       case Alteration.SetProperties set ->
           Draft.storing(TableProperties.of(set.properties()).applyTo(table), write);
-      case Alteration.Execute execute -> rollBack(execute, entry, table);
+      case Alteration.Execute execute ->
+          new Procedures(binder, catalog, alter, execute).draft(entry, table);
     };
-  }
-
-  private static Draft rollBack(Alteration.Execute execute, CatalogEntry entry, Table table) {
-    Identifier procedure = execute.procedure();
-    if (!procedure.name().equals("rollback_to_snapshot")) {
-      throw procedure
-          .place()
-          .error(Code.NOT_SUPPORTED, "EXECUTE " + procedure.name() + " is not supported");
-    }
-    List<Statement.Property> arguments = execute.arguments();
-    boolean named =
-        arguments.size() == 1 && arguments.getFirst().name().name().equals("snapshot_id");
-    long snapshot;
-    try {
-      snapshot = Long.parseLong(named ? String.join(",", arguments.getFirst().values()) : "");
-    } catch (NumberFormatException e) {
-      throw procedure
-          .place()
-          .error(Code.TYPE_MISMATCH, procedure.name() + " takes the id of a snapshot");
-    }
-    long version = table.versionOf(snapshot);
-    return Draft.storing(
-        table.alter(new TableChange.RollBack(snapshot)),
-        head -> Write.alter(entry, head).rollingBackTo(version));
   }
 
   private static String existing(Identifier column, Table table) {

@@ -107,10 +107,11 @@ final class AlterReader {
               : definitions.properties("=", ">");
       tokens.expect(")");
     }
-    if (tokens.peek().is("WHERE")) {
+    if (tokens.peek().is("WHERE") && !procedure.name().equals("optimize")) {
       throw tokens.unsupported("EXECUTE " + procedure.name() + " with WHERE");
     }
-    return new Alteration.Execute(procedure, arguments);
+    return new Alteration.Execute(
+        procedure, arguments, new RowChangeReader(tokens, names).whereIfAny());
   }
 
   private List<Statement.Property> snapshot() {
@@ -132,7 +133,8 @@ final class AlterReader {
     tokens.expect(",");
     String table = tokens.string("a table's name");
     tokens.expect(",");
-    Alteration rollBack = new Alteration.Execute(new Identifier(ROLL_BACK, place), snapshot());
+    Alteration rollBack =
+        new Alteration.Execute(new Identifier(ROLL_BACK, place), snapshot(), null);
     tokens.expect(")");
     return new Statement.AlterTable(
         names.complete(Target.Kind.TABLE, List.of(schema, table), place), false, rollBack);

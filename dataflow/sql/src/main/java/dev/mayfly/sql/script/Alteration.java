@@ -2,6 +2,7 @@ package dev.mayfly.sql.script;
 
 import dev.mayfly.api.data.Type;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an ALTER TABLE does to its table. */
 public sealed interface Alteration {
@@ -24,5 +25,7 @@ public sealed interface Alteration {
   record SetProperties(List<Statement.Property> properties) implements Alteration {}
 
   /** EXECUTE. */
-  record Execute(Identifier procedure, List<Statement.Property> arguments) implements Alteration {}
+  record Execute(
+      Identifier procedure, List<Statement.Property> arguments, @Nullable QueryText where)
+      implements Alteration {}
 }

@@ -95,7 +95,7 @@ final class RowChangeReader {
         : table.name().table();
   }
 
-  private @Nullable QueryText whereIfAny() {
+  @Nullable QueryText whereIfAny() {
     return tokens.skip("WHERE") ? until("a condition", ",") : null;
   }
 

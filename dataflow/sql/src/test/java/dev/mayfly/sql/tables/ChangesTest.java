@@ -142,6 +142,17 @@ class ChangesTest {
   }
 
   @Test
+  void aMergeConflictsOnlyWithRowsInTheRangeOfItsSourcesKeys() throws IOException {
+    TaskGraph apart = upserting("(1, 2), (7, 2)");
+    TaskGraph meeting = upserting("(8, 2), (9, 2)");
+    lake.insert("t", "VALUES (9, 1), (20, 1)");
+    lake.insert("t", "VALUES (0, 1), (NULL, 1)");
+
+    assertThat(lake.commit("t", apart)).isEqualTo(2);
+    assertConflicts(meeting);
+  }
+
+  @Test
   void aRewriteBringsBackNoRowThatWasDeletedMeanwhile() throws IOException {
     for (String rival : List.of("id = 2", "part = 1")) {
       TaskGraph late = lake.deleting("t", "id = 1");

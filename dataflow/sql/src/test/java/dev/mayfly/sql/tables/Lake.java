@@ -1,5 +1,6 @@
 package dev.mayfly.sql.tables;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Row;
@@ -28,6 +29,7 @@ import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +48,10 @@ final class Lake {
   Tuning tuning = Tuning.AUTOMATIC;
   Costs costs = Costs.CLOUD;
   JobOutput lastJob;
+
+  /** The keys that commits have added and not released, but for heads. */
+  final Set<String> owned = new HashSet<>();
+
   private final Map<String, TableCommit.Base> tables = new HashMap<>();
 
   static Table define(String name, Schema columns, String... partitioning) {
@@ -131,9 +137,36 @@ final class Lake {
     JobTester.Committed run = tester.commit(job, List.of(tables.get(name)));
     lastJob = run.job();
     if (run.result() instanceof TableCommit.NewHeads heads) {
-      swap(name, heads.tables().getFirst().head());
+      seal(name, heads.tables().getFirst());
     }
     return run.result();
+  }
+
+  /**
+   * Deletes at once what the scheduler would: all metadata that no table has. Planned jobs pin
+   * data.
+   */
+  private void seal(String name, TableCommit.NewHead table) throws IOException {
+    swap(name, table.head());
+    for (String list : table.releaseLists()) {
+      for (String key : text(list).lines().skip(1).toList()) {
+        assertThat(owned.remove(key)).as("the table had " + key).isTrue();
+      }
+    }
+    owned.addAll(table.added());
+    store.delete(
+        keys().stream()
+            .filter(key -> key.matches("_mayfly/.*(avro|\\p{XDigit}{8}\\.json)"))
+            .filter(key -> !owned.contains(key))
+            .toList());
+  }
+
+  List<String> keys() throws IOException {
+    return store.list("").stream().map(each -> each.key()).toList();
+  }
+
+  String text(String key) throws IOException {
+    return new String(store.get(key), ISO_8859_1);
   }
 
   /** Returns the count of rows. */

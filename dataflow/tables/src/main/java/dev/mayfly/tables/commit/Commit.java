@@ -1,16 +1,14 @@
 package dev.mayfly.tables.commit;
 
-import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.scan.Wanted;
+import java.io.IOException;
 import java.io.Serializable;
-import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a statement decided about one table. Planning workers pass it on, so it names no class
- * of Iceberg's library.
+ * All that a statement decided about one table.
  *
  * @param table its name, for messages
  * @param created the metadata of a table that has no head yet, as JSON
@@ -23,11 +21,8 @@ public record Commit(
     @Nullable String created,
     List<Wanted> reads,
     Removal removal)
-    implements TableCommit {
-  /**
-   * In a snapshot's summary, the catalog's version of the table that it first was the current one
-   * of.
-   */
+    implements LibraryCommit {
+  /** In a snapshot's summary, the catalog's version of the table whose rows it has. */
   public static final String VERSION = "mayfly.version";
 
   /** The table as the statement saw it. */
@@ -50,14 +45,7 @@ public record Commit(
   public record Deleted(Wanted rows) implements Removal {}
 
   @Override
-  public Result commit(TaskContext context, List<Base> bases) throws Exception {
-    if (!LibraryLoader.isLoaded()) {
-      return LibraryLoader.run(this, context, bases);
-    }
-    try {
-      return new Committer(this, context, bases.getFirst()).run();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+  public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {
+    return new Committer(this, context, bases.getFirst()).run();
   }
 }

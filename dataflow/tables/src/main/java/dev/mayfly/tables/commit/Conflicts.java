@@ -1,23 +1,43 @@
 package dev.mayfly.tables.commit;
 
+import dev.mayfly.tables.metadata.History;
+import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.scan.FileChoice;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a statement may commit on a later head than it was planned on. It may if no
- * commit since has added or removed a file that it would have read or replaced. The library's own
- * checks are not used, since each must be asked for and each takes only one filter.
+ * The commits since a statement was planned. It may follow them if none has added or removed a file
+ * that it would have read or replaced. Compactions don't count, since they change no row. The
+ * library's own checks are not used, since each must be asked for and each takes only one filter.
  */
 final class Conflicts {
-  private Conflicts() {}
+  private static final int CONCURRENT_COMMITS = 8;
+
+  private record Step(@Nullable Snapshot parent, Snapshot commit) {
+    boolean compacts() {
+      return commit.operation().equals(DataOperations.REPLACE);
+    }
+  }
+
+  /** The oldest first. */
+  private final List<Step> steps;
+
+  private Conflicts(List<Step> steps) {
+    this.steps = steps;
+  }
 
   /** Why files that were written for the table as planned may not suit it now. */
   static Optional<String> ofDefinition(Commit.Planned planned, TableMetadata now) {
@@ -29,37 +49,64 @@ final class Conflicts {
     return same ? Optional.empty() : Optional.of("had its columns or partitioning changed");
   }
 
-  /** What has happened to these files since the planning, if anything. */
-  static Optional<String> ofRows(
-      Commit.Planned planned, TableMetadata now, List<FileChoice> touched) {
-    List<FileChoice> watched = touched.stream().filter(each -> !each.isEmpty()).toList();
+  /** Gives nothing if the planned snapshot has expired, or is no ancestor of the current one. */
+  static Optional<Conflicts> since(Commit.Planned planned, TableMetadata head, FileIO storage) {
+    return since(planned, head).or(() -> since(planned, History.whole(head, storage)));
+  }
+
+  private static Optional<Conflicts> since(Commit.Planned planned, TableMetadata now) {
+    List<Step> steps = new ArrayList<>();
     Snapshot commit = now.currentSnapshot();
-    while (!watched.isEmpty()
-        && !Objects.equals(planned.snapshot(), commit == null ? null : commit.snapshotId())) {
+    while (!Objects.equals(planned.snapshot(), commit == null ? null : commit.snapshotId())) {
       Snapshot parent =
           commit == null || commit.parentId() == null ? null : now.snapshot(commit.parentId());
       if (commit == null || (parent == null && commit.parentId() != null)) {
-        return Optional.of("was rolled back, or had its history expired");
+        return Optional.empty();
       }
-      for (FileChoice files : watched) {
-        List<ManifestFile> before = files.manifestsOf(parent);
-        List<ManifestFile> after = files.manifestsOf(commit);
-        if (!onlyIn(before, after, files).equals(onlyIn(after, before, files))) {
-          return Optional.of("had rows changed that the statement reads or replaces");
-        }
-      }
+      steps.add(new Step(parent, commit));
       commit = parent;
     }
-    return Optional.empty();
+    return Optional.of(new Conflicts(steps.reversed()));
   }
 
-  /** The chosen files of the manifests that the others lack. */
-  private static Set<String> onlyIn(
-      List<ManifestFile> manifests, List<ManifestFile> others, FileChoice files) {
-    Set<ManifestFile> shared = new HashSet<>(others);
-    return new HashSet<>(
-        files.in(
-            manifests.stream().filter(each -> !shared.contains(each)).toList(),
-            DataFile::location));
+  /** Whether rows have changed in any of these files. */
+  boolean touch(FileChoice files) {
+    return !files.isEmpty() && !changes(false, files).allMatch(Change::isEmpty);
+  }
+
+  /** Those of the chosen files that compactions have removed. */
+  Stream<DataFile> compactedAmong(FileChoice files) {
+    return files.isEmpty()
+        ? Stream.of()
+        : changes(true, files).flatMap(each -> each.removed().stream());
+  }
+
+  /**
+   * The least of the compactions' work that must be undone to bring back the files with these keys.
+   * Each part kept its rows, so their sum does too.
+   */
+  Change compactionsOf(Set<String> keys, FileChoice all) {
+    Set<String> needed = new HashSet<>(keys);
+    List<Change> parts = new ArrayList<>();
+    changes(true, all)
+        .flatMap(compaction -> compaction.byPartition(all.table()).stream())
+        .forEachOrdered(
+            part -> {
+              if (part.removed().stream()
+                  .map(MetadataFiles::keyOfFile)
+                  .anyMatch(needed::contains)) {
+                parts.add(part);
+                part.added().forEach(file -> needed.add(MetadataFiles.keyOfFile(file)));
+              }
+            });
+    return Change.sum(parts);
+  }
+
+  private Stream<Change> changes(boolean compactions, FileChoice files) {
+    return steps.stream()
+        .filter(step -> step.compacts() == compactions)
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_COMMITS, step -> Change.between(step.parent(), step.commit(), files)));
   }
 }

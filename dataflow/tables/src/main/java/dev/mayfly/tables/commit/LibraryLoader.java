@@ -35,8 +35,8 @@ final class LibraryLoader extends URLClassLoader {
   }
 
   /** Runs a copy of a commit that is made of classes that can. */
-  static TableCommit.Result run(Commit commit, TaskContext context, List<TableCommit.Base> bases)
-      throws Exception {
+  static TableCommit.Result run(
+      TableCommit commit, TaskContext context, List<TableCommit.Base> bases) throws Exception {
     TableCommit copy = copy(commit);
     Thread thread = Thread.currentThread();
     ClassLoader before = thread.getContextClassLoader();
@@ -49,7 +49,7 @@ final class LibraryLoader extends URLClassLoader {
     }
   }
 
-  private static synchronized TableCommit copy(Commit commit) throws Exception {
+  private static synchronized TableCommit copy(TableCommit commit) throws Exception {
     if (opened == null) {
       opened = new LibraryLoader(jarsBesideThisOne());
     }

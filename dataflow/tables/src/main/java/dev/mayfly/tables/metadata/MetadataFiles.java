@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -29,12 +30,13 @@ import org.apache.iceberg.io.PositionOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Storage as Iceberg's library sees it. A manifest or a list of them has its size and checksum in
- * its name, so a table's head vouches for all its metadata. Thread-safe.
+ * Storage as Iceberg's library sees it. A manifest, a list of them or an archive has its size and
+ * checksum in its name, so a table's head vouches for all its metadata. Thread-safe.
  */
 public final class MetadataFiles implements FileIO {
   private static final long serialVersionUID = 1;
-  private static final Pattern NAME = Pattern.compile(".*\\.(\\d{1,10})\\.(\\p{XDigit}{8})\\.avro");
+  private static final Pattern NAME =
+      Pattern.compile(".*\\.(\\d{1,10})\\.(\\p{XDigit}{8})\\.(avro|json)");
 
   /**
    * When a head was made, or an earlier one that it lists. A user's text can't match, since its
@@ -78,6 +80,10 @@ public final class MetadataFiles implements FileIO {
    */
   public static String keyOf(String location) {
     return location.substring(location.indexOf('/', "s3://".length()) + 1);
+  }
+
+  public static String keyOfFile(DataFile entry) {
+    return keyOf(entry.location());
   }
 
   public TableMetadata readHead(StoredObject head, String ownBucket) {
@@ -219,7 +225,10 @@ public final class MetadataFiles implements FileIO {
       byte[] bytes = buffer.toByteArray();
       ObjectWriter object =
           writer.createSegment(
-              bytes.length + "." + HexFormat.of().toHexDigits(checksumOf(bytes)) + ".avro");
+              bytes.length
+                  + "."
+                  + HexFormat.of().toHexDigits(checksumOf(bytes))
+                  + location.substring(location.lastIndexOf('.')));
       object.write(bytes);
       location = MetadataFiles.location(bucket, object.finish(0).key());
       written.put(location, bytes);

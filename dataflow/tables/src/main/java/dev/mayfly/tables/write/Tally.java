@@ -26,6 +26,13 @@ public record Tally(String path, long rows) {
    */
   public static final List<Type> COLUMNS = List.of(Type.VARCHAR, Type.BIGINT, Type.BIGINT);
 
+  /** What starts a path that is no file's, but tells which rows the statement could match. */
+  public static final String CONDITION = "?";
+
+  public boolean namesFile() {
+    return !path.isEmpty() && !path.startsWith(CONDITION);
+  }
+
   void write(DataOutput out) throws IOException {
     out.writeUTF(path);
     out.writeLong(rows);

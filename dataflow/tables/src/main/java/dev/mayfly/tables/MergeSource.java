@@ -1,0 +1,117 @@
+package dev.mayfly.tables;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.StoredField;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.tables.commit.SourceKeys;
+import dev.mayfly.tables.scan.SnapshotIndex;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds the join of a MERGE, and adds what measures its source's keys.
+ *
+ * @param changes the same rows as before, from a source that is computed once
+ * @param keys at most one row, from {@link SourceKeys}
+ */
+record MergeSource(Plan changes, Plan keys) {
+  private static final Set<Type.Kind> ORDERED =
+      EnumSet.of(
+          Type.Kind.INTEGER,
+          Type.Kind.BIGINT,
+          Type.Kind.DECIMAL,
+          Type.Kind.DATE,
+          Type.Kind.TIMESTAMP,
+          Type.Kind.VARCHAR);
+
+  /** Gives nothing unless all the table's rows reach the result through one join with such keys. */
+  static Optional<MergeSource> of(Plan changes) {
+    return switch (changes) {
+      case Plan.Project _, Plan.Filter _ ->
+          of(Plans.inputs(changes).getFirst())
+              .map(
+                  below ->
+                      new MergeSource(Plans.mapInputs(changes, _ -> below.changes), below.keys));
+      case Plan.Join join
+          when Plans.steps(join.left()).stream().noneMatch(MergeSource::hasRowIds) ->
+          ofJoin(join);
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<MergeSource> ofJoin(Plan.Join join) {
+    List<Plan.JoinKey> keys =
+        equalities(join)
+            .filter(key -> ORDERED.contains(key.left().type().kind()))
+            .filter(key -> Plans.cannotFail(key.left()))
+            .toList();
+    OverScan target =
+        OverScan.of(join.right(), keys.stream().map(Plan.JoinKey::right).toList()).orElse(null);
+    if (keys.isEmpty() || target == null || !hasRowIds(target.scan())) {
+      return Optional.empty();
+    }
+    Plan source = Planner.computedOnce(filteredSource(join));
+    List<Aggregation> bounds = new ArrayList<>();
+    for (Plan.JoinKey key : keys) {
+      bounds.add(Aggregation.of(Aggregation.Function.MIN, key.left()));
+      bounds.add(Aggregation.of(Aggregation.Function.MAX, key.left()));
+    }
+    return Optional.of(
+        new MergeSource(
+            new Plan.Join(
+                source, join.right(), join.kind(), join.keys(), join.condition(), join.strategy()),
+            new Plan.FlatMap(
+                new Plan.Aggregate(
+                    source, List.of(), bounds, Collections.nCopies(bounds.size(), "bound")),
+                new SourceKeys(target.values()),
+                Schema.of(new Schema.Column("condition", Type.VARCHAR)))));
+  }
+
+  private static Stream<Plan.JoinKey> equalities(Plan.Join join) {
+    int width = join.left().schema().size();
+    return Exprs.conjuncts(join.condition()).stream()
+        .flatMap(
+            each ->
+                each instanceof Expr.Compare(var kind, Expr one, Expr other)
+                        && kind == Expr.Comparison.EQUAL
+                    ? Stream.concat(key(one, other, width), key(other, one, width))
+                    : Stream.of());
+  }
+
+  private static Stream<Plan.JoinKey> key(Expr ofSource, Expr ofTable, int width) {
+    return Exprs.columns(List.of(ofSource)).length() <= width
+            && Exprs.columns(List.of(ofTable)).nextSetBit(0) >= width
+            && ofSource.type().equals(ofTable.type())
+        ? Stream.of(new Plan.JoinKey(ofSource, Plans.renumber(ofTable, at -> at - width), false))
+        : Stream.of();
+  }
+
+  /** No filter moves into rows that are shared, so those of ON go there first. */
+  private static Plan filteredSource(Plan.Join join) {
+    List<Expr> own =
+        Exprs.conjuncts(join.condition()).stream()
+            .filter(each -> Exprs.columns(List.of(each)).length() <= join.left().schema().size())
+            .filter(Plans::cannotFail)
+            .toList();
+    return join.kind() == Plan.JoinKind.INNER && !own.isEmpty()
+        ? new Plan.Filter(join.left(), Exprs.and(own))
+        : join.left();
+  }
+
+  private static boolean hasRowIds(Plan step) {
+    return step instanceof Plan.Scan scan
+        && scan.index() instanceof SnapshotIndex index
+        && index.fields().contains(StoredField.PATH);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.mayfly.tables.commit;
+
+import dev.mayfly.api.task.TaskContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The commit stage of {@code optimize}.
+ *
+ * @param compacted the keys of the files whose rows the job has written again
+ * @param keepsPartitions whether all of those have the table's present partitioning
+ */
+public record CompactionCommit(Commit commit, Set<String> compacted, boolean keepsPartitions)
+    implements LibraryCommit {
+  @Override
+  public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {
+    return Compactor.commit(this, context, bases.getFirst());
+  }
+}

@@ -1,0 +1,155 @@
+package dev.mayfly.tables.commit;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Segment;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.FileEntries;
+import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.scan.FileChoice;
+import dev.mayfly.tables.scan.Filters;
+import dev.mayfly.tables.scan.Wanted;
+import dev.mayfly.tables.write.Tally;
+import dev.mayfly.tables.write.WrittenFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+
+/** One table in one run of a commit stage, on its way from its base to its next head. */
+final class NextHead {
+  private static final int CONCURRENT_READS = 16;
+
+  private final Commit commit;
+  private final TaskContext context;
+  private final long baseVersion;
+  private final MetadataFiles storage;
+  private final Draft draft;
+
+  /** What a stage of writers has made. */
+  record Written(List<DataFile> files, List<Tally> tallies) {}
+
+  NextHead(Commit commit, TaskContext context, TableCommit.Base base) {
+    if (commit.created() != null && base.version() != 0) {
+      throw new BadInputException(
+          "A change of " + commit.table() + " must be committed before rows are written to it.");
+    }
+    this.commit = commit;
+    this.context = context;
+    baseVersion = base.version();
+    storage = MetadataFiles.writtenBy(context, commit.bucket());
+    draft =
+        new Draft(
+            commit.created() != null
+                ? TableMetadataParser.fromJson(commit.created())
+                : storage.readHead(Objects.requireNonNull(base.head()), commit.bucket()),
+            storage);
+  }
+
+  /** The table as it is so far. */
+  TableMetadata table() {
+    return draft.current();
+  }
+
+  MetadataFiles storage() {
+    return storage;
+  }
+
+  FileChoice holding(List<Wanted> rows) {
+    return new FileChoice(table(), storage, Filters.anyOf(rows, table()));
+  }
+
+  /** Those files that have one of these keys, among the ones that may hold some rows. */
+  List<DataFile> find(Set<String> keys, List<Wanted> rows) {
+    return holding(keys.isEmpty() ? List.of() : rows)
+        .in(
+            table().currentSnapshot(),
+            file ->
+                Optional.of(file)
+                    .filter(_ -> keys.contains(MetadataFiles.keyOfFile(file)))
+                    .map(DataFile::copyWithoutStats))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** Call only if the table's definition is still as planned. */
+  Written read(int input) throws IOException {
+    Written written = new Written(new ArrayList<>(), new ArrayList<>());
+    for (Segment segment : context.input(input)) {
+      StoredObject object = segment.object();
+      if (object.key().endsWith("." + Tally.EXTENSION)) {
+        written.tallies().addAll(Tally.readAll(context, object));
+      } else {
+        WrittenFile note = WrittenFile.decode(context.note(segment));
+        written.files().add(FileEntries.entryOf(object, note, table().spec(), commit.bucket()));
+      }
+    }
+    return written;
+  }
+
+  /** Adds a snapshot with other rows. */
+  void change(Change files) {
+    if (files.removed().isEmpty()) {
+      AppendFiles append = draft.table().newAppend();
+      files.added().forEach(append::appendFile);
+      apply(append, baseVersion + 1);
+    } else {
+      OverwriteFiles overwrite = draft.table().newOverwrite();
+      files.added().forEach(overwrite::addFile);
+      files.removed().forEach(overwrite::deleteFile);
+      apply(overwrite, baseVersion + 1);
+    }
+  }
+
+  /** Adds a snapshot with the base's rows in other files. */
+  void replace(Change files) {
+    if (rowsOf(files.removed()) != rowsOf(files.added())) {
+      throw new IllegalStateException("a compaction would change the rows of " + commit.table());
+    }
+    RewriteFiles rewrite =
+        draft.table().newRewrite().validateFromSnapshot(table().currentSnapshot().snapshotId());
+    files.added().forEach(rewrite::addFile);
+    files.removed().forEach(rewrite::deleteFile);
+    apply(rewrite, baseVersion);
+  }
+
+  private static void apply(SnapshotUpdate<?> update, long version) {
+    update.set(Commit.VERSION, Long.toString(version));
+    // The library's own pool has a thread for each core, and these only wait for storage.
+    try (ExecutorService readers =
+        Executors.newFixedThreadPool(CONCURRENT_READS, Thread.ofVirtual().factory())) {
+      update.scanManifestsWith(readers);
+      update.commit();
+    }
+  }
+
+  /** The locations of all that the table gains with these new files. */
+  List<String> gains(List<DataFile> files) {
+    return Stream.concat(
+            files.stream().map(DataFile::location), Heads.newMetadata(table(), storage).stream())
+        .toList();
+  }
+
+  TableCommit.Conflict conflict(String what) {
+    return new TableCommit.Conflict("while the statement ran, " + commit.table() + " " + what);
+  }
+
+  static long rowsOf(List<DataFile> files) {
+    return files.stream().mapToLong(DataFile::recordCount).sum();
+  }
+}

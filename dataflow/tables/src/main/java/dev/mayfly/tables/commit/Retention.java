@@ -1,0 +1,12 @@
+package dev.mayfly.tables.commit;
+
+import java.io.Serializable;
+import java.time.Duration;
+
+/**
+ * The snapshots that an expiry keeps.
+ *
+ * @param age all that are younger than this
+ * @param last and this many of the current one and its ancestors, which is at least one
+ */
+public record Retention(Duration age, int last) implements Serializable {}
