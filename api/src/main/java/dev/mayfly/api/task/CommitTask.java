@@ -15,6 +15,8 @@ public final class CommitTask implements ResumableTask {
   private transient @Nullable List<TableCommit.Base> bases;
   private transient TableCommit.@Nullable Result result;
 
+  private transient boolean offers;
+
   CommitTask(TableCommit code) {
     this.code = code;
   }
@@ -22,6 +24,11 @@ public final class CommitTask implements ResumableTask {
   /** Call before the step. */
   public void baseOn(List<TableCommit.Base> current) {
     bases = List.copyOf(current);
+  }
+
+  /** Call before the step, if it is only to make an offer. */
+  public void onlyOffer() {
+    offers = true;
   }
 
   /** Call after the step. */
@@ -36,7 +43,8 @@ public final class CommitTask implements ResumableTask {
 
   @Override
   public boolean step() throws Exception {
-    result = code.commit(Objects.requireNonNull(context), Objects.requireNonNull(bases));
+    TaskContext attempt = Objects.requireNonNull(context);
+    result = offers ? code.offer(attempt) : code.commit(attempt, Objects.requireNonNull(bases));
     return false;
   }
 

@@ -1,6 +1,7 @@
 package dev.mayfly.api.task;
 
 import java.io.Serializable;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,15 @@ public interface TableCommit extends Serializable {
    */
   Result commit(TaskContext context, List<Base> bases) throws Exception;
 
+  /**
+   * Runs in the place of {@link #commit} while another job has the turn, if the transaction only
+   * inserts into one table that it does not read. That job may then commit the offer with its own
+   * rows. If there is no offer, or nobody takes it, {@code commit} runs later.
+   */
+  default Offer offer(TaskContext context) throws Exception {
+    return Offer.NONE;
+  }
+
   /** The stage that runs this. It must be the job's last, and may be planned while the job runs. */
   default TaskGraph.Stage asStage(List<Integer> inputs) {
     return new TaskGraph.Stage(
@@ -29,8 +39,13 @@ public interface TableCommit extends Serializable {
    *
    * @param version zero for a table that the job creates
    * @param head for such a table, what the client uploaded, if anything
+   * @param offers the contents of other jobs' offers for it
    */
-  record Base(String id, long version, @Nullable StoredObject head) {}
+  record Base(String id, long version, @Nullable StoredObject head, List<ByteBuffer> offers) {
+    public Base(String id, long version, @Nullable StoredObject head) {
+      this(id, version, head, List.of());
+    }
+  }
 
   /** What came of one run. */
   sealed interface Result {}
@@ -40,8 +55,26 @@ public interface TableCommit extends Serializable {
    *
    * @param tables for each base, in order
    * @param rows the count that the statement reports
+   * @param offersTaken the places, among the only base's offers, of those whose rows the head holds
    */
-  record NewHeads(List<NewHead> tables, long rows) implements Result {}
+  record NewHeads(List<NewHead> tables, long rows, List<Integer> offersTaken) implements Result {
+    public NewHeads(List<NewHead> tables, long rows) {
+      this(tables, rows, List.of());
+    }
+  }
+
+  /**
+   * Rows that another job's commit stage may add to the table.
+   *
+   * @param content what that stage is told
+   * @param added the keys of this job's segments that the table then needs
+   */
+  record Offer(ByteBuffer content, List<String> added, long rows) implements Result {
+    /** One with longer content counts as none. */
+    public static final int MOST_BYTES = 64 << 10;
+
+    public static final Offer NONE = new Offer(ByteBuffer.allocate(0), List.of(), 0);
+  }
 
   /** A commit since the planning has touched what the statement read or replaces. */
   record Conflict(String reason) implements Result {}

@@ -37,7 +37,18 @@ public final class Layout {
   /** How the names of segment lists begin, in a job's folder. */
   public static final String LISTS = "lists/";
 
+  /**
+   * How the id of a job that changes the catalog begins. Other ids are hexadecimal, so a table's
+   * file and an output's can be told apart by their keys, and neither is deleted for the other.
+   */
+  public static final String CATALOG_JOB = "t_";
+
   private Layout() {}
+
+  /** Whether a key is in the folder of a job that changes the catalog. */
+  public static boolean isOfCatalogJob(String key) {
+    return key.startsWith(ROOT + "jobs/" + CATALOG_JOB) && !key.contains("..");
+  }
 
   /** The key of the empty object by which one acceptance of a loss knows its disk. */
   public static String witnessKey(long nonce) {

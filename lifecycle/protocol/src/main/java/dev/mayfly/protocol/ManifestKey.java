@@ -21,8 +21,10 @@ import java.util.stream.IntStream;
 public record ManifestKey(String path, long version, String job) {
   public static final long MAX_VERSION = 9_999_999_999L;
   private static final String REMOVED = "removed-";
+
+  /** A job that changes the catalog writes no manifest, and one in its name could prune a table. */
   private static final Pattern AFTER_PREFIX =
-      Pattern.compile("(?!0{10})(\\d{10})-([\\w-]+)\\.json");
+      Pattern.compile("(?!0{10})(\\d{10})-(?!" + Layout.CATALOG_JOB + ")([\\w-]+)\\.json");
 
   public ManifestKey {
     if (version < 1 || version > MAX_VERSION) {

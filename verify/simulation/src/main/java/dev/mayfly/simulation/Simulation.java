@@ -112,6 +112,10 @@ public final class Simulation {
         () -> oracle.unswept().isEmpty(),
         () -> "jobs were never swept: " + oracle.unswept());
     await(
+        Invariant.ONLY_OUTPUT_REMAINS,
+        () -> oracle.tables().releases().remaining().isEmpty(),
+        () -> "released objects stay: " + oracle.tables().releases().remaining());
+    await(
         Invariant.IDLE_CLUSTER_IS_SILENT,
         () ->
             platform.isEmpty()
@@ -127,7 +131,9 @@ public final class Simulation {
     byte[] last = cluster.anyState();
     Supplier<Rewind.Backup> now = () -> new Rewind.Backup(last, bucket.copy());
     if (tables) {
-      TableLosses.run(around, old, now.get());
+      for (int losses = 0; losses < 3; losses++) {
+        TableLosses.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());
+      }
       return;
     }
     Rewind.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());
@@ -142,7 +148,7 @@ public final class Simulation {
   /** They come in bursts, so that they race. */
   private void startStatements() {
     int atMs = 0;
-    for (int number = world.between(8, 24); number > 0; number--) {
+    for (int number = world.between(8, 40); number > 0; number--) {
       Statement statement = new Statement(world, cluster, bucket, oracle, number);
       statements.add(statement);
       atMs +=

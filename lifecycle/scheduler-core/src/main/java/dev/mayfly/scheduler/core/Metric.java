@@ -13,6 +13,7 @@ public enum Metric {
   COST_DOLLARS("analyst", false, "What jobs have cost, as their statuses show it"),
   REFUSED_REQUESTS("reason", false, "Reservations, submits and cancels that were refused"),
   LOSSES("step", false, "Losses of history in the log or the bucket, found and accepted"),
+  TABLE_DELETIONS("result", false, "Deletions of what a table has released: done or put_off"),
   WORKER_STORAGE_REQUESTS("kind", false, "Storage reads and writes that workers reported"),
   QUEUE_WAIT("start", true, "How long a runnable task waited for its grant"),
   STORE_WAIT("kind", true, "How long an attempt waited for its turn to make large writes");

@@ -5,6 +5,8 @@ import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.idOf;
 import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
+import static dev.mayfly.scheduler.core.TableRig.ROOT;
+import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.CatalogRecord;
@@ -17,18 +19,19 @@ import dev.mayfly.proto.Right;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.TransactionSpec;
-import dev.mayfly.proto.UploadSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
@@ -41,19 +44,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CommitsTest {
   private static final NameSpec SCHEMA = Entries.schemaNamed("s");
   private static final NameSpec TABLE = SCHEMA.toBuilder().setName("t").build();
-  private static final UploadSpec HEAD = UploadSpec.newBuilder().setName("upload/head").build();
 
   private final Rig rig = new Rig(4);
   private final String first =
       commit(
           TransactionSpec.newBuilder()
               .addWrites(WriteSpec.newBuilder().setName(SCHEMA).setKind(WriteSpec.Kind.SCHEMA))
-              .addWrites(create("t")));
+              .addWrites(creation("t")));
 
   @Test
   void definitionsChangeWithoutAWorkerAndAllOrNone() {
     String clash =
-        commit(TransactionSpec.newBuilder().addWrites(create("u")).addWrites(create("t")));
+        commit(TransactionSpec.newBuilder().addWrites(creation("u")).addWrites(creation("t")));
 
     assertThat(rig.status(first).commit().outcome()).isEqualTo(CommitStatus.Outcome.COMMITTED);
     assertThat(rig.status(clash).commit().outcome()).isEqualTo(CommitStatus.Outcome.CONFLICT);
@@ -137,7 +139,7 @@ class CommitsTest {
     String view =
         commit(
                 TransactionSpec.newBuilder()
-                    .addWrites(create("v").setKind(WriteSpec.Kind.VIEW).addViewReads(TABLE)))
+                    .addWrites(creation("v").setKind(WriteSpec.Kind.VIEW).addViewReads(TABLE)))
             + "-0";
     NameSpec name = SCHEMA.toBuilder().setName("v").build();
     commit(TransactionSpec.newBuilder().addWrites(onTable(Action.GRANT).setName(name).setId(view)));
@@ -216,15 +218,45 @@ class CommitsTest {
 
   @Test
   void aFullCatalogRefusesToGrowUntilAnEntryIsDropped() {
-    IntStream.range(2, 50_000)
-        .mapToObj(number -> create("t" + number).build())
-        .gather(Gatherers.windowFixed(1000))
-        .forEach(writes -> commit(TransactionSpec.newBuilder().addAllWrites(writes)));
-
-    assertThat(rig.status(commit(keyed("u"))).failure().message()).contains("the catalog is full");
+    fillUpTo(50_000, ROOT);
+    assertThat(rig.status(commit(ROOT, keyed("u"))).failure().message())
+        .contains("the catalog is full");
     commit(TransactionSpec.newBuilder().addWrites(onTable(Action.DROP)));
-    assertThat(rig.status(commit(keyed("u"))).commit().outcome())
+    assertThat(rig.status(commit(ROOT, keyed("u"))).commit().outcome())
         .isEqualTo(CommitStatus.Outcome.COMMITTED);
+  }
+
+  @Test
+  void oneUserCannotFillTheCatalog() {
+    fillUpTo(25_000, ANA);
+    commit(TransactionSpec.newBuilder().addWrites(onTable(Action.SET_OWNER)));
+    assertThat(rig.status(commit(keyed("u"))).failure().message())
+        .contains("ana has used up their share");
+    WriteSpec.Builder schema =
+        WriteSpec.newBuilder().setName(Entries.schemaNamed("b")).setKind(WriteSpec.Kind.SCHEMA);
+    assertThat(rig.status(commit(BO, TransactionSpec.newBuilder().addWrites(schema))).state())
+        .isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void norCanTheyWithAFewLargeViews() {
+    List<NameSpec> reads = Collections.nCopies(4000, TableRig.name("n".repeat(250)));
+    List<JobStatus> views =
+        IntStream.range(0, 9)
+            .mapToObj(
+                number ->
+                    creation("v" + number).setKind(WriteSpec.Kind.VIEW).addAllViewReads(reads))
+            .map(view -> rig.status(commit(TransactionSpec.newBuilder().addWrites(view))))
+            .toList();
+    assertThat(served()).hasSize(9);
+    assertThat(views.getLast().failure().message()).contains("their share", "16 MiB");
+  }
+
+  private void fillUpTo(int entries, Event.Caller caller) {
+    IntStream.range(2, entries)
+        .mapToObj(number -> creation("t" + number).build())
+        .gather(Gatherers.windowFixed(1000))
+        .forEach(writes -> commit(caller, TransactionSpec.newBuilder().addAllWrites(writes)));
   }
 
   @Test
@@ -249,7 +281,7 @@ class CommitsTest {
     TransactionSpec.Builder transaction =
         TransactionSpec.newBuilder()
             .addReads(ReadSpec.newBuilder().setId(tableRead))
-            .addWrites(create(table).clearHead().setStaged(true));
+            .addWrites(creation(table).clearHead().setStaged(true));
     rig.plan(ANA, job, JobSpec.newBuilder().setTransaction(transaction), stage(1).setCommits(true));
     ScriptedWorker worker = rig.workers.getFirst();
     Commit.Builder result = worker.prepare(Commit.Kind.FINISHED, worker.grant.getEnd());
@@ -273,9 +305,15 @@ class CommitsTest {
   }
 
   private String commit(TransactionSpec.Builder transaction) {
-    String job = idOf(rig.reserve(ANA, ""));
-    rig.objects.add(Layout.jobFolder(job) + HEAD.getName());
-    return idOf(rig.plan(ANA, job, JobSpec.newBuilder().setTransaction(transaction), stage(0)));
+    return commit(ANA, transaction);
+  }
+
+  private String commit(Event.Caller caller, TransactionSpec.Builder transaction) {
+    String job = idOf(rig.reserve(caller, ""));
+    transaction
+        .getWritesList()
+        .forEach(write -> rig.objects.add(Layout.jobFolder(job) + write.getHead().getName()));
+    return idOf(rig.plan(caller, job, JobSpec.newBuilder().setTransaction(transaction), stage(0)));
   }
 
   private WriteSpec.Builder onTable(Action action) {
@@ -291,11 +329,7 @@ class CommitsTest {
     return TransactionSpec.newBuilder()
         .setKey("key")
         .setStatementHash("hash")
-        .addWrites(create(table));
-  }
-
-  private static WriteSpec.Builder create(String table) {
-    return WriteSpec.newBuilder().setName(SCHEMA.toBuilder().setName(table)).setHead(HEAD);
+        .addWrites(creation(table));
   }
 
   private List<String> served() {

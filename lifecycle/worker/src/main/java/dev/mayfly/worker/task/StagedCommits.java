@@ -1,10 +1,14 @@
 package dev.mayfly.worker.task;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.CommitTask;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Offer;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
+import dev.mayfly.proto.TableBase;
 import dev.mayfly.protocol.Limits;
 import java.util.List;
 
@@ -12,14 +16,24 @@ import java.util.List;
 final class StagedCommits {
   private StagedCommits() {}
 
-  static List<TableCommit.Base> basesOf(Grant grant) {
+  static void prepare(CommitTask task, Grant grant) {
+    task.baseOn(basesOf(grant));
+    if (grant.getBasesList().stream().anyMatch(TableBase::getOfferOnly)) {
+      task.onlyOffer();
+    }
+  }
+
+  private static List<TableCommit.Base> basesOf(Grant grant) {
     return grant.getBasesList().stream()
         .map(
             base ->
                 new TableCommit.Base(
                     base.getId(),
                     base.getVersion(),
-                    base.hasHead() ? ObjectRefs.toObject(base.getHead()) : null))
+                    base.hasHead() ? ObjectRefs.toObject(base.getHead()) : null,
+                    base.getRidersList().stream()
+                        .map(rider -> rider.getOffer().asReadOnlyByteBuffer())
+                        .toList()))
         .toList();
   }
 
@@ -36,7 +50,14 @@ final class StagedCommits {
               reason.isEmpty()
                   ? "another commit came first"
                   : reason.substring(0, Math.min(reason.length(), Limits.FAILURE_TEXT)));
-      case TableCommit.NewHeads(var heads, long rows) -> {
+      case TableCommit.Offer(var content, var added, long rows) -> {
+        Offer.Builder offer = Offer.newBuilder();
+        if (content.remaining() <= TableCommit.Offer.MOST_BYTES) {
+          offer.setContent(ByteString.copyFrom(content.duplicate())).addAllAdded(added);
+        }
+        return staged.setOffer(offer).setRows(rows).build();
+      }
+      case TableCommit.NewHeads(var heads, long rows, var taken) -> {
         if (heads.size() != tables.size()) {
           throw new BadInputException(
               "the commit stage made %d heads for %d tables"
@@ -51,6 +72,8 @@ final class StagedCommits {
               .addAllCached(head.cached())
               .addAllReleaseLists(head.releaseLists());
         }
+        taken.forEach(
+            place -> staged.addRiders(grant.getBases(0).getRiders(place).toBuilder().clearOffer()));
         staged.setRows(rows);
       }
     }

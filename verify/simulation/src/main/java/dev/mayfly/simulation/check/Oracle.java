@@ -160,7 +160,10 @@ public final class Oracle {
         maxTasks = record.getSubmit().getMaxTasks();
         accounts.job(record.getSubmit().getJob()).servedAtStart = tables().served();
       }
-      case GRANT -> attempts.granted(record.getGrant(), token, term);
+      case GRANT -> {
+        attempts.granted(record.getGrant(), token, term);
+        tables().releases().granted(accounts.job(record.getGrant().getJob()), tables().served());
+      }
       case COMMIT -> {
         attempts.committed(record.getCommit(), term);
         merges.committed(record.getCommit().getCommit().getLease());

@@ -116,7 +116,7 @@ public final class OutputChecks implements Bucket.Watcher {
 
   @Override
   public void putting(String key, ByteString bytes) {
-    if (key.startsWith(MarkerKey.PREFIX)) {
+    if (key.startsWith(MarkerKey.PREFIX) || key.startsWith(CatalogObjects.SUMMARIES)) {
       return;
     }
     if (key.startsWith(KeyMarks.PREFIX)) {
@@ -204,9 +204,14 @@ public final class OutputChecks implements Bucket.Watcher {
       world.reach(Branch.MARKER_DELETED);
       return;
     }
+    if (key.startsWith(CatalogObjects.SUMMARIES)) {
+      world.reach(Branch.SUMMARY_DELETED);
+      return;
+    }
     JobAccount job = accounts.ownerOf(key).orElse(null);
     Invariant.NOTHING_NEEDED_IS_DELETED.require(
-        job != null && isDead(job, key), () -> key + " was deleted");
+        job != null && (isDead(job, key) || tables.releases().mayDelete(key, tables.served())),
+        () -> key + " was deleted");
     world.reachIf(job != null && job.state == JobState.RUNNING, Branch.SWEPT_WHILE_RUNNING);
   }
 

@@ -1,10 +1,15 @@
 package dev.mayfly.simulation.check;
 
 import dev.mayfly.proto.CatalogStep;
+import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.Rejection;
+import dev.mayfly.proto.Rider;
+import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
@@ -12,6 +17,7 @@ import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
@@ -36,6 +42,7 @@ public final class TableChecks {
   /** After no commit, one commit and so on. */
   private final List<TableModel> history = new ArrayList<>(List.of(TableModel.EMPTY));
 
+  private final ReleaseChecks releases;
   private int served;
 
   TableChecks(World world, Accounts accounts, OutputChecks output, Bucket bucket) {
@@ -43,6 +50,11 @@ public final class TableChecks {
     this.accounts = accounts;
     this.output = output;
     this.bucket = bucket;
+    releases = new ReleaseChecks(world, accounts, bucket);
+  }
+
+  public ReleaseChecks releases() {
+    return releases;
   }
 
   /** The catalog after each number of commits. */
@@ -56,35 +68,70 @@ public final class TableChecks {
 
   void accepted(LogRecord record, State state) {
     CatalogStep step = record.getCatalog();
+    if (step.hasClose() || step.hasDeleted()) {
+      return;
+    }
     JobAccount job = accounts.job(step.getJob());
     if (step.hasSeal()) {
       sealed(job, state);
       return;
     }
+    if (step.hasStageAgain()) {
+      stagedAgain(job);
+      return;
+    }
     if (step.hasPublish()) {
       served++;
-      String key = keyOf(job).key();
+
       Invariant.ALL_OR_NOTHING.require(
           history.get(served).job().equals(job.id)
               && hasCopy(served)
               && history.get(served).matches(state.catalog().served(), bucket),
           () -> "the commit of job " + job.id + " was served out of order, or without its copy");
-      Invariant.A_KEY_COMMITS_ONCE.require(
-          key.isEmpty() || bucket.get(CatalogObjects.markKey(key, 0)).isPresent(),
-          () -> key + " has no mark");
+      for (String id : history.get(served).jobs()) {
+        String key = keyOf(accounts.job(id)).key();
+        Invariant.A_KEY_COMMITS_ONCE.require(
+            key.isEmpty() || bucket.get(CatalogObjects.markKey(key, 0)).isPresent(),
+            () -> key + " has no mark");
+        accounts.job(id).end(JobState.SUCCEEDED, record);
+      }
     } else {
-      requireRepeat(keyOf(job), step.getRepeat().getId().getJob(), job.servedAtStart);
+      requireRepeat(keyOf(job), CatalogObjects.jobOf(step.getRepeat()), job.servedAtStart);
       world.reach(
-          accounts.job(step.getRepeat().getId().getJob()).forgotten
+          accounts.job(CatalogObjects.jobOf(step.getRepeat())).forgotten
               ? Branch.REPEAT_FOUND_BY_ITS_MARK
               : Branch.REPEAT_FOUND_IN_THE_LOG);
+      job.end(JobState.SUCCEEDED, record);
     }
-    job.end(JobState.SUCCEEDED, record);
   }
 
   private void sealed(JobAccount job, State state) {
-    TransactionSpec transaction = job.plan.spec().getTransaction();
     TableModel before = history.getLast();
+    TableModel after = sealedOn(before, job, false);
+    for (Rider named : stagedBy(job).getRidersList()) {
+      JobAccount rider = accounts.job(named.getJob());
+      after = sealedOn(after, rider, true);
+      world.reach(
+          keyOf(rider).key().isEmpty()
+              ? Branch.APPENDS_SHARED_A_COMMIT
+              : Branch.KEYED_APPEND_RODE_ALONG);
+    }
+    history.add(after);
+    Invariant.WRITES_ARE_SERIALIZABLE.require(
+        after.matches(state.catalog().sealed(), bucket),
+        () -> "after job " + job.id + ", the tables are not " + history.getLast().tables());
+    releases.sealed(history.size() - 1, job, before, after, state.catalog().sealed());
+    world.reachIf(history.size() > served + 2, Branch.SEALED_ON_AN_UNSERVED_COMMIT);
+  }
+
+  private StagedCommit stagedBy(JobAccount job) {
+    return Optional.ofNullable(job.stages.size() < 2 ? null : accounts.task(job.id, 1, 0).head)
+        .map(Checkpoint::getStaged)
+        .orElse(StagedCommit.getDefaultInstance());
+  }
+
+  private TableModel sealedOn(TableModel before, JobAccount job, boolean rides) {
+    TransactionSpec transaction = job.plan.spec().getTransaction();
     Invariant.ALL_OR_NOTHING.require(
         job.state == JobState.RUNNING && job.isFinished(),
         () -> "job " + job.id + " was sealed unfinished");
@@ -108,22 +155,29 @@ public final class TableChecks {
     }
     job.sealed = needed;
     job.state = JobState.PUBLISHING;
-    history.add(before.after(job, files));
-    Invariant.WRITES_ARE_SERIALIZABLE.require(
-        history.getLast().matches(state.catalog().sealed(), bucket),
-        () -> "after job " + job.id + ", the tables are not " + history.getLast().tables());
     world.reachIf(transaction.getWritesCount() > 1, Branch.TWO_TABLES_COMMITTED);
-    world.reachIf(history.size() > served + 2, Branch.SEALED_ON_AN_UNSERVED_COMMIT);
+    return before.after(job, files, rides);
+  }
+
+  private void stagedAgain(JobAccount job) {
+    world.reach(
+        stagedBy(job).getRidersCount() > 0
+            ? Branch.GROUP_BROKEN_UP
+            : Branch.COMMIT_STAGE_RAN_AGAIN);
+    accounts.task(job.id, 1, 0).reset();
   }
 
   /** A refused seal may send the commit stage, and nothing else, back to its start. */
   void refused(CatalogStep step, State state) {
+    if (!step.hasSeal()) {
+
+      return;
+    }
     JobAccount job = accounts.job(step.getJob());
     Task known = state.task(job.id, 1, 0);
-    if (step.hasSeal() && job.state == JobState.RUNNING && job.isFinished()) {
+    if (job.state == JobState.RUNNING && job.isFinished()) {
       if (known != null && !known.finished()) {
-        accounts.task(job.id, 1, 0).reset();
-        world.reach(Branch.COMMIT_STAGE_RAN_AGAIN);
+        stagedAgain(job);
       } else {
         world.reach(Branch.SEAL_PUT_OFF);
       }
@@ -137,7 +191,8 @@ public final class TableChecks {
       case CONFLICT -> {
         world.reach(Branch.CONFLICT_REPORTED);
         yield shown.stream()
-            .anyMatch(model -> model.conflictsWith(job.plan.spec().getTransaction()));
+                .anyMatch(model -> model.conflictsWith(job.plan.spec().getTransaction()))
+            || job.plan.spec().getTransaction().getReadsList().stream().anyMatch(this::isGone);
       }
       case DENIED -> {
         world.reach(job.isFinished() ? Branch.DENIED_AT_THE_SEAL : Branch.DENIED_AT_ADMISSION);
@@ -153,6 +208,30 @@ public final class TableChecks {
       }
       default -> false;
     };
+  }
+
+  /** Whether a served commit has dropped, rolled back or expired a version. */
+  private boolean isGone(ReadSpec read) {
+    List<WriteSpec> later =
+        history.subList(1, served + 1).stream()
+            .flatMap(
+                model ->
+                    accounts.job(model.job()).plan.spec().getTransaction().getWritesList().stream())
+            .filter(write -> write.getId().equals(read.getId()))
+            .filter(
+                write ->
+                    write.getAction() == WriteSpec.Action.DROP
+                        || write.getVersion() >= read.getVersion())
+            .filter(
+                write ->
+                    Plan.expires(write)
+                        || write.hasHead()
+                        || write.getAction() == WriteSpec.Action.DROP)
+            .toList();
+    world.reachIf(
+        !later.isEmpty() && later.stream().allMatch(Plan::expires),
+        Branch.READER_OF_A_CLOSED_VERSION_REFUSED);
+    return !later.isEmpty();
   }
 
   /** A leader has answered a client's question about a key. */

@@ -1,12 +1,15 @@
 package dev.mayfly.simulation.check;
 
+import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.job.TableHead;
 import dev.mayfly.simulation.storage.Bucket;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,16 +17,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The catalog as a single machine would have it, after some transactions in turn.
  *
- * @param job the one whose transaction came last, or nothing
+ * @param jobs those of the last commit, the one that it is named after first
  * @param tables by name. The schema has the empty one
  * @param spent by key
  */
-public record TableModel(String job, Map<String, Table> tables, Map<String, Spent> spent) {
-  static final TableModel EMPTY = new TableModel("", Map.of(), Map.of());
+public record TableModel(List<String> jobs, Map<String, Table> tables, Map<String, Spent> spent) {
+  static final TableModel EMPTY = new TableModel(List.of(""), Map.of(), Map.of());
 
   /**
    * @param writers the jobs whose rows it holds
@@ -83,7 +87,12 @@ public record TableModel(String job, Map<String, Table> tables, Map<String, Spen
         .map(Spent::job);
   }
 
-  TableModel after(JobAccount next, Set<String> files) {
+  String job() {
+    return jobs.getFirst();
+  }
+
+  /** A rider comes after the job that took it along, but shares its version. */
+  TableModel after(JobAccount next, Set<String> files, boolean rides) {
     TransactionSpec transaction = next.plan.spec().getTransaction();
     Map<String, Table> after = new TreeMap<>(tables);
     List<String> written = new ArrayList<>();
@@ -98,7 +107,12 @@ public record TableModel(String job, Map<String, Table> tables, Map<String, Spen
             case ALTER ->
                 new Table(old.id(), old.version() + 1, TableHead.EMPTY, Set.of(), old.granted());
             case COMMIT ->
-                new Table(old.id(), old.version() + 1, old.head(), old.writers(), old.granted());
+                new Table(
+                    old.id(),
+                    old.version() + (rides ? 0 : 1),
+                    Plan.expires(write) ? TableHead.EMPTY : old.head(),
+                    old.writers(),
+                    old.granted());
             case GRANT, REVOKE ->
                 new Table(
                     old.id(),
@@ -111,9 +125,15 @@ public record TableModel(String job, Map<String, Table> tables, Map<String, Spen
       if (write.getStaged()) {
         Set<String> writers = new TreeSet<>(table.writers());
         writers.add(next.id);
+        Collection<String> added =
+            written.isEmpty()
+                ? files
+                : next.segmentsOf(1).stream()
+                    .filter(key -> key.endsWith(TableHead.OF_SECOND_TABLE))
+                    .toList();
         table =
             new Table(
-                table.id(), table.version(), table.head().with(files), writers, table.granted());
+                table.id(), table.version(), table.head().with(added), writers, table.granted());
         written.add(table.id());
       }
       if (write.getAction() != WriteSpec.Action.DROP) {
@@ -124,26 +144,38 @@ public record TableModel(String job, Map<String, Table> tables, Map<String, Spen
     if (!transaction.getKey().isEmpty()) {
       keys.put(transaction.getKey(), new Spent(next.id, transaction.getStatementHash(), written));
     }
-    return new TableModel(next.id, after, keys);
+    return new TableModel(
+        Stream.concat(jobs.stream().filter(_ -> rides), Stream.of(next.id)).toList(), after, keys);
   }
 
   /**
    * Whether a catalog has exactly these tables, and a reader finds all their rows in the bucket.
    */
   public boolean matches(Entries entries, Bucket bucket) {
+    return hasNamesOf(entries) && damagedAmong(entries, bucket).isEmpty();
+  }
+
+  public boolean hasNamesOf(Entries entries) {
     return entries.all().size() == tables.size()
         && entries.all().stream()
             .allMatch(
                 entry -> {
                   Table table = tables.get(entry.getName().getName());
-                  return table != null
-                      && table.id().equals(entry.getId())
-                      && (!entry.hasHead()
-                          || bucket
-                              .get(entry.getHead().getKey())
-                              .equals(Optional.of(table.head().encode())))
-                      && table.head().files().stream()
-                          .allMatch(file -> bucket.get(file).isPresent());
+                  return table != null && table.id().equals(entry.getId());
                 });
+  }
+
+  /** The ids of the entries in which a reader would not find the right rows. */
+  public List<String> damagedAmong(Entries entries, Bucket bucket) {
+    return entries.all().stream()
+        .filter(CatalogRecord::hasHead)
+        .filter(
+            entry -> {
+              TableHead head = Objects.requireNonNull(tables.get(entry.getName().getName())).head();
+              return !bucket.get(entry.getHead().getKey()).equals(Optional.of(head.encode()))
+                  || head.files().stream().anyMatch(file -> bucket.get(file).isEmpty());
+            })
+        .map(CatalogRecord::getId)
+        .toList();
   }
 }

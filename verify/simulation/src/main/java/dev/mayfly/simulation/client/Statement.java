@@ -44,6 +44,7 @@ public final class Statement {
   private static final NameSpec SCHEMA = Entries.schemaNamed("s");
   private static final int TIMEOUT_MS = 2000;
   private static final int MOST_TRIES = 6;
+  private static final int APPENDING = 6;
 
   private final World world;
   private final Cluster cluster;
@@ -68,11 +69,16 @@ public final class Statement {
   /** Plans, reserves, uploads and submits, and then watches the job. */
   public void start() {
     TransactionSpec.Builder transaction = draw(cluster.anyCatalog());
-    boolean prepares = transaction.getWrites(0).getId().isEmpty();
-    String analyst =
-        transaction.getWrites(0).getAction() == Action.COMMIT && world.chance(0.3) ? "bo" : "ana";
+    boolean prepares =
+        transaction.getWritesList().stream().anyMatch(write -> write.getId().isEmpty());
+    boolean writes = transaction.getWritesCount() > 0;
+    boolean inserts =
+        writes
+            && transaction.getWrites(0).getAction() == Action.COMMIT
+            && !Plan.expires(transaction.getWrites(0));
+    String analyst = inserts && world.chance(0.3) ? "bo" : "ana";
     var caller = new Event.Caller(analyst, false);
-    if (world.chance(prepares ? 0.1 : 0.5)) {
+    if (writes && world.chance(prepares ? 0.1 : 0.5)) {
       var key = new CommitKey(world.pick(KEYS), world.chance(0.85) ? "usual" : "other");
       transaction.setKey(key.key()).setStatementHash(key.statementHash());
       cluster.request(
@@ -84,7 +90,8 @@ public final class Statement {
             world, "statement-" + number + "-" + ++tries, analyst, transaction.build());
     oracle.planned(plan);
     ReserveRequest body =
-        ReserveRequest.of(plan.key(), "hash", World.EPOCH_MS + world.nowMs(), "").build();
+        ReserveRequest.of(plan.key(), "hash", World.EPOCH_MS + world.nowMs(), plan.output())
+            .build();
     call(
         plan,
         request -> new Event.Reserve(request, caller, body, PublishedVersion.getDefaultInstance()),
@@ -111,10 +118,14 @@ public final class Statement {
       return transaction.addWrites(
           WriteSpec.newBuilder().setName(name).setHead(emptyHead()).setStaged(world.chance(0.2)));
     }
-    int choice = world.between(0, 19);
+    // The last statements all append, so that they form groups.
+    int choice = number <= APPENDING ? 9 : world.between(0, 26);
     if (choice >= 15) {
       transaction.addReads(
           ReadSpec.newBuilder().setId(table.getId()).setVersion(table.getVersion()));
+    }
+    if (choice >= 23) {
+      return transaction;
     }
     transaction.addWrites(
         switch (choice) {
@@ -129,6 +140,7 @@ public final class Statement {
                   : write(Action.DROP, table);
           case 5, 6 -> write(Action.ALTER, table).setHead(emptyHead()).setRolledBackTo(0);
           case 15 -> write(Action.CREATE, table).setHead(emptyHead());
+          case 20, 21, 22 -> write(Action.COMMIT, table).clearPrivileges();
           default -> write(Action.COMMIT, table);
         });
     if (other != null && (choice == 7 || choice == 8 || choice == 16)) {

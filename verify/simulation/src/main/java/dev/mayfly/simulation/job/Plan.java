@@ -7,6 +7,7 @@ import dev.mayfly.proto.MergeSpec;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.storage.Outputs;
 import dev.mayfly.simulation.world.World;
@@ -58,18 +59,27 @@ public record Plan(
   }
 
   /**
-   * A job that writes rows in one stage and commits them in a second, or only changes definitions.
+   * A job that writes rows in one stage and commits them in a second, only changes definitions, or
+   * is a query.
    */
   public static Plan ofTransaction(
       World world, String key, String analyst, TransactionSpec transaction) {
     JobSpec.Builder spec = JobSpec.newBuilder().setName(key).setTransaction(transaction);
-    if (transaction.getWrites(0).getStaged()) {
+    if (transaction.getWritesCount() == 0) {
+      spec.addStages(drawStage(world, List.of(), world.between(10, 70)));
+      return new Plan(key, analyst, key, false, spec.build(), ByteString.EMPTY);
+    } else if (transaction.getWrites(0).getStaged()) {
       StageCode code =
           new StageCode(
               StageCode.Holding.SEGMENTS, 2, world.pick(List.of(20, 400, 1500)), false, -1, false);
       // The payload is the version of the first table that the statement has read, if it has.
+      // It is negative for an expiry.
       String read =
-          transaction.getReadsCount() == 0 ? "" : "" + transaction.getReads(0).getVersion();
+          transaction.getReadsCount() == 0
+              ? ""
+              : ""
+                  + transaction.getReads(0).getVersion()
+                      * (expires(transaction.getWrites(0)) ? -1 : 1);
       spec.addStages(drawStage(world, List.of(), world.between(3, 10)))
           .addStages(
               StageSpec.newBuilder()
@@ -85,6 +95,11 @@ public record Plan(
       spec.addStages(StageSpec.getDefaultInstance());
     }
     return new Plan(key, analyst, "", false, spec.build(), ByteString.EMPTY);
+  }
+
+  /** Whether a write replaces all of a table's files, and releases them. */
+  public static boolean expires(WriteSpec write) {
+    return write.getAction() == WriteSpec.Action.COMMIT && write.getPrivilegesCount() == 0;
   }
 
   /** Whether it removes the output at its path. */

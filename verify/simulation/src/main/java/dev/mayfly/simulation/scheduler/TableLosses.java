@@ -1,7 +1,10 @@
 package dev.mayfly.simulation.scheduler;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.MarkerKey;
@@ -13,8 +16,10 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.simulation.check.TableModel;
 import dev.mayfly.simulation.client.Statement;
+import dev.mayfly.simulation.job.TableHead;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
@@ -23,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * After a run with tables, the log or the bucket goes back, is emptied or is copied in part. The
@@ -38,6 +44,12 @@ public final class TableLosses implements Bucket.Watcher {
   /** What the disk's copies named at first. */
   private final Set<String> named = new HashSet<>();
 
+  /** The tables that the operator was told would stay damaged. */
+  private final Set<String> damaged = new HashSet<>();
+
+  /** Whether the log goes on without a loss. It may then seal commits that the run never had. */
+  private boolean goesOn;
+
   private LoneLeader leader;
 
   private TableLosses(Surroundings around, Bucket bucket) {
@@ -46,11 +58,9 @@ public final class TableLosses implements Bucket.Watcher {
     world = around.world();
     history = around.oracle().tables().history();
     leader = new LoneLeader(around, Cluster.ID, bucket);
-    for (String key : bucket.list(CatalogObjects.COPIES)) {
-      CatalogObjects.copy(CatalogObjects.commitAt(key).orElseThrow(), bucket.get(key).orElseThrow())
-          .ifPresent(
-              copy -> CatalogObjects.addedBy(copy).forEach(object -> named.add(object.getKey())));
-    }
+    copiesIn(bucket)
+        .forEach(
+            copy -> CatalogObjects.addedBy(copy).forEach(object -> named.add(object.getKey())));
     bucket.watch(this);
   }
 
@@ -58,6 +68,7 @@ public final class TableLosses implements Bucket.Watcher {
   public static void run(Surroundings around, Rewind.Backup old, Rewind.Backup now) {
     World world = around.world();
     Bucket partial = Rewind.copyInPart(world, now.bucket(), 0.95);
+    keepWhatIsSummarized(now.bucket(), partial);
     Bucket disk =
         world.pick(
             List.of(
@@ -84,12 +95,43 @@ public final class TableLosses implements Bucket.Watcher {
     losses.leader.stop();
   }
 
+  /** A copy of a bucket is taken to hold what was there a whole period of summaries earlier. */
+  private static void keepWhatIsSummarized(Bucket whole, Bucket partial) {
+    long summarized =
+        CatalogObjects.summariesAmong(partial.list(CatalogObjects.SUMMARIES)).keySet().stream()
+            .reduce(0L, Math::max);
+    copiesIn(whole)
+        .filter(copy -> copy.getSummary().getId().getSequence() <= summarized)
+        .flatMap(
+            copy ->
+                Stream.of(
+                        Stream.of(CatalogObjects.copyKey(copy.getSummary().getId())),
+                        CatalogObjects.addedBy(copy).stream().map(ObjectRef::getKey),
+                        CatalogObjects.summariesOf(copy).stream()
+                            .map(each -> CatalogObjects.markKey(each.getKey(), 0)))
+                    .flatMap(keys -> keys))
+        .forEach(key -> whole.get(key).ifPresent(bytes -> partial.put(key, bytes)));
+  }
+
+  private static Stream<CatalogCommit> copiesIn(Bucket bucket) {
+    return bucket.list(CatalogObjects.COPIES).stream()
+        .flatMap(
+            key ->
+                CatalogObjects.copy(
+                    CatalogObjects.commitAt(key).orElseThrow(), bucket.get(key).orElseThrow())
+                    .stream());
+  }
+
   /** Returns the catalog after the loss, if there was one. */
   private Optional<TableModel> play(byte[] log, boolean whole) {
     int copies = bucket.list(CatalogObjects.COPIES).size();
+    long highest =
+        copiesIn(bucket).mapToLong(copy -> copy.getSummary().getId().getSequence()).max().orElse(0);
     restart(log);
     Catalog logged = new Catalog(leader.core.state().catalog().save());
+    int jobs = leader.core.state().jobs().size();
     if (leader.isVouchedFor(Kind.LOOK)) {
+      goesOn = true;
       Invariant.LOSS_IS_NOTICED.require(
           !whole
               || (logged.lastServed().getSequence() <= copies
@@ -97,7 +139,7 @@ public final class TableLosses implements Bucket.Watcher {
           () ->
               "a log with %s commits goes on beside %s copies"
                   .formatted(logged.lastServed().getSequence(), copies));
-      leader.letSweep();
+      letDelete();
       return Optional.empty();
     }
     if (world.chance(0.5)) {
@@ -112,8 +154,37 @@ public final class TableLosses implements Bucket.Watcher {
     accept();
     Catalog catalog = leader.core.state().catalog();
     int kept = (int) catalog.eras().getFirst().getLast();
+    if (asked
+        && history.get(kept).hasNamesOf(catalog.served())
+        && named.stream().anyMatch(key -> isReleased(key, history.size()))) {
+      damaged.addAll(history.get(kept).damagedAmong(catalog.served(), bucket));
+      // A file that only an older snapshot names counts too.
+      copiesIn(bucket)
+          .limit(kept)
+          .flatMap(copy -> copy.getAddedList().stream())
+          .filter(added -> catalog.served().byId(added.getId()) != null)
+          .filter(
+              added ->
+                  added.getObjectsList().stream()
+                      .map(ObjectRef::getKey)
+                      .anyMatch(
+                          key ->
+                              !key.endsWith("head")
+                                  && bucket.get(key).isEmpty()
+                                  && !(isReleased(key, kept) && hasAllLists())))
+          .forEach(added -> damaged.add(added.getId()));
+    }
+    world.reachIf(!damaged.isEmpty(), Branch.TABLE_LEFT_DAMAGED);
+    world.reachIf(
+        leader.core.state().jobs().size() < jobs
+            && bucket.list(CatalogObjects.SUMMARIES).size() > 1,
+        Branch.JOB_OF_UNKNOWN_FATE_FORGOTTEN);
+    world.reachIf(
+        named.stream().anyMatch(key -> isReleased(key, kept) && bucket.get(key).isPresent()),
+        Branch.DELETION_CANCELLED);
     Invariant.DURABLE_JOBS.require(
-        asked == (kept < copies), () -> "of %s copies, %s were kept".formatted(copies, kept));
+        asked == (kept < highest || !damaged.isEmpty()),
+        () -> "of %s copies, %s were kept".formatted(copies, kept));
     world.reachIf(kept > logged.lastSealed().getSequence(), Branch.CATALOG_REBUILT);
     world.reachIf(kept < logged.lastServed().getSequence(), Branch.COMMITS_GIVEN_UP);
     for (CatalogRecord entry : catalog.served().all()) {
@@ -140,24 +211,41 @@ public final class TableLosses implements Bucket.Watcher {
     leader.lead();
   }
 
+  /** Deletions wait a few seconds by the clock that skips do not move. */
+  private void letDelete() {
+    leader.letSweep();
+    leader.letSweep();
+  }
+
   private void accept() {
     Invariant.LOSS_IS_NOTICED.require(
-        leader.isVouchedFor(Kind.ACCEPT_LOSS), () -> "the loss cannot be accepted");
+        leader.isVouchedFor(damaged.isEmpty() ? Kind.ACCEPT_LOSS : Kind.GIVE_UP_COMMITS),
+        () -> "the loss cannot be accepted");
   }
 
   private void require(TableModel model) {
     List<String> committed =
-        history.subList(1, history.indexOf(model) + 1).stream().map(TableModel::job).toList();
-    for (Job job : leader.core.state().jobs()) {
+        history.subList(1, history.indexOf(model) + 1).stream()
+            .flatMap(each -> each.jobs().stream())
+            .toList();
+    for (Job job : leader.core.state().jobs().stream().filter(Job::changesCatalog).toList()) {
       Invariant.ALL_OR_NOTHING.require(
           (job.state() == JobState.SUCCEEDED)
-              == (committed.contains(job.id())
-                  || committed.contains(job.commit().getId().getJob())),
-          () -> "after a loss, job " + job.id() + " is " + job.state());
+                  == (committed.contains(job.id())
+                      || committed.contains(CatalogObjects.jobOf(job.commit())))
+              || (job.state() == JobState.FAILED && !damaged.isEmpty()),
+          () ->
+              "after a loss, job "
+                  + job.id()
+                  + " is "
+                  + job.state()
+                  + ": "
+                  + Optional.ofNullable(job.failure()).map(JobFailure::getMessage));
     }
-    leader.letSweep();
+    letDelete();
+    Entries entries = leader.core.state().catalog().served();
     Invariant.ALL_OR_NOTHING.require(
-        model.matches(leader.core.state().catalog().served(), bucket),
+        model.hasNamesOf(entries) && damaged.containsAll(model.damagedAmong(entries, bucket)),
         () -> "after a loss, the tables are not " + model.tables());
     for (String name : Statement.KEYS) {
       var key = new CommitKey(name, "usual");
@@ -169,11 +257,38 @@ public final class TableLosses implements Bucket.Watcher {
               ? Optional.ofNullable(answer.status().repeat()).map(CommitStatus::job)
               : Optional.empty();
       Invariant.A_KEY_COMMITS_ONCE.require(
-          repeated.equals(model.repeatedBy(key))
+          (repeated.equals(model.repeatedBy(key))
+                  || (repeated.isEmpty() && wroteToDamaged(model, name)))
               && (repeated.isPresent() || reply instanceof Effect.Refuse)
                   == model.spent().containsKey(name),
           () -> "after a loss, the key " + name + " is answered with " + reply);
     }
+  }
+
+  private boolean isNeeded(String key) {
+    return leader.core.state().catalog().served().all().stream()
+        .map(entry -> entry.getHead().getKey())
+        .anyMatch(
+            head ->
+                head.equals(key)
+                    || TableHead.decode(bucket.get(head).orElse(ByteString.EMPTY))
+                        .files()
+                        .contains(key));
+  }
+
+  private boolean hasAllLists() {
+    return named.stream()
+        .filter(key -> key.endsWith(".released"))
+        .allMatch(key -> bucket.get(key).isPresent());
+  }
+
+  private boolean wroteToDamaged(TableModel model, String key) {
+    TableModel.Spent spent = model.spent().get(key);
+    return spent != null && spent.written().stream().anyMatch(damaged::contains);
+  }
+
+  private boolean isReleased(String key, int commits) {
+    return around.oracle().tables().releases().isReleased(key, commits);
   }
 
   @Override
@@ -182,6 +297,7 @@ public final class TableLosses implements Bucket.Watcher {
   @Override
   public void deleting(String key) {
     Invariant.NOTHING_NEEDED_IS_DELETED.require(
-        !named.contains(key), () -> key + " was deleted, though a copy names it");
+        !named.contains(key) || (goesOn && !isNeeded(key)),
+        () -> key + " was deleted, though a copy names it");
   }
 }

@@ -7,6 +7,8 @@ import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.Offer;
+import dev.mayfly.proto.Rider;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
@@ -53,7 +55,7 @@ final class TaskData {
   private final Map<Integer, List<Row>> inputByRoute = new HashMap<>();
   private final List<ObjectRef> kept;
   private List<Row> held = new ArrayList<>();
-  private final List<TableHead> newHeads = new ArrayList<>();
+  private final List<TableHead> bases = new ArrayList<>();
   private List<String> inputKeys = List.of();
   private int names;
 
@@ -85,20 +87,19 @@ final class TaskData {
       }
     }
     held = Row.decode(read(grant.getHead().getState()));
-    newHeads.clear();
+    bases.clear();
     grant
         .getBasesList()
         .forEach(
             base ->
-                newHeads.add(
-                    (base.hasHead()
-                            ? TableHead.decode(read(base.getHead().getKey(), _ -> true))
-                            : TableHead.EMPTY)
-                        .with(inputKeys)));
+                bases.add(
+                    base.hasHead()
+                        ? TableHead.decode(read(base.getHead().getKey(), _ -> true))
+                        : TableHead.EMPTY));
   }
 
   void step(int position) {
-    if (!newHeads.isEmpty()) {
+    if (!bases.isEmpty()) {
       return;
     }
     if (code.merges()) {
@@ -147,7 +148,7 @@ final class TaskData {
         }
       }
     }
-    if (finished && !newHeads.isEmpty()) {
+    if (finished && !bases.isEmpty()) {
       commit(checkpoint, objects);
     } else if (finished && !grant.getPayload().getInline().isEmpty()) {
       ByteString bytes = ByteString.copyFromUtf8("a payload from " + attemptFolder);
@@ -161,17 +162,45 @@ final class TaskData {
   }
 
   private void commit(Checkpoint.Builder result, Map<String, ByteString> objects) {
-    String read = grant.getPayload().getInline().toStringUtf8();
-    boolean conflict = !read.isEmpty() && Long.parseLong(read) != grant.getBases(0).getVersion();
+    if (grant.getBases(0).getOfferOnly()) {
+      Offer.Builder offer = Offer.newBuilder();
+      if (platform.world.chance(0.9)) {
+        offer.setContent(TableHead.EMPTY.with(inputKeys).encode()).addAllAdded(inputKeys);
+      }
+      result.setStaged(StagedCommit.newBuilder().setOffer(offer));
+      return;
+    }
+    String payload = grant.getPayload().getInline().toStringUtf8();
+    long read = payload.isEmpty() ? 0 : Long.parseLong(payload);
+    boolean conflict = read != 0 && Math.abs(read) != grant.getBases(0).getVersion();
     StagedCommit.Builder staged =
         StagedCommit.newBuilder().setConflict(conflict ? "it has moved" : "");
-    for (int i = 0; i < newHeads.size(); i++) {
+    for (int i = 0; i < bases.size(); i++) {
       StagedTable.Builder table =
           StagedTable.newBuilder().setBaseVersion(grant.getBases(i).getVersion());
       if (!conflict) {
-        ObjectRef head = write(newHeads.get(i).encode(), ".head", objects);
+        List<String> files = inputKeys;
+        if (i > 0) {
+          ObjectRef own =
+              write(ByteString.copyFromUtf8("rows"), TableHead.OF_SECOND_TABLE, objects);
+          result.addSegments(own);
+          files = List.of(own.getKey());
+        }
+        TableHead next = (read < 0 ? TableHead.EMPTY : bases.get(i)).with(files);
+        for (Rider rider : grant.getBases(i).getRidersList()) {
+          if (platform.world.chance(0.9)) {
+            next = next.with(TableHead.decode(rider.getOffer()).files());
+            staged.addRiders(rider.toBuilder().clearOffer());
+          }
+        }
+        ObjectRef head = write(next.encode(), ".head", objects);
         result.addSegments(head);
-        table.setHead(head.getKey()).addAllAdded(inputKeys);
+        table.setHead(head.getKey()).addAllAdded(files);
+        if (read < 0) {
+          ObjectRef list = write(bases.get(i).asReleaseList(), ".released", objects);
+          result.addSegments(list);
+          table.addReleaseLists(list.getKey());
+        }
       }
       staged.addTables(table);
     }

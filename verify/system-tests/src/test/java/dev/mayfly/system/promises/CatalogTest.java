@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.client.Parallel;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Audit;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
@@ -61,10 +66,7 @@ class CatalogTest {
     statements.execute("CREATE TABLE kept (n BIGINT)", SESSION);
     String job = insert("kept", 1).job();
 
-    Path disk = kill(TestCluster.SCHEDULER);
-    Folders.delete(disk);
-    Files.delete(Path.of(disk + Audit.EXTENSION));
-    acceptLossAfterStarting(TestCluster.SCHEDULER, "log is older");
+    loseTheLog();
 
     assertThat(insert("kept", 1)).extracting("repeat", "job").containsExactly(true, job);
     assertThat(insert("kept", 10).repeat()).isFalse();
@@ -86,6 +88,54 @@ class CatalogTest {
     assertThat(insert("cut", 1).repeat()).isTrue();
     assertThat(insert("cut", 10).repeat()).isFalse();
     assertThat(sum("cut")).isEqualTo(11L);
+  }
+
+  @Test
+  void aDroppedTableLeavesNoObjectAndCostsALaterRebuildNothing() throws Exception {
+    List<String> jobs =
+        List.of(
+            statements.execute("CREATE TABLE gone (n BIGINT)", SESSION).job(),
+            insert("gone", 1).job());
+    statements.execute("CREATE OR REPLACE TABLE gone AS SELECT n + 1 AS n FROM gone", SESSION);
+    for (String job : jobs) {
+      Eventually.until(
+          "the files are deleted", () -> cluster.keys(Layout.jobFolder(job)).isEmpty());
+    }
+    loseTheLog();
+    assertThat(sum("gone")).isEqualTo(2L);
+  }
+
+  @Test
+  void noManifestOrPutReachesTheFilesOfATable() throws Exception {
+    String job = statements.execute("CREATE TABLE safe AS SELECT 5 AS n", SESSION).job();
+    List<Manifest.DataFile> files =
+        cluster.store().list(Layout.jobFolder(job)).stream()
+            .map(object -> new Manifest.DataFile(object.key(), object.size(), 0, 0))
+            .toList();
+    Manifests manifests = new Manifests(cluster.store());
+    manifests.write(
+        new Manifest(Manifest.FORMAT_VERSION, "forged", 1, job, "", 0, "csv", List.of(), files));
+    // What is deleted with a damaged manifest is the whole folder of its job.
+    cluster.store().put(new ManifestKey("forged", 2, job).toString(), new byte[] {'{'});
+    manifests.write(
+        new Manifest(
+            Manifest.FORMAT_VERSION, "forged", 3, "0abc", "", 0, "csv", List.of(), List.of()));
+
+    cluster.client().prune("forged", 1);
+    cluster.client().remove("forged");
+    Path local = Files.writeString(folder.resolve("day.csv"), "1");
+    assertThatThrownBy(() -> cluster.client().put(local, Layout.jobFolder(job)))
+        .hasMessageContaining("_mayfly");
+    assertThatThrownBy(() -> cluster.client().remove(Layout.jobFolder(job)))
+        .hasMessageContaining("_mayfly");
+    assertThat(sum("safe")).isEqualTo(5L);
+  }
+
+  private static void loseTheLog() throws IOException {
+    Path log = kill(TestCluster.SCHEDULER);
+    Folders.delete(log);
+    Files.delete(Path.of(log + Audit.EXTENSION));
+    acceptLossAfterStarting(TestCluster.SCHEDULER, "log is older");
   }
 
   private static Path kill(String node) throws IOException {

@@ -10,6 +10,7 @@ import dev.mayfly.proto.Right;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.UploadSpec;
 import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
@@ -60,7 +61,7 @@ public final class ApiForms {
   public static CommitStatus of(CommitSummary commit, CommitStatus.Outcome outcome) {
     return new CommitStatus(
         outcome,
-        commit.getId().getJob(),
+        CatalogObjects.jobOf(commit),
         commit.hasRows() ? Long.valueOf(commit.getRows()) : null,
         commit.getAtMs());
   }

@@ -25,6 +25,7 @@ import dev.mayfly.scheduler.core.leader.sharing.Shares;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
+import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
@@ -61,6 +62,7 @@ final class Attempts {
       Placement placement,
       Budgets budgets,
       TaskRoom room,
+      Transactions transactions,
       StragglerPolicy policy) {
     this.room = room;
     this.context = context;
@@ -70,7 +72,7 @@ final class Attempts {
     this.placement = placement;
     this.budgets = budgets;
     writes = new WriteAdmission(context);
-    grants = new Grants(context, stages, queue, writes);
+    grants = new Grants(context, stages, queue, writes, transactions);
     recalls = new Recalls(context, executors);
     stragglers = new Stragglers(context, executors, recalls, placement, writes, policy);
     compaction = new Compaction(context, executors, recalls, writes);

@@ -9,13 +9,19 @@ import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
+import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.core.state.Task;
 
 /** Tells a worker its task, and what it needs to know of the cluster to pace itself. */
-record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteAdmission writes) {
+record Grants(
+    LeaderContext context,
+    StageOpener stages,
+    FairQueue queue,
+    WriteAdmission writes,
+    Transactions transactions) {
   /** Until a job has lost a worker, assume that one lasts this long. */
   private static final long ASSUMED_TIME_TO_LOSS_MS = 3_600_000;
 
@@ -51,7 +57,7 @@ record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteA
       grant.setHead(task.head());
     }
     if (task.stage().commits()) {
-      grant.addAllBases(task.job().intent().basesIn(context.state.catalog().sealed()));
+      grant.addAllBases(transactions.basesOf(task.job()));
     }
     proxy.sendGrant(grant);
   }

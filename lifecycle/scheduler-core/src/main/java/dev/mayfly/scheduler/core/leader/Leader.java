@@ -114,7 +114,16 @@ public final class Leader {
     waits = new Waits(context);
     attempts =
         new Attempts(
-            context, executors, workforce, queue, stages, placement, budgets, room, policy);
+            context,
+            executors,
+            workforce,
+            queue,
+            stages,
+            placement,
+            budgets,
+            room,
+            transactions,
+            policy);
     recovery = new Recovery(context, stages, chores);
 
     reception =
@@ -192,6 +201,7 @@ public final class Leader {
     attempts.tick();
     keyMarks.tick();
     janitor.tick();
+    transactions.tick();
     billing.tick();
     long sinceReviewMs = context.since(reviewedAtMs);
     if (sinceReviewMs >= REVIEW_MS) {
@@ -263,6 +273,7 @@ public final class Leader {
         // The loss of a merge may leave nothing to run, and the last check no longer counts.
         publisher.advance(job);
       }
+      case Change.StagedAgain(Job job) -> stages.reopen(job, List.of(job.stages().getLast()));
       case Change.Sealed(Job job) -> publisher.advance(job);
       case Change.JobEnded(Job job) -> {
         stages.reopen(job, job.stages());

@@ -18,6 +18,7 @@ import dev.mayfly.scheduler.core.leader.history.LostManifests;
 import dev.mayfly.scheduler.core.leader.history.ReceiptShelf;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
+import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Takes a finished job through: check its output, seal, write the manifest, log success. The check
@@ -111,7 +113,7 @@ public final class Publisher {
               advance(job);
             }
           });
-    } else if (job.readyToSeal() && transactions.admits(job)) {
+    } else if (job.readyToSeal() && transactions.maySeal(job)) {
       afterNewMarker(job, unbroken -> check(job, unbroken));
     } else if (job.state() == JobState.PUBLISHING && !job.changesCatalog()) {
       BooleanSupplier sinceCheck = checked.remove(job);
@@ -134,9 +136,10 @@ public final class Publisher {
     }
     int epoch = job.epoch();
     BooleanSupplier wanted = () -> job.readyToSeal() && job.epoch() == epoch;
+    List<ObjectRef> objects = groupOf(job).flatMap(member -> member.toPublish().stream()).toList();
     chores.run(
         job,
-        new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), job.toPublish()),
+        new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), objects),
         wanted,
         result ->
             vouching.look(
@@ -145,6 +148,11 @@ public final class Publisher {
                     seal(job, (Event.Checked) result, unbroken);
                   }
                 }));
+  }
+
+  private Stream<Job> groupOf(Job job) {
+    return Stream.concat(
+        Stream.of(job), Groups.ridersOf(job, context.state).stream().flatMap(List::stream));
   }
 
   private void seal(Job job, Event.Checked found, BooleanSupplier unbroken) {
@@ -174,7 +182,10 @@ public final class Publisher {
       context.failJob(
           job, "storage lacks a definition that the client was to upload; submit it again");
     } else {
-      recovery.found(job, lost);
+      groupOf(job).forEach(member -> recovery.found(member, lost));
+      if (job.staged().getRidersCount() > 0) {
+        transactions.stageAgain(job);
+      }
     }
   }
 

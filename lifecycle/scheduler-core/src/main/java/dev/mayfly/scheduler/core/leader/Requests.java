@@ -6,6 +6,7 @@ import dev.mayfly.proto.MarkPruned;
 import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -89,7 +90,8 @@ final class Requests {
     ReserveRequest body = request.body();
     ReserveJob.Builder reservation =
         ReserveJob.newBuilder()
-            .setJob(HexFormat.of().formatHex(id))
+            .setJob(
+                (body.output().isEmpty() ? Layout.CATALOG_JOB : "") + HexFormat.of().formatHex(id))
             .setAnalyst(request.caller().analyst())
             .setAdmin(request.caller().admin())
             .setKey(body.key())

@@ -68,4 +68,7 @@ public sealed interface Change {
 
   /** A job ended. */
   record JobEnded(Job job) implements Change {}
+
+  /** Its commit stage is to run again, though nothing was lost. */
+  record StagedAgain(Job job) implements Change {}
 }

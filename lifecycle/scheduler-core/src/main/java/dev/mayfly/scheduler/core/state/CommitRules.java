@@ -10,19 +10,21 @@ import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.RejectJob;
 import dev.mayfly.proto.Rejection;
+import dev.mayfly.proto.ReleaseStep;
 import dev.mayfly.proto.RestoreCatalog;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.SealCommit;
-import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import dev.mayfly.scheduler.core.state.catalog.Draft;
-import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.scheduler.core.state.catalog.Obstacle;
 import dev.mayfly.scheduler.core.state.catalog.Proposal;
+import dev.mayfly.scheduler.core.state.catalog.Room;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,8 +40,12 @@ final class CommitRules {
                   + " submit it again")
           .build();
 
-  /** What a copy takes beyond its commit's writes. */
-  private static final int COPY_HEADER_BYTES = 1024;
+  private static final JobFailure DAMAGED =
+      JobFailure.newBuilder()
+          .setMessage(
+              "storage lost an object that this change added; put it back, or roll its table back"
+                  + " or drop it")
+          .build();
 
   private final State state;
   private final Consumer<Change> changes;
@@ -84,10 +90,31 @@ final class CommitRules {
       case PUBLISH -> job == null ? Verdict.REFUSED : publish(job, at);
       case REPEAT -> job == null ? Verdict.REFUSED : repeat(job, step.getRepeat(), at);
       case REJECT -> job == null ? Verdict.REFUSED : reject(job, step.getReject(), at);
+      case STAGE_AGAIN -> job == null ? Verdict.REFUSED : stageAgain(job, step.getStageAgain());
+      case CLOSE -> doneIf(close(step.getClose()));
+      case DELETED -> doneIf(deleted(step.getDeleted()));
       case RESTORE -> restore(step.getRestore(), at);
       case STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
+  }
+
+  private static Verdict doneIf(boolean applied) {
+    return applied ? Verdict.DONE : Verdict.REFUSED;
+  }
+
+  private boolean close(ReleaseStep step) {
+    return isOfThisEra(step)
+        && step.getVersion() <= new Pins(state).oldestOf(step.getId())
+        && state.catalog.releases().close(step.getId(), step.getVersion());
+  }
+
+  private boolean deleted(ReleaseStep step) {
+    return isOfThisEra(step) && state.catalog.releases().deleted(step.getId(), step.getVersion());
+  }
+
+  private boolean isOfThisEra(ReleaseStep step) {
+    return step.getEra() == state.catalog.era() && !state.markers().accepting();
   }
 
   private Verdict seal(Job job, SealCommit seal, long at) {
@@ -105,26 +132,43 @@ final class CommitRules {
       endings.failJob(job, unfit.get(), at);
       return Verdict.REFUSED;
     }
+    Optional<List<Job>> riders = Groups.ridersOf(job, state);
+    if (riders.isEmpty() || job.staged().hasOffer()) {
+      var _ = stageAgain(job, job.epoch);
+      return Verdict.REFUSED;
+    }
+    List<Job> group = Stream.concat(Stream.of(job), riders.get().stream()).toList();
+    CommitId previous = catalog.lastSealed();
+    CommitId id =
+        CommitId.newBuilder().setSequence(previous.getSequence() + 1).setJob(job.id()).build();
     Proposal proposal = job.proposal();
     CatalogCommit commit;
     try {
-      commit = notingOutputs(job, Draft.of(catalog.sealed(), proposal));
-      requireRoom(job, commit, seal);
+      commit =
+          Draft.of(
+              catalog.sealed(),
+              proposal,
+              riders.get().stream().map(Job::proposal).toList(),
+              id,
+              at);
+      new Room(catalog, seal, job.analyst(), job.byAdmin()).require(job.transaction(), commit);
     } catch (Obstacle obstacle) {
       stopAt(obstacle, job, proposal, at);
       return Verdict.REFUSED;
     }
-    CommitId previous = catalog.lastSealed();
-    job.commit =
-        commit.getSummary().toBuilder()
-            .setAtMs(at)
-            .setId(CommitId.newBuilder().setSequence(previous.getSequence() + 1).setJob(job.id()))
-            .build();
-    catalog.seal(commit.toBuilder().setSummary(job.commit).setPrevious(previous).build());
-    job.state = JobState.PUBLISHING;
-    job.seal = Seal.newBuilder().setAtMs(at).build();
-    job.files = CatalogObjects.addedBy(commit);
-    changes.accept(new Change.Sealed(job));
+    catalog.seal(notingOutputs(group, commit).setPrevious(previous).build());
+    for (int index = 0; index < group.size(); index++) {
+      Job member = group.get(index);
+      String folder = Layout.jobFolder(member.id());
+      member.commit = index == 0 ? commit.getSummary() : commit.getRiders(index - 1);
+      member.state = JobState.PUBLISHING;
+      member.seal = Seal.newBuilder().setAtMs(at).build();
+      member.files =
+          CatalogObjects.addedBy(commit).stream()
+              .filter(file -> file.getKey().startsWith(folder))
+              .toList();
+      changes.accept(new Change.Sealed(member));
+    }
     return Verdict.DONE;
   }
 
@@ -132,13 +176,8 @@ final class CommitRules {
    * Marks the tables that get rows from an output. A source that has been dropped may have had
    * some.
    */
-  private CatalogCommit notingOutputs(Job job, CatalogCommit commit) {
-    boolean fromOutput =
-        job.sources.length > 0
-            || job.reservation.getReadsCut()
-            || job.transaction().getReadsList().stream()
-                .map(read -> state.catalog.sealed().byId(read.getId()))
-                .anyMatch(source -> source == null || source.getMadeFromOutput());
+  private CatalogCommit.Builder notingOutputs(List<Job> group, CatalogCommit commit) {
+    boolean fromOutput = group.stream().anyMatch(this::readsAnOutput);
     Set<String> written =
         commit.getSummary().getWrittenList().stream()
             .map(ReadSpec::getId)
@@ -150,36 +189,27 @@ final class CommitRules {
               ? entry.toBuilder().setMadeFromOutput(true).build()
               : entry);
     }
-    return noted.build();
+    return noted;
   }
 
-  /** A full catalog still takes rows, and whatever makes it smaller. */
-  private void requireRoom(Job job, CatalogCommit commit, SealCommit bounds) throws Obstacle {
-    if (commit.getSerializedSize() > CatalogObjects.MOST_BYTES - COPY_HEADER_BYTES) {
-      throw new Obstacle(
-          Obstacle.Kind.INVALID,
-          "the list of the files that one commit adds may take %s MiB; write them in several statements"
-              .formatted(CatalogObjects.MOST_BYTES >> 20));
+  private boolean readsAnOutput(Job job) {
+    return job.sources.length > 0
+        || job.reservation.getReadsCut()
+        || job.transaction().getReadsList().stream()
+            .map(read -> state.catalog.sealed().byId(read.getId()))
+            .anyMatch(source -> source == null || source.getMadeFromOutput());
+  }
+
+  private Verdict stageAgain(Job job, int epoch) {
+    if (!job.readyToSeal() || job.epoch != epoch || !job.stages.getLast().commits()) {
+      return Verdict.REFUSED;
     }
-    Entries now = state.catalog.sealed();
-    Entries before =
-        new Entries(
-            Stream.concat(commit.getChangedList().stream(), commit.getDroppedList().stream())
-                .flatMap(entry -> Stream.ofNullable(now.byId(entry.getId())))
-                .toList());
-    long moreEntries = (long) commit.getChangedCount() - before.all().size();
-    long moreBytes = new Entries(commit.getChangedList()).bytes() - before.bytes();
-    boolean onlyRows =
-        job.transaction().getWritesList().stream()
-            .allMatch(
-                write -> write.getAction() == WriteSpec.Action.COMMIT && !write.hasRolledBackTo());
-    if ((moreEntries > 0 && now.all().size() + moreEntries > bounds.getMaxEntries())
-        || (!onlyRows && moreBytes > 0 && now.bytes() + moreBytes > bounds.getMaxBytes())) {
-      throw new Obstacle(
-          Obstacle.Kind.INVALID,
-          "the catalog is full: it holds at most %s entries, which may take %s MiB with their grants"
-              .formatted(bounds.getMaxEntries(), bounds.getMaxBytes() >> 20));
-    }
+    Stage stage = job.stages.getLast();
+    stage.tasks.getFirst().reset();
+    job.findings.rollBack(stage.index(), 0);
+    job.epoch++;
+    changes.accept(new Change.StagedAgain(job));
+    return Verdict.DONE;
   }
 
   /**
@@ -188,11 +218,7 @@ final class CommitRules {
    */
   private void stopAt(Obstacle obstacle, Job job, Proposal proposal, long at) {
     if (obstacle.kind() == Obstacle.Kind.MOVED) {
-      Stage stage = job.stages.getLast();
-      stage.tasks.getFirst().reset();
-      job.findings.rollBack(stage.index(), 0);
-      job.epoch++;
-      changes.accept(new Change.RolledBack(job, List.of(stage)));
+      var _ = stageAgain(job, job.epoch);
     } else if (obstacle.kind() == Obstacle.Kind.INVALID || isHopeless(proposal)) {
       var _ = reject(job, obstacle.rejection(), at);
     }
@@ -205,11 +231,13 @@ final class CommitRules {
   }
 
   private Verdict publish(Job job, long at) {
-    if (state.markers().accepting() || !state.catalog.serve(job.id())) {
-      return Verdict.REFUSED;
-    }
-    endings.endJob(job, JobState.SUCCEEDED, at);
-    return Verdict.DONE;
+    Optional<CatalogCommit> served =
+        state.markers().accepting() ? Optional.empty() : state.catalog.serve(job.id());
+    served.stream()
+        .flatMap(commit -> CatalogObjects.summariesOf(commit).stream())
+        .map(summary -> Objects.requireNonNull(state.job(CatalogObjects.jobOf(summary))))
+        .forEach(member -> endings.endJob(member, JobState.SUCCEEDED, at));
+    return doneIf(served.isPresent());
   }
 
   private Verdict repeat(Job job, CommitSummary earlier, long at) {
@@ -241,11 +269,13 @@ final class CommitRules {
     restore.getGivenUpList().forEach(this::adopt);
     restore.getKeptList().forEach(this::adopt);
     Set<CommitSummary> kept = new HashSet<>(restore.getKeptList());
-    for (Job job : state.jobs()) {
-      boolean counts = kept.contains(job.commit);
+    Set<CommitId> damaged = new HashSet<>(restore.getDamagedList());
+    for (Job job : List.copyOf(state.jobs())) {
+      boolean lacksFiles = damaged.contains(job.commit.getId());
+      boolean counts = kept.contains(job.commit) && !lacksFiles;
       if (job.changesCatalog()
           && (counts || !job.state.ended() || job.state == JobState.SUCCEEDED)) {
-        job.failure = counts ? null : LOST;
+        job.failure = counts ? null : lacksFiles ? DAMAGED : LOST;
         job.rejection = Rejection.NOT_REJECTED;
         job.cancelledBy = "";
         JobState how = counts ? JobState.SUCCEEDED : JobState.FAILED;
@@ -255,13 +285,17 @@ final class CommitRules {
           endings.endJob(job, how, at);
         }
       }
+      // However it has ended here, it must be neither reported as a failure nor swept.
+      if (restore.getOthersUnknown() && job.changesCatalog() && !kept.contains(job.commit)) {
+        state.forget(job);
+      }
     }
     return Verdict.DONE;
   }
 
   /** With no seal, only its copy says which of the job's objects are needed. */
   private void adopt(CommitSummary commit) {
-    Job job = state.job(commit.getId().getJob());
+    Job job = state.job(CatalogObjects.jobOf(commit));
     if (job != null && job.changesCatalog() && !job.commit.equals(commit)) {
       job.commit = commit;
       job.seal = Seal.getDefaultInstance();

@@ -14,6 +14,7 @@ import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
@@ -258,24 +259,32 @@ public final class Job {
   }
 
   public boolean hasOwnCommit() {
-    return commit.getId().getJob().equals(id());
+    return CatalogObjects.jobOf(commit).equals(id());
   }
 
   public Rejection rejection() {
     return rejection;
   }
 
+  /** The result of its commit stage. All zeros if it has none. */
+  public StagedCommit staged() {
+    Checkpoint result =
+        !state.ended() && stages.getLast().commits()
+            ? stages.getLast().tasks.getFirst().head
+            : null;
+    return result == null ? StagedCommit.getDefaultInstance() : result.getStaged();
+  }
+
   /** What it brings to the catalog, once it is ready to be sealed. */
   public Proposal proposal() {
-    Checkpoint result = stages.getLast().commits() ? stages.getLast().tasks.getFirst().head : null;
     Map<String, ObjectRef> segments = new HashMap<>();
     stages.forEach(
         stage ->
             stage.tasks.forEach(
                 task -> task.segments.forEach(segment -> segments.put(segment.getKey(), segment))));
-    StagedCommit staged = result == null ? StagedCommit.getDefaultInstance() : result.getStaged();
+
     boolean needed = transaction().getWritesList().stream().anyMatch(WriteSpec::getStaged);
-    return new Proposal(id(), analyst(), transaction(), needed ? staged : null, segments);
+    return new Proposal(id(), analyst(), transaction(), needed ? staged() : null, segments);
   }
 
   /** Its transaction, without anything that its tasks have written. */

@@ -1,41 +1,43 @@
 package dev.mayfly.scheduler.core.leader.history;
 
+import com.google.protobuf.MessageLite;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CatalogStep;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.RestoreCatalog;
 import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.Effect;
-import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.scheduler.core.state.catalog.GrantLists;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds the catalog from the copies on one disk, as a step of accepting a loss. Each copy names
- * the one before it. Of the chain that reaches highest, it keeps the longest prefix after which no
- * entry lacks an object. A commit far above every other then follows that prefix, so that a copy
- * which arrives late is on no chain that counts.
+ * Rebuilds the catalog from the copies on one disk, as a step of accepting a loss. Of the chain
+ * that reaches highest, it keeps the longest prefix after which no entry lacks an object. If
+ * deletions leave no such prefix, it keeps the whole chain, and the damaged entries vouch for no
+ * key. A commit far above every other then follows, so that a copy which arrives late is on no
+ * chain that counts.
  */
 final class CatalogRecovery {
   /**
@@ -43,239 +45,254 @@ final class CatalogRecovery {
    */
   private static final long GAP = 1_000_000;
 
-  private static final int READ_AT_ONCE = 8;
+  /** How the name of a commit that accepts a loss begins, in the place of a job's id. */
+  private static final String LOSS = "loss";
+
+  /** One record must hold the result. The files of any further dropped entries stay for good. */
+  private static final int MOST_DROPPED = 20_000;
 
   private final LeaderContext context;
   private final Vouching vouching;
   private final DiskWitness witness;
+  private final CopyChain chain;
 
-  /** The jobs about which the log wants to know. */
-  private final Set<String> jobs = new HashSet<>();
+  /** It serves the commits that are kept. */
+  private Catalog rebuilt = new Catalog(SavedCatalog.getDefaultInstance());
 
-  /** What the copies of those jobs say. */
-  private final Map<CommitId, CommitSummary> summaries = new LinkedHashMap<>();
+  /** The entries after the whole chain. */
+  private Entries newest = new Entries(List.of());
 
-  /** The predecessor of each copy from which a chain leads back to the empty catalog. */
-  private final Map<CommitId, CommitId> links = new HashMap<>();
-
-  private @Nullable CommitId lastRead;
-  private final WholePrefix prefix = new WholePrefix();
-  private List<CommitId> copies = List.of();
-
-  /** The copy that the latest break in a chain lacks. */
-  private @Nullable CommitId missing;
-
-  private CommitId tip = CommitId.getDefaultInstance();
+  private final List<CommitId> keyed = new ArrayList<>();
+  private final Map<String, LostObjects.Lost> damagedEntries = new LinkedHashMap<>();
+  private final Set<CommitId> damagedCommits = new LinkedHashSet<>();
+  private @Nullable String firstLost;
 
   CatalogRecovery(LeaderContext context, Vouching vouching, DiskWitness witness) {
     this.context = context;
     this.vouching = vouching;
     this.witness = witness;
-
-    context.state.jobs().stream()
-        .filter(Job::changesCatalog)
-        .forEach(job -> Collections.addAll(jobs, job.id(), job.commit().getId().getJob()));
+    chain =
+        new CopyChain(
+            witness,
+            context.state.jobs().stream()
+                .filter(Job::changesCatalog)
+                .flatMap(job -> Stream.of(job.id(), CatalogObjects.jobOf(job.commit())))
+                .collect(Collectors.toSet()));
   }
 
   /** Reads the copies and checks their objects. It changes nothing. */
   void survey(Runnable then) {
-    witness.run(
-        new Effect.ListKeys(CatalogObjects.COPIES),
-        listed -> {
-          copies =
-              ((Event.Listed) listed)
-                  .keys().stream()
-                      .sorted()
-                      .flatMap(key -> CatalogObjects.commitAt(key).stream())
-                      .toList();
-
-          inOrder(
-              copies,
-              this::read,
-              this::link,
-              () -> inOrder(chainTo(tip), this::check, (_, checked) -> prefix.add(checked), then));
+    chain.find(
+        () -> {
+          LostObjects lost = new LostObjects(witness, chain);
+          lost.find(() -> replay(lost, () -> checkHeads(then)));
         });
   }
 
-  /** What an operator must know, if the disk has copies above the prefix. */
-  Optional<String> cost() {
-    long later =
-        copies.stream().filter(copy -> copy.getSequence() > prefix.last().getSequence()).count();
-    String object =
-        prefix
-            .firstLost()
-            .or(() -> Optional.ofNullable(missing).map(CatalogObjects::copyKey))
-            .orElse("a copy of a commit");
-    return later == 0
-        ? Optional.empty()
-        : Optional.of(
-            "nothing was changed: %s is missing or damaged, so the catalog would lose its last %s commits, though the bucket has them. Put that object back, or give them up for good with 'mayfly accept-loss --give-up-commits'"
-                .formatted(object, later));
-  }
-
-  /** Asks for a few at a time, and passes on the answers in order. */
-  private static <T> void inOrder(
-      List<CommitId> commits,
-      BiConsumer<CommitId, Consumer<T>> ask,
-      BiConsumer<CommitId, T> take,
-      Runnable then) {
-    Steps.inBatches(
+  private void replay(LostObjects lost, Runnable then) {
+    List<CommitId> commits = chain.commits();
+    OptionalInt sound = lost.soundPrefix();
+    if (sound.isEmpty()) {
+      lost.oldest().forEach(object -> damagedEntries.put(object.entry(), object));
+      damagedCommits.addAll(lost.damagedCommits());
+    } else if (!lost.oldest().isEmpty()) {
+      firstLost = lost.oldest().getFirst().key();
+    }
+    Set<CommitId> kept = Set.copyOf(commits.subList(0, sound.orElse(commits.size())));
+    rebuilt = new Catalog(chain.start());
+    newest = new Entries(chain.start().getEntriesList());
+    Steps.<CommitId, CatalogCommit>inOrder(
         commits,
-        READ_AT_ONCE,
-        (batch, next) -> {
-          Map<CommitId, T> answers = new HashMap<>();
-          Steps.forAll(
-              batch,
-              (commit, done) ->
-                  ask.accept(
-                      commit,
-                      answer -> {
-                        answers.put(commit, answer);
-                        done.run();
-                      }),
-              () -> {
-                batch.forEach(
-                    commit -> take.accept(commit, Objects.requireNonNull(answers.get(commit))));
-                next.run();
-              });
+        CopyChain.READ_AT_ONCE,
+        chain::read,
+        (commit, next) -> {
+          newest.apply(commit);
+          if (kept.contains(commit.getSummary().getId())) {
+            keep(commit);
+          }
+          next.run();
         },
         then);
   }
 
-  private void read(CommitId commit, Consumer<Optional<CatalogCommit>> then) {
-    witness.run(
-        new Effect.Get(CatalogObjects.copyKey(commit), CatalogObjects.MOST_BYTES),
-        got -> then.accept(CatalogObjects.copy(commit, ((Event.Got) got).bytes())));
+  private void keep(CatalogCommit commit) {
+    CommitId id = commit.getSummary().getId();
+    rebuilt.seal(commit);
+    var _ = rebuilt.serve(id.getJob());
+    rebuilt.releases().forgetDroppedBeyond(MOST_DROPPED);
+    if (!keyedIn(commit).isEmpty()) {
+      keyed.add(id);
+    }
   }
 
-  private void link(CommitId commit, Optional<CatalogCommit> copy) {
-    if (jobs.contains(commit.getJob())) {
-      summaries.put(
-          commit,
-          copy.map(CatalogCommit::getSummary)
-              .orElseGet(() -> CommitSummary.newBuilder().setId(commit).build()));
+  private static List<CommitSummary> keyedIn(CatalogCommit commit) {
+    return CatalogObjects.summariesOf(commit).stream()
+        .filter(summary -> !summary.getKey().isEmpty())
+        .toList();
+  }
+
+  /** Heads are deleted first, so this shows the work of a release whose copy is lost. */
+  private void checkHeads(Runnable then) {
+    List<CatalogRecord> entries =
+        rebuilt.served().all().stream().filter(CatalogRecord::hasHead).toList();
+    witness.findAbsent(
+        entries.stream().map(CatalogRecord::getHead).toList(),
+        absent -> {
+          for (CatalogRecord entry : entries) {
+            String head = entry.getHead().getKey();
+            if (absent.contains(head)) {
+              damagedEntries.put(entry.getId(), new LostObjects.Lost(head, entry.getId(), 0, 1));
+              damagedCommits.add(entry.getHeadFrom());
+            }
+          }
+          then.run();
+        });
+  }
+
+  /** Why the loss is not to be accepted, if it is not. */
+  Optional<String> objection(boolean givesUpCommits) {
+    return chain
+        .tooNew()
+        .map(
+            key ->
+                key
+                    + " was written by a later release of Mayfly. Upgrade, and then accept the"
+                    + " loss")
+        .or(() -> givesUpCommits ? Optional.empty() : cost())
+        .map(reason -> "nothing was changed: " + reason);
+  }
+
+  private Optional<String> cost() {
+    List<String> costs = new ArrayList<>();
+    long later = chain.copiesAbove(rebuilt.lastServed());
+    if (later > 0) {
+      costs.add(
+          "%s is missing or damaged, so the catalog would lose its last %s commits, though the bucket has them"
+              .formatted(
+                  Optional.ofNullable(firstLost)
+                      .or(chain::missingCopy)
+                      .orElse("a copy of a commit"),
+                  later));
     }
-    copy.map(CatalogCommit::getPrevious)
-        .filter(previous -> previous.getSequence() < commit.getSequence())
-        .filter(
-            previous ->
-                previous.equals(CommitId.getDefaultInstance()) || links.containsKey(previous))
+    damagedEntries.values().stream()
+        .findFirst()
         .ifPresent(
-            previous -> {
-              links.put(commit, previous);
-              tip = commit;
+            lost -> {
+              NameSpec name = Objects.requireNonNull(rebuilt.served().byId(lost.entry())).getName();
+              costs.add(
+                  "%s is missing or damaged, so %s would stay damaged%s"
+                      .formatted(
+                          lost.key(),
+                          new EntryName(name.getSchema(), name.getName()),
+                          damagedEntries.size() == 1
+                              ? ""
+                              : ", like " + (damagedEntries.size() - 1) + " more"));
             });
-    if (!links.containsKey(commit)) {
-      CommitId needed = copy.map(CatalogCommit::getPrevious).orElse(commit);
-      missing = needed.equals(lastRead) ? missing : needed;
-    }
-    lastRead = commit;
-  }
-
-  private List<CommitId> chainTo(CommitId last) {
-    return List.copyOf(
-        Stream.iterate(
-                last, links::containsKey, commit -> Objects.requireNonNull(links.get(commit)))
-            .toList()
-            .reversed());
-  }
-
-  private void check(CommitId commit, Consumer<Optional<WholePrefix.Checked>> then) {
-    read(
-        commit,
-        copy ->
-            copy.ifPresentOrElse(
-                found ->
-                    witness.run(
-                        new Effect.CheckOutput("", "", false, CatalogObjects.addedBy(found)),
-                        result ->
-                            then.accept(
-                                Optional.of(
-                                    new WholePrefix.Checked(
-                                        found, Set.copyOf(((Event.Checked) result).lostKeys()))))),
-                () -> then.accept(Optional.empty())));
+    return costs.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            String.join("; ", costs)
+                + ". Put that object back, or accept this for good with 'mayfly accept-loss"
+                + " --give-up-commits'");
   }
 
   /** The bucket is told first, so that no later try can keep a commit that the log has given up. */
   void close(Runnable then) {
-    Catalog logged = context.state.catalog();
-    long highest =
-        Math.max(
-            logged.lastSealed().getSequence(),
-            copies.isEmpty() ? 0 : copies.getLast().getSequence());
-    // Two disks that were mended apart should not have eras of one number.
-    long era = highest + context.random.nextLong(GAP, 2 * GAP);
-    CommitId id =
-        CommitId.newBuilder()
-            .setSequence(era)
-            .setJob(WholePrefix.LOSS + Long.toHexString(context.uniqueNumber()))
+    SavedCatalog after = afterLoss();
+    CatalogCommit closing =
+        CatalogCommit.newBuilder()
+            .setSummary(CommitSummary.newBuilder().setId(after.getLast()).setAtMs(context.wallMs()))
+            .setPrevious(rebuilt.lastServed())
+            .setAfterLoss(after)
             .build();
-    Set<CommitId> kept = new HashSet<>(chainTo(prefix.last()));
-    boolean logKnowsMore =
-        logged.lastSealed().getSequence() > 0 && !kept.contains(logged.lastSealed());
-    List<CatalogRecord> entries = new ArrayList<>();
-    for (CatalogRecord found : prefix.entries()) {
+    LogRecord.Builder record =
+        LogRecord.newBuilder()
+            .setCatalog(CatalogStep.newBuilder().setRestore(fateOfJobs().setCatalog(after)));
+    Steps.inBatches(
+        keyed,
+        CopyChain.READ_AT_ONCE,
+        (batch, next) -> Steps.forAll(batch, this::markKeys, next),
+        () ->
+            put(
+                CatalogObjects.copyKey(after.getLast()),
+                closing,
+                () -> vouching.log(record, then)));
+  }
+
+  private SavedCatalog afterLoss() {
+    Catalog logged = context.state.catalog();
+    // Two disks that were mended apart should not have eras of one number.
+    long era =
+        Math.max(logged.lastSealed().getSequence(), chain.highest())
+            + context.random.nextLong(GAP, 2 * GAP);
+    boolean logKnowsMore = !isKept(logged.lastSealed());
+    rebuilt.releases().forgetDroppedBeyond(MOST_DROPPED);
+    SavedCatalog.Builder after = SavedCatalog.newBuilder();
+    for (CatalogRecord kept : rebuilt.served().all()) {
+      CatalogRecord found = GrantLists.narrowed(kept, newest.byId(kept.getId()));
       CatalogRecord.Builder entry =
           (logKnowsMore ? GrantLists.narrowed(found, logged.sealed().byId(found.getId())) : found)
               .toBuilder();
+      LostObjects.Lost lost = damagedEntries.get(kept.getId());
       // A plan that was made from a lost version must never meet that number again.
-      Spans.undo(entry, entry.getVersion(), era);
-      entries.add(entry.build());
+      Spans.undo(entry, lost == null ? entry.getVersion() : lost.version() - 1, era);
+      after.addEntries(entry);
     }
-    CatalogCommit closing =
-        CatalogCommit.newBuilder()
-            .setSummary(CommitSummary.newBuilder().setId(id).setAtMs(context.wallMs()))
-            .setPrevious(prefix.last())
-            .addAllChanged(entries)
-            .build();
-    RestoreCatalog.Builder restore =
-        RestoreCatalog.newBuilder()
-            .setCatalog(
-                SavedCatalog.newBuilder()
-                    .addAllEntries(entries)
-                    .setLast(id)
-                    .addAllEarlierEras(prefix.eras())
-                    .setEra(era)
-                    .setRightsChanged(era));
-    summaries.forEach(
-        (commit, summary) -> {
-          if (kept.contains(commit)) {
-            restore.addKept(summary);
-          } else {
-            restore.addGivenUp(summary);
-          }
-        });
-    Runnable log =
-        () ->
-            vouching.log(
-                LogRecord.newBuilder().setCatalog(CatalogStep.newBuilder().setRestore(restore)),
-                then);
-    inOrder(
-        prefix.keyed(),
-        this::markKey,
-        (_, _) -> {},
-        () ->
-            witness.run(
-                new Effect.Put(CatalogObjects.copyKey(id), CatalogObjects.encode(closing)),
-                _ -> log.run()));
+    return after
+        .setLast(
+            CommitId.newBuilder()
+                .setSequence(era)
+                .setJob(LOSS + Long.toHexString(context.uniqueNumber())))
+        .addAllEarlierEras(rebuilt.eras())
+        .addAllReleases(rebuilt.releases().cancelled())
+        .setEra(era)
+        .setRightsChanged(era)
+        .build();
   }
 
-  /**
-   * A copy that has gone since it was checked would leave a change without its key, so this try
-   * ends.
-   */
-  private void markKey(CommitId commit, Consumer<Event.ChoreResult> then) {
-    read(
-        commit,
-        copy ->
-            copy.map(CatalogCommit::getSummary)
-                .ifPresentOrElse(
-                    summary ->
-                        witness.run(
-                            new Effect.Put(
-                                CatalogObjects.markKey(summary.getKey(), prefix.eraOf(commit)),
-                                CatalogObjects.encode(summary)),
-                            then),
-                    witness::giveUp));
+  private RestoreCatalog.Builder fateOfJobs() {
+    Set<CommitSummary> commits = new LinkedHashSet<>(chain.ofJobs());
+    context.state.jobs().stream()
+        .map(Job::commit)
+        .filter(
+            commit ->
+                commit.hasId()
+                    && commit.getId().getSequence() <= chain.start().getLast().getSequence())
+        .filter(commit -> hasServed(context.state.catalog(), commit.getId().getSequence()))
+        .forEach(commits::add);
+    RestoreCatalog.Builder restore = RestoreCatalog.newBuilder();
+    for (CommitSummary commit : commits) {
+      if (isKept(commit.getId())) {
+        restore.addKept(commit);
+      } else {
+        restore.addGivenUp(commit);
+      }
+    }
+    return restore
+        .addAllDamaged(damagedCommits)
+        .setOthersUnknown(!hasServed(context.state.catalog(), chain.unreadUpTo()));
+  }
+
+  private boolean isKept(CommitId commit) {
+    return hasServed(rebuilt, commit.getSequence()) && chain.leadsTo(commit);
+  }
+
+  private static boolean hasServed(Catalog catalog, long sequence) {
+    return catalog.eras().stream().anyMatch(era -> Spans.holds(era, sequence));
+  }
+
+  private void markKeys(CommitId id, Runnable then) {
+    chain.read(
+        id,
+        commit ->
+            Steps.forAll(
+                keyedIn(commit),
+                (summary, done) ->
+                    put(CatalogObjects.markKey(summary.getKey(), rebuilt.era()), summary, done),
+                then));
+  }
+
+  private void put(String key, MessageLite content, Runnable then) {
+    witness.run(new Effect.Put(key, CatalogObjects.encode(content)), _ -> then.run());
   }
 }

@@ -1,11 +1,13 @@
 package dev.mayfly.scheduler.core.leader.history;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -43,6 +45,17 @@ final class DiskWitness {
             then.accept(result);
           }
         });
+  }
+
+  /** Calls back with the keys of the objects that are missing or damaged. */
+  void findAbsent(List<ObjectRef> objects, Consumer<Set<String>> then) {
+    if (objects.isEmpty()) {
+      then.accept(Set.of());
+    } else {
+      run(
+          new Effect.CheckOutput("", "", false, objects),
+          result -> then.accept(Set.copyOf(((Event.Checked) result).lostKeys())));
+    }
   }
 
   /** Ends the series, since the disk is not what it was. */

@@ -99,7 +99,7 @@ public final class Inquiries {
     CatalogRecovery catalog = new CatalogRecovery(context, vouching, witness);
     catalog.survey(
         () -> {
-          Optional<String> cost = catalog.cost().filter(_ -> !givesUpCommits);
+          Optional<String> cost = catalog.objection(givesUpCommits);
           if (cost.isEmpty()) {
             new Restoration(context, vouching, adoption, witness, catalog, ended).start();
           } else {

@@ -1,7 +1,11 @@
 package dev.mayfly.scheduler.core.leader.history;
 
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Joins steps that call back. */
 public final class Steps {
@@ -20,8 +24,39 @@ public final class Steps {
     done.run();
   }
 
+  /** Gives a step one subject after the other. */
+  public static <T> void inTurn(List<T> subjects, BiConsumer<T, Runnable> step, Runnable then) {
+    inBatches(subjects, 1, (one, next) -> step.accept(one.getFirst(), next), then);
+  }
+
+  /** Asks about some subjects at a time, and passes on the answers in order. */
+  static <T, A> void inOrder(
+      List<T> subjects,
+      int size,
+      BiConsumer<T, Consumer<A>> ask,
+      BiConsumer<A, Runnable> take,
+      Runnable then) {
+    inBatches(
+        subjects,
+        size,
+        (batch, next) -> {
+          SortedMap<Integer, A> answers = new TreeMap<>();
+          forAll(
+              IntStream.range(0, batch.size()).boxed().toList(),
+              (index, done) ->
+                  ask.accept(
+                      batch.get(index),
+                      answer -> {
+                        answers.put(index, answer);
+                        done.run();
+                      }),
+              () -> inTurn(List.copyOf(answers.values()), take, next));
+        },
+        then);
+  }
+
   /** Gives a step some subjects at a time, and goes on when it has called back for the last. */
-  static <T> void inBatches(
+  public static <T> void inBatches(
       List<T> subjects, int size, BiConsumer<List<T>, Runnable> step, Runnable then) {
     if (subjects.isEmpty()) {
       then.run();

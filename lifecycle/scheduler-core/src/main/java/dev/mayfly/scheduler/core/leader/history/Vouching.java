@@ -343,7 +343,8 @@ public final class Vouching {
     log(LogRecord.newBuilder().setVouch(step), applied);
   }
 
-  void log(LogRecord.Builder record, Runnable applied) {
+  /** Calls back once the log has decided on a step of vouching or of the catalog. */
+  public void log(LogRecord.Builder record, Runnable applied) {
     long number = context.uniqueNumber();
     proposed.put(number, applied);
     context.propose(record.setRequest(number));

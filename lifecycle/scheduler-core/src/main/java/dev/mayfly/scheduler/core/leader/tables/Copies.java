@@ -67,7 +67,7 @@ final class Copies {
       if (index == commits.size()) {
         List<CommitSummary> keyed =
             commits.stream()
-                .map(CatalogCommit::getSummary)
+                .flatMap(commit -> CatalogObjects.summariesOf(commit).stream())
                 .filter(commit -> !commit.getKey().isEmpty())
                 .toList();
         Steps.forAll(

@@ -121,7 +121,8 @@ record SpentKeys(LeaderContext context, Chores chores) {
       if (table == null || Spans.isUndone(table, written.getVersion())) {
         return new Refused(
             "%s, whose table has since been %s; give a new key to write its rows again"
-                .formatted(spent, table == null ? "dropped or replaced" : "rolled back"),
+                .formatted(
+                    spent, table == null ? "dropped or replaced" : "rolled back or has lost files"),
             commit.getAnalyst());
       }
     }

@@ -8,6 +8,7 @@ import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.RejectJob;
 import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.SealCommit;
+import dev.mayfly.proto.TableBase;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.Read;
@@ -19,6 +20,7 @@ import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.rights.Rights;
+import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
@@ -53,6 +55,8 @@ public final class Transactions {
   private final Consumer<Job> proceed;
   private final SpentKeys keys;
   private final Copies copies;
+  private final Summaries summaries;
+  private final Deletions deletions;
   private final CommitTurns turns = new CommitTurns();
   private final Set<Job> admitted = new HashSet<>();
   private final Set<Job> awaitingKey = new LinkedHashSet<>();
@@ -73,10 +77,16 @@ public final class Transactions {
     this.proceed = job -> context.serve(job, () -> proceed.accept(job));
     keys = new SpentKeys(context, chores);
     copies = new Copies(context, chores, vouching);
+    summaries = new Summaries(context, chores, vouching);
+    deletions = new Deletions(context, chores, vouching);
     if (catalog().rightsChanged() > catalog().lastServed().getSequence()) {
       judgeRunningJobs();
     }
     copies.advance();
+  }
+
+  public void tick() {
+    deletions.tick();
   }
 
   /** Call when a job has started, or this leader has inherited it. */
@@ -134,7 +144,8 @@ public final class Transactions {
           job,
           new Obstacle(
               Obstacle.Kind.CONFLICT,
-              "a table or a view that it reads has been dropped, replaced or rolled back"));
+              "a table or a view that it reads has been dropped, replaced, rolled back or"
+                  + " expired"));
     } else if (!rejectIfOutdated(job)) {
       admitted.add(job);
       proceed.accept(job);
@@ -145,6 +156,7 @@ public final class Transactions {
     CatalogRecord entry = catalog().served().byId(read.getId());
     return entry != null
         && read.getVersion() <= entry.getVersion()
+        && read.getVersion() >= catalog().releases().of(read.getId()).getClosed()
         && !Spans.isUndone(entry, read.getVersion());
   }
 
@@ -188,8 +200,43 @@ public final class Transactions {
   }
 
   /** Whether a job may run tasks and be sealed. */
-  public boolean admits(Job job) {
+  private boolean admits(Job job) {
     return !job.spec().hasTransaction() || admitted.contains(job);
+  }
+
+  /**
+   * Whether a job whose stages have finished goes on to its check. If not, it is told when to ask
+   * again.
+   */
+  public boolean maySeal(Job job) {
+    if (!admits(job) || !job.stages().getLast().commits()) {
+      return admits(job);
+    }
+    if (job.staged().hasOffer()) {
+      if (turns.join(job).isEmpty()) {
+        stageAgain(job);
+      }
+      return false;
+    }
+    boolean stands = Groups.ridersOf(job, context.state).filter(admitted::containsAll).isPresent();
+    if (!stands) {
+      stageAgain(job);
+    }
+    return stands;
+  }
+
+  public void stageAgain(Job job) {
+    propose(job, CatalogStep.newBuilder().setStageAgain(job.epoch()));
+  }
+
+  /** What a job's commit stage is told. */
+  public List<TableBase> basesOf(Job job) {
+    List<TableBase> bases = job.intent().basesIn(catalog().sealed());
+    // A table may have gone since the stage was opened. The stage is then opened again, and waits.
+    if (obstacleIn(catalog().sealed(), job).isPresent()) {
+      return bases.stream().map(base -> base.toBuilder().setOfferOnly(true).build()).toList();
+    }
+    return Groups.appends(job) ? List.of(turns.inGroup(job, bases.getFirst())) : bases;
   }
 
   /**
@@ -201,7 +248,7 @@ public final class Transactions {
     if (!admits(job) || !stage.commits()) {
       return admits(job);
     }
-    if (turns.join(job).isPresent()) {
+    if (turns.join(job).isPresent() && !Groups.appends(job)) {
       return false;
     }
     boolean doomed = obstacleIn(catalog().sealed(), job).isPresent();
@@ -220,6 +267,10 @@ public final class Transactions {
 
   /** Proposes the seal of a job whose objects have just been checked. */
   public void seal(Job job, BooleanSupplier unbroken) {
+    // A rider that is rejected first makes the seal fail.
+    for (Job rider : Groups.ridersOf(job, context.state).orElse(List.of())) {
+      var _ = rejectIfDenied(rider);
+    }
     if (!rejectIfDenied(job)) {
       sealing.put(job, unbroken);
       propose(
@@ -243,6 +294,7 @@ public final class Transactions {
       List<Job> waiting = List.copyOf(awaitingRival);
       awaitingRival.clear();
       waiting.forEach(proceed);
+      summaries.advance();
     }
     copies.advance();
   }

@@ -8,6 +8,7 @@ import dev.mayfly.proto.Span;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,7 @@ public final class Catalog {
   private final Deque<CatalogCommit> pending = new ArrayDeque<>();
   private final List<Span> earlierEras;
   private final long era;
+  private final Releases releases;
   private CommitId lastServed;
   private long rightsChanged;
 
@@ -29,6 +31,7 @@ public final class Catalog {
     lastServed = saved.getLast();
     earlierEras = saved.getEarlierErasList();
     era = saved.getEra();
+    releases = new Releases(saved.getReleasesList());
     saved.getPendingList().forEach(this::seal);
     rightsChanged = saved.getRightsChanged();
   }
@@ -40,6 +43,7 @@ public final class Catalog {
         .addAllPending(pending)
         .addAllEarlierEras(earlierEras)
         .setEra(era)
+        .addAllReleases(releases.all())
         .setRightsChanged(rightsChanged)
         .build();
   }
@@ -50,6 +54,10 @@ public final class Catalog {
 
   public Entries sealed() {
     return sealed;
+  }
+
+  public Releases releases() {
+    return releases;
   }
 
   public CommitId lastServed() {
@@ -98,14 +106,15 @@ public final class Catalog {
             && before.getGrantsList().equals(after.getGrantsList()));
   }
 
-  /** Serves the next commit, and returns true, if it is this job's. */
-  public boolean serve(String job) {
+  /** Serves the next commit and returns it, if it is this job's. */
+  public Optional<CatalogCommit> serve(String job) {
     CatalogCommit next = pending.peekFirst();
     if (next == null || !next.getSummary().getId().getJob().equals(job)) {
-      return false;
+      return Optional.empty();
     }
     served.apply(pending.removeFirst());
+    releases.apply(next);
     lastServed = next.getSummary().getId();
-    return true;
+    return Optional.of(next);
   }
 }

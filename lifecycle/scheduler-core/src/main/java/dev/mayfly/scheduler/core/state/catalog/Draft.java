@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.state.catalog;
 
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.EntryObjects;
 import dev.mayfly.proto.NameSpec;
@@ -12,9 +13,9 @@ import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Kind;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -42,9 +43,10 @@ public final class Draft {
   private final Map<String, CatalogRecord> changed = new LinkedHashMap<>();
   private final Set<String> given = new HashSet<>();
   private final CatalogCommit.Builder commit = CatalogCommit.newBuilder();
-  private final CommitSummary.Builder summary = CommitSummary.newBuilder();
+  private final CommitSummary.Builder summary;
 
-  private Draft(Entries base, Proposal proposal) {
+  private Draft(Entries base, Proposal proposal, CommitId id, long atMs) {
+    summary = proposal.summary().setId(id).setAtMs(atMs);
     this.base = base;
     this.proposal = proposal;
     stagedTables =
@@ -53,24 +55,27 @@ public final class Draft {
             .iterator();
   }
 
-  /**
-   * Returns the commit, without its place and time. If the commit stage has no result yet, this
-   * shows only whether the names and versions still hold.
-   */
-  public static CatalogCommit of(Entries base, Proposal proposal) throws Obstacle {
-    return new Draft(base, proposal).complete();
+  /** Returns the commit of a job, and of the appends that its commit stage has taken along. */
+  public static CatalogCommit of(
+      Entries base, Proposal proposal, List<Proposal> riders, CommitId id, long atMs)
+      throws Obstacle {
+    return new Draft(base, proposal, id, atMs).complete(riders);
   }
 
+  /**
+   * If the commit stage has no result yet, this shows only whether the names and versions still
+   * hold.
+   */
   public static Optional<Obstacle> obstacle(Entries base, Proposal proposal) {
     try {
-      var _ = of(base, proposal);
+      var _ = of(base, proposal, List.of(), CommitId.getDefaultInstance(), 0);
       return Optional.empty();
     } catch (Obstacle obstacle) {
       return Optional.of(obstacle);
     }
   }
 
-  private CatalogCommit complete() throws Obstacle {
+  private CatalogCommit complete(List<Proposal> riders) throws Obstacle {
     TransactionSpec transaction = proposal.transaction();
     for (int index = 0; index < transaction.getWritesCount(); index++) {
       apply(transaction.getWrites(index), proposal.idOf(index));
@@ -78,13 +83,31 @@ public final class Draft {
     StagedCommit staged = proposal.staged();
     if (staged != null) {
       require(!hasConflict(), Obstacle.Kind.CONFLICT, staged.getConflict());
-      summary.setRows(staged.getRows());
     }
-    summary
-        .setAnalyst(proposal.analyst())
-        .setKey(transaction.getKey())
-        .setStatementHash(transaction.getStatementHash());
+    for (Proposal rider : riders) {
+      takeAlong(rider);
+    }
     return commit.setSummary(summary).addAllChanged(changed.values()).build();
+  }
+
+  private void takeAlong(Proposal rider) throws Obstacle {
+    require(
+        commit.getAddedCount() == 1,
+        Obstacle.Kind.INVALID,
+        "the commit stage took other jobs along, but made no head");
+    EntryObjects.Builder added = commit.getAdded(0).toBuilder();
+    for (ObjectRef object : rider.objects()) {
+      added.addObjects(rider.segment(object.getKey()));
+    }
+    commit
+        .setAdded(0, added)
+        .addRiders(
+            rider
+                .summary()
+                .setId(summary.getId())
+                .setAtMs(summary.getAtMs())
+                .setRider(rider.job())
+                .addAllWritten(summary.getWrittenList()));
   }
 
   private boolean hasConflict() {
@@ -134,6 +157,12 @@ public final class Draft {
         after.getGrantsCount() <= MOST_GRANTS,
         Obstacle.Kind.INVALID,
         "an entry may have " + MOST_GRANTS + " grants; grant to a role instead");
+    if (write.getAction() == WriteSpec.Action.CREATE
+        || (!write.getStaged()
+            && !write.hasHead()
+            && after.build().getSerializedSize() > before.getSerializedSize())) {
+      after.setPayer(proposal.analyst());
+    }
     CatalogRecord entry = after.build();
     names.put(entry.getName(), Optional.of(entry));
     changed.put(entry.getId(), entry);
@@ -177,6 +206,7 @@ public final class Draft {
     ObjectRef before = entry.getHead();
     EntryObjects.Builder added = EntryObjects.newBuilder().setId(entry.getId());
     if (write.hasHead()) {
+      added.setReplacedHead(before.getKey());
       added.addObjects(entry.setHead(proposal.uploadOf(write)).getHead());
     }
     if (write.getStaged()) {
@@ -196,7 +226,17 @@ public final class Draft {
         entry,
         write.hasRolledBackTo() ? Math.min(write.getRolledBackTo(), version) : version,
         version + 1);
-    commit.addAdded(added);
+    // Dropping one entry would delete it under the other.
+    require(
+        CatalogObjects.allOf(added.build()).allMatch(object -> given.add(object.getKey())),
+        Obstacle.Kind.INVALID,
+        "the transaction gives one object to two entries");
+    CatalogRecord earlier = base.byId(entry.getId());
+    if (earlier != null && earlier.hasHeadFrom()) {
+      added.setPrevious(earlier.getHeadFrom());
+    }
+    entry.setHeadFrom(summary.getId());
+    commit.addAdded(added.setVersion(entry.getVersion()));
     if (write.getStaged()) {
       summary.addWritten(ReadSpec.newBuilder().setId(entry.getId()).setVersion(entry.getVersion()));
     }
@@ -223,40 +263,24 @@ public final class Draft {
         spell(entry.getName()) + " can release objects only with a new head");
     Set<String> seen = new HashSet<>();
     if (newHead) {
-      entry.setHead(segment(table.getHead()));
+      added.setReplacedHead(entry.getHead().getKey());
+      entry.setHead(proposal.segment(table.getHead()));
       added.addAllObjects(unseen(List.of(table.getHead()), seen));
     }
     added
         .addAllReleaseLists(unseen(table.getReleaseListsList(), seen))
         .addAllObjects(unseen(table.getAddedList(), seen))
         .addAllCached(unseen(table.getCachedList(), seen));
-    // Dropping one table would delete it under the other.
-    require(
-        Collections.disjoint(given, seen),
-        Obstacle.Kind.INVALID,
-        "the commit stage gave one object to two tables");
-    given.addAll(seen);
   }
 
   private List<ObjectRef> unseen(List<String> keys, Set<String> seen) throws Obstacle {
     List<ObjectRef> objects = new ArrayList<>();
     for (String key : keys) {
       if (seen.add(key)) {
-        objects.add(segment(key));
+        objects.add(proposal.segment(key));
       }
     }
     return objects;
-  }
-
-  /** Any other object may be dead already. */
-  private ObjectRef segment(String key) throws Obstacle {
-    ObjectRef segment = proposal.segments().get(key);
-    if (segment == null) {
-      throw new Obstacle(
-          Obstacle.Kind.INVALID,
-          "the commit stage named " + key + ", which is no segment of its job");
-    }
-    return segment.toBuilder().clearNote().clearBlockCrc32C().build();
   }
 
   private void drop(CatalogRecord entry) throws Obstacle {

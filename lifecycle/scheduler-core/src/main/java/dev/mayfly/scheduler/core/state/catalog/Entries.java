@@ -20,7 +20,8 @@ public final class Entries {
 
   private final NavigableMap<NameSpec, CatalogRecord> byName = new TreeMap<>(ORDER);
   private final Map<String, CatalogRecord> byId = new HashMap<>();
-  private long bytes;
+  final Shares count = new Shares();
+  final Shares bytes = new Shares();
 
   public Entries(Collection<CatalogRecord> entries) {
     entries.forEach(this::add);
@@ -49,11 +50,6 @@ public final class Entries {
     return NameSpec.newBuilder().setSchema(schema).build();
   }
 
-  /** Of all entries, encoded. */
-  public long bytes() {
-    return bytes;
-  }
-
   /** Entries may swap their names, so all leave before any comes back. */
   public void apply(CatalogCommit commit) {
     commit.getDroppedList().forEach(entry -> remove(byId.get(entry.getId())));
@@ -66,14 +62,16 @@ public final class Entries {
     remove(byName.get(entry.getName()));
     byId.put(entry.getId(), entry);
     byName.put(entry.getName(), entry);
-    bytes += entry.getSerializedSize();
+    count.add(entry.getPayer(), 1);
+    bytes.add(entry.getPayer(), entry.getSerializedSize());
   }
 
   private void remove(@Nullable CatalogRecord entry) {
     if (entry != null) {
       byId.remove(entry.getId());
       byName.remove(entry.getName());
-      bytes -= entry.getSerializedSize();
+      count.add(entry.getPayer(), -1);
+      bytes.add(entry.getPayer(), -entry.getSerializedSize());
     }
   }
 }

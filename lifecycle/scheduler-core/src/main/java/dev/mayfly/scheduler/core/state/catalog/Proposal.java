@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state.catalog;
 
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.TableBase;
@@ -11,6 +12,7 @@ import dev.mayfly.protocol.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,27 @@ public record Proposal(
         .build();
   }
 
+  /** One of its segments, as a copy names it. Any other object may be dead already. */
+  ObjectRef segment(String key) throws Obstacle {
+    ObjectRef segment = segments.get(key);
+    if (segment == null) {
+      throw new Obstacle(
+          Obstacle.Kind.INVALID,
+          "the commit stage named " + key + ", which is no segment of its job");
+    }
+    return segment.toBuilder().clearNote().clearBlockCrc32C().build();
+  }
+
+  /** What a repeat must know of it, but for its place and its tables. */
+  CommitSummary.Builder summary() {
+    CommitSummary.Builder summary =
+        CommitSummary.newBuilder()
+            .setAnalyst(analyst)
+            .setKey(transaction.getKey())
+            .setStatementHash(transaction.getStatementHash());
+    return staged == null ? summary : summary.setRows(staged.getRows());
+  }
+
   /** The heads that the client has stored. No task can write them again. */
   public Stream<ObjectRef> uploads() {
     return transaction.getWritesList().stream().filter(WriteSpec::hasHead).map(this::uploadOf);
@@ -55,9 +78,9 @@ public record Proposal(
 
   /** Every object that its commit would add. */
   public List<ObjectRef> objects() {
-    Stream<ObjectRef> written =
-        Stream.ofNullable(staged)
-            .flatMap(result -> result.getTablesList().stream())
+    StagedCommit result = Objects.requireNonNullElse(staged, StagedCommit.getDefaultInstance());
+    Stream<String> ofTables =
+        result.getTablesList().stream()
             .flatMap(
                 table ->
                     Stream.of(
@@ -65,7 +88,9 @@ public record Proposal(
                         table.getAddedList(),
                         table.getCachedList(),
                         table.getReleaseListsList()))
-            .flatMap(List::stream)
+            .flatMap(List::stream);
+    Stream<ObjectRef> written =
+        Stream.concat(ofTables, result.getOffer().getAddedList().stream())
             .flatMap(key -> Stream.ofNullable(segments.get(key)));
     return Stream.concat(uploads(), written).distinct().toList();
   }

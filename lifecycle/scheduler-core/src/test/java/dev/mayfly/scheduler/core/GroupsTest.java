@@ -1,0 +1,96 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.TableRig.creation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Rider;
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.proto.WriteSpec.Action;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Appends that wait for their turn share one commit, and each keeps an outcome of its own. */
+class GroupsTest {
+  private final TableRig tables = new TableRig();
+  private final Rig rig = tables.rig;
+  private String carrier;
+  private String anas;
+  private String bos;
+  private List<String> bosFiles;
+
+  @BeforeEach
+  void formAGroup() {
+    tables.define(ANA, creation("t"));
+    tables.define(ANA, right(Action.GRANT));
+    String first = append(ANA, "first");
+    tables.workerOf(first);
+    carrier = append(ANA, "carrier");
+    tables.commit(carrier, 1, List.of());
+    anas = append(ANA, "ana's");
+    tables.commit(anas, 2, List.of());
+    bos = append(BO, "bo's");
+    bosFiles = tables.commit(bos, 3, List.of());
+    tables.commit(first, 1, List.of());
+    assertThat(tables.workerOf(carrier).grant.getBases(0).getRidersList())
+        .extracting(Rider::getJob)
+        .containsExactly(anas, bos);
+  }
+
+  @Test
+  void eachJobOfAGroupHasItsOwnRowsAndKey() {
+    tables.commit(carrier, 1, List.of());
+    assertThat(tables.entry("t").getVersion()).isEqualTo(3);
+    assertThat(Stream.of(carrier, anas, bos).map(job -> rig.status(job).commit().rows()))
+        .containsExactly(1L, 2L, 3L);
+
+    rig.now = rig.now.plus(Duration.ofDays(8));
+    rig.passSeconds(5);
+    assertThat(rig.core.job(bos)).isEmpty();
+    assertThat(rig.objects).containsAll(bosFiles);
+    assertThat(rig.status(append(BO, "bo's")).commit())
+        .extracting("outcome", "job", "rows")
+        .containsExactly(CommitStatus.Outcome.REPEAT, bos, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancelled", "revoked", "lost"})
+  void theOthersCommitWithoutARiderThatMayNot(String mishap) {
+    switch (mishap) {
+      case "cancelled" -> rig.request(number -> new Event.Cancel(number, BO, bos));
+      case "revoked" -> tables.define(ANA, right(Action.REVOKE));
+      default -> rig.objects.remove(bosFiles.getFirst());
+    }
+    tables.commit(carrier, 1, List.of());
+    assertThat(tables.entry("t").getVersion()).isEqualTo(2);
+
+    tables.commit(carrier, 1, List.of());
+    assertThat(
+            Stream.of(carrier, anas, bos)
+                .filter(job -> rig.status(job).state() == JobState.SUCCEEDED))
+        .containsExactly(carrier, anas);
+  }
+
+  private WriteSpec.Builder right(Action action) {
+    return tables.write(action, "t").setUser("bo").addPrivileges(Right.INSERT);
+  }
+
+  private String append(Event.Caller caller, String key) {
+    return tables.submit(
+        caller,
+        TransactionSpec.newBuilder()
+            .setKey(key)
+            .setStatementHash("hash")
+            .addWrites(tables.write(Action.COMMIT, "t").addPrivileges(Right.INSERT)));
+  }
+}

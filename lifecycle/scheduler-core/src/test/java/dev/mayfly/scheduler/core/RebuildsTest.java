@@ -1,0 +1,107 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.refusalOf;
+import static dev.mayfly.scheduler.core.TableRig.creation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.CatalogObject;
+import dev.mayfly.proto.WriteSpec.Action;
+import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The bounds of rebuilding the catalog, and what it makes of missing objects. */
+class RebuildsTest {
+  private final TableRig tables = new TableRig();
+  private final Rig rig = tables.rig;
+
+  @BeforeEach
+  void createTable() {
+    tables.define(ANA, creation("t"));
+  }
+
+  @Test
+  void releasedObjectsAreNotMissedEvenIfTheyAreMoreThanOnePassHolds() {
+    List<String> files =
+        Stream.of(60_000, 60_000, 5).flatMap(count -> tables.insert("t", count).stream()).toList();
+    String needed = files.getLast();
+    tables.expire("t", files.subList(0, files.size() - 1));
+    rig.passSeconds(10);
+    assertThat(files.stream().filter(rig.objects::contains)).containsExactly(needed);
+    rig.markers.clear();
+
+    rig.objects.remove(needed);
+    assertThat(refusalOf(tables.vouch(Kind.ACCEPT_LOSS)).message()).contains(needed);
+    rig.objects.add(needed);
+    assertThat(tables.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
+  }
+
+  @Test
+  void noCommitIsGivenUpFromBeforeADeletion() {
+    tables.define(ANA, creation("u"));
+    String lost = tables.insert("t", 1).getFirst();
+    String job = tables.entry("t").getHeadFrom().getJob();
+    tables.define(ANA, tables.write(Action.DROP, "u"));
+    tables.define(ANA, creation("v"));
+    rig.objects.remove(lost);
+    rig.markers.clear();
+
+    assertThat(refusalOf(tables.vouch(Kind.ACCEPT_LOSS)).message())
+        .contains(lost, "s.t would stay damaged");
+    tables.vouch(Kind.GIVE_UP_COMMITS);
+    assertThat(rig.core.state().catalog().served().in("s"))
+        .extracting("name.name")
+        .containsExactly("t", "v");
+    assertThat(rig.status(job).failure().message()).contains("storage lost an object");
+  }
+
+  @Test
+  void aRebuildReadsOnlyTheCopiesSinceTheLastSummaryButOne() {
+    byte[] oldLog = rig.core.snapshot();
+    IntStream.range(0, 1100).forEach(number -> tables.define(ANA, creation("t" + number)));
+    Set<String> read = new HashSet<>();
+    rig.storageFails =
+        work -> {
+          if (work instanceof Effect.Get get) {
+            read.add(get.key());
+          }
+          return work.equals(new Effect.ListKeys(CatalogObjects.COPIES));
+        };
+    rig.restartFrom(oldLog);
+
+    assertThat(tables.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
+    assertThat(rig.core.state().catalog().served().in("s")).hasSize(1101);
+    assertThat(read).hasSizeLessThan(10);
+    assertThat(rig.objects).filteredOn(key -> key.startsWith(CatalogObjects.SUMMARIES)).hasSize(3);
+  }
+
+  @Test
+  void aJobThatCommittedBeforeThoseCopiesKeepsItsFilesUnderALogThatSawItRun() {
+    String job = tables.define(ANA, tables.write(Action.COMMIT, "t"));
+    byte[] oldLog = rig.core.snapshot();
+    List<String> files = tables.commit(job, 1, List.of());
+    IntStream.range(0, 20).forEach(number -> tables.define(ANA, creation("t" + number)));
+    rig.restartFrom(oldLog);
+    tables.vouch(Kind.ACCEPT_LOSS);
+    rig.passSeconds(10);
+
+    assertThat(rig.objects).containsAll(files);
+    assertThat(rig.core.job(job)).isEmpty();
+  }
+
+  @Test
+  void aCopyOfALaterReleaseIsNeverGivenUp() {
+    String copy = CatalogObjects.copyKey(tables.entry("t").getHeadFrom());
+    rig.written.put(copy, CatalogObject.newBuilder().setFormatVersion(2).build().toByteString());
+    rig.markers.clear();
+    assertThat(refusalOf(tables.vouch(Kind.GIVE_UP_COMMITS)).message())
+        .contains(copy, "later release");
+  }
+}

@@ -1,0 +1,108 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.TableRig.creation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.WriteSpec.Action;
+import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When the objects that a table has released are deleted, and when they are not. */
+class ReleasesTest {
+  private final TableRig tables = new TableRig();
+  private final Rig rig = tables.rig;
+
+  @BeforeEach
+  void createTable() {
+    tables.define(ANA, creation("t"));
+  }
+
+  @Test
+  void aDroppedTableKeepsItsFilesWhileAJobReadsItUnderAnyLeader() {
+    String created = tables.entry("t").getHead().getKey();
+    List<String> files = tables.insert("t", 3);
+    String head = tables.entry("t").getHead().getKey();
+    String query = tables.query(tables.entry("t"));
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    rig.passSeconds(30);
+    rig.failOver();
+    rig.passSeconds(30);
+    assertThat(rig.objects).containsAll(files).contains(head);
+
+    tables.workerOf(query).finish();
+    rig.passSeconds(10);
+    assertThat(rig.status(query).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.objects).doesNotContainAnyElementsOf(files).doesNotContain(head, created);
+    assertThat(rig.core.state().catalog().save().getReleasesList()).isEmpty();
+  }
+
+  @Test
+  void aReaderHoldsUpOnlyTheExpiriesAfterItsVersion() {
+    List<String> files = tables.insert("t", 2);
+    CatalogRecord stale = tables.entry("t");
+    tables.expire("t", files.subList(0, 1));
+    tables.query(tables.entry("t"));
+    tables.expire("t", files.subList(1, 2));
+    rig.passSeconds(10);
+    assertThat(rig.objects).doesNotContain(files.get(0)).contains(files.get(1));
+    assertThat(rig.status(tables.query(stale)).commit().outcome())
+        .isEqualTo(CommitStatus.Outcome.CONFLICT);
+  }
+
+  @Test
+  void aListCannotReleaseWhatIsNoTablesFile() {
+    List<String> others =
+        List.of(
+            "raw/day.csv",
+            Layout.jobFolder("0abc") + "1-w/0.csv",
+            Layout.jobFolder(Layout.CATALOG_JOB) + "../0abc/x");
+    rig.objects.addAll(others);
+    String own = tables.insert("t", 1).getFirst();
+    tables.expire("t", Stream.concat(others.stream(), Stream.of(own)).toList());
+    rig.passSeconds(10);
+    assertThat(rig.objects).containsAll(others).doesNotContain(own);
+  }
+
+  @Test
+  void anAcceptedLossCancelsDeletionsUntilTheNextExpiry() {
+    tables.define(ANA, creation("u"));
+    List<String> dropped = tables.insert("u", 1);
+    List<String> expired = tables.insert("t", 1);
+    tables.expire("t", expired);
+    tables.define(ANA, tables.write(Action.DROP, "u"));
+    rig.markers.clear();
+    assertThat(tables.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
+    rig.passSeconds(60);
+    assertThat(rig.objects).containsAll(dropped).containsAll(expired);
+
+    tables.expire("t", List.of());
+    rig.passSeconds(10);
+    assertThat(rig.objects)
+        .doesNotContainAnyElementsOf(dropped)
+        .doesNotContainAnyElementsOf(expired);
+  }
+
+  @Test
+  void aDeletionThatLacksACopyIsFinishedOnceThatIsPutBack() {
+    List<String> files = tables.insert("t", 1);
+    String copy = CatalogObjects.copyKey(tables.entry("t").getHeadFrom());
+    ByteString bytes = rig.written.remove(copy);
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    rig.passSeconds(10);
+    assertThat(rig.objects).containsAll(files);
+
+    rig.written.put(copy, bytes);
+    rig.passSeconds(20);
+    assertThat(rig.objects).doesNotContainAnyElementsOf(files);
+  }
+}
