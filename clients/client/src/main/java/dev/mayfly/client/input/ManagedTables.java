@@ -97,9 +97,13 @@ final class ManagedTables {
   }
 
   private static BadInputException refusal(String root, String kind, String folder) {
+    String advice =
+        folder.equals("metadata/")
+            ? "In SQL, name its metadata file or its catalog, with OPTIONS (format 'iceberg')"
+            : "Mayfly can't read its log; export the table as plain files, and read those";
     return new BadInputException(
-        "'%s' is %s, as its %s shows. Mayfly can't read its log, and the folder may hold replaced or uncommitted rows; export the table as plain files, and read those"
-            .formatted(root, kind, folder));
+        "'%s' is %s, as its %s shows, so the folder may hold replaced or uncommitted rows. %s"
+            .formatted(root, kind, folder, advice));
   }
 
   /** A key may be limited to the table's own folder. */

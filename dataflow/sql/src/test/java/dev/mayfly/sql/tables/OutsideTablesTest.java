@@ -48,7 +48,7 @@ class OutsideTablesTest {
   private final SparkTables spark = new SparkTables();
 
   @ParameterizedTest
-  @CsvSource({"evolved, 3", "positions, 5", "equality, 8", "nested_key, 2", "adopted, 2"})
+  @CsvSource({"evolved, 3", "positions, 5", "equality, 8", "nested_key, 2", "adopted, 2", "typed, 1"})
   void everySnapshotHasSparksRows(String name, int snapshots) throws IOException {
     OutsideTable table = spark.table(name);
     List<String> results = spark.keys("expected/" + name + "/", "");
@@ -85,6 +85,9 @@ class OutsideTablesTest {
           nested_key | 2 | SELECT who.name FROM t
           adopted    | 1 | SELECT label FROM t WHERE region IS NULL
           adopted    | 1 | SELECT * FROM t WHERE day < DATE '1970-01-01' AND rate = 1.5
+          typed      | 1 | SELECT id FROM t WHERE amount > 1
+          typed      | 1 | SELECT id FROM t WHERE ratio > 0.05 AND bytes IS NOT NULL
+          typed      | 1 | SELECT id FROM t WHERE year(seen) < 99999 AND instant IS NOT NULL
           adopted    | 2 | SELECT id, place.unit FROM t WHERE tier = 'basic'
           """)
   void aQueryReadsOnlyTheFilesThatItNeeds(String name, int files, String sql) throws IOException {
@@ -205,6 +208,13 @@ class OutsideTablesTest {
     change("adopted", old, changed);
     isRefused(
         () -> filesOf(spark.table("adopted").scan()), "Iceberg table 'spark/db/adopted", problem);
+  }
+
+  @Test
+  void aDateThatBecameATimestampIsRefused() throws IOException {
+    String head = spark.metadata("adopted").replaceFirst("(.*)\"date\"", "$1\"timestamp\"");
+    spark.store.put(SparkTables.headOf("adopted"), head.getBytes(UTF_8));
+    isRefused(() -> spark.table("adopted").scan(), "Column day", "changed to a timestamp");
   }
 
   @Test

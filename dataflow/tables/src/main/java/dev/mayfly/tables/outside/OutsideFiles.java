@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableByteArrayInput;
@@ -109,7 +108,7 @@ public final class OutsideFiles implements FileIO {
       int marker = DataFileConstants.SYNC_SIZE;
       return Arrays.equals(
           avro, headerEnd - marker, headerEnd, avro, avro.length - marker, avro.length);
-    } catch (IOException | AvroRuntimeException e) {
+    } catch (IOException e) {
       return false;
     }
   }
