@@ -11,7 +11,6 @@ import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException.Code;
-import dev.mayfly.sql.script.StatedColumns;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.script.Target;
@@ -160,12 +159,10 @@ final class Creations {
         head -> vacancy.fill(head).reading(binder.entryNames(query.tables())));
   }
 
-  Draft externalTable(Statement.CreateExternalTable create, StatedColumns stated)
-      throws IOException {
+  Draft externalTable(Statement.CreateExternalTable create) throws IOException {
     Vacancy vacancy = vacancy(create.target(), EntryKind.EXTERNAL, create.ifExists(), List.of());
     return vacancy == null
         ? Draft.NOTHING
-        : Draft.storing(
-            StoredDefinition.ofFiles(create.table().scan(stated)).upload(), vacancy::fill);
+        : Draft.storing(binder.define(create.table()).upload(), vacancy::fill);
   }
 }

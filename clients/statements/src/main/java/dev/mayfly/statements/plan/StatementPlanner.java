@@ -29,13 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class StatementPlanner {
   private final Script script;
   private final CatalogReader catalog;
-  private final StatedColumns stated;
   private final Binder binder;
 
   public StatementPlanner(Script script, CatalogReader catalog, StatedColumns stated) {
     this.script = script;
     this.catalog = catalog;
-    this.stated = stated;
     this.binder = new Binder(script, catalog, stated);
   }
 
@@ -104,7 +102,7 @@ public final class StatementPlanner {
       case Statement.CreateTable create -> creations.table(create);
       case Statement.CreateTableAs create -> creations.tableAs(create);
       case Statement.CreateView create -> creations.view(create);
-      case Statement.CreateExternalTable create -> creations.externalTable(create, stated);
+      case Statement.CreateExternalTable create -> creations.externalTable(create);
       case Statement.CreateMaterializedView _, Statement.RefreshMaterializedView _ ->
           throw notBuilt(change.target(), change.type());
       case Statement.Drop drop -> entries.drop(drop);

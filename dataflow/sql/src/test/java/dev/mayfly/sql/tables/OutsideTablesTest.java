@@ -48,7 +48,14 @@ class OutsideTablesTest {
   private final SparkTables spark = new SparkTables();
 
   @ParameterizedTest
-  @CsvSource({"evolved, 3", "positions, 5", "equality, 8", "nested_key, 2", "adopted, 2", "typed, 1"})
+  @CsvSource({
+    "evolved, 3",
+    "positions, 5",
+    "equality, 8",
+    "nested_key, 2",
+    "adopted, 2",
+    "typed, 1"
+  })
   void everySnapshotHasSparksRows(String name, int snapshots) throws IOException {
     OutsideTable table = spark.table(name);
     List<String> results = spark.keys("expected/" + name + "/", "");
