@@ -114,10 +114,10 @@ public final class MayflyClient implements AutoCloseable {
   public JobStatus submit(Submission submission, Consumer<String> reserved) throws IOException {
     // With no source, a repeat of a key is recognised by its plan, which must not vary.
     boolean byLoad = submission.key() == null || !submission.source().isEmpty();
-    return submitter.submit(
-        submission,
-        StoreCatalog.open(store, api::cluster, byLoad, new ListingOnWorkers(this), notices),
-        reserved);
+    try (ListingOnWorkers listings = new ListingOnWorkers(this, notices)) {
+      return submitter.submit(
+          submission, StoreCatalog.open(store, api::cluster, byLoad, listings, notices), reserved);
+    }
   }
 
   /** Frees the output paths of submits that are still uploading, for a process that is ending. */
