@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Merges sorted runs. It is idle until it is given some, and again when they are used up. */
 final class Merge implements Closeable {
@@ -36,9 +37,12 @@ final class Merge implements Closeable {
   private final Deque<Run> starved = new ArrayDeque<>();
 
   private final Batch output;
+  private final RowOrder order;
+  private @Nullable Run leader;
 
   Merge(List<Type> types, RowOrder order, Setup setup) throws IOException {
     this.types = types;
+    this.order = order;
     this.output = new Batch(types);
     this.runs = new PriorityQueue<>((a, b) -> order.compare(a.block, a.row, b.block, b.row));
     for (int count = setup.saved() == null ? 0 : setup.saved().readInt(); count > 0; count--) {
@@ -87,11 +91,36 @@ final class Merge implements Closeable {
         && output.size() < wanted
         && output.usedBytes() < Batch.BYTES) {
       Run least = runs.remove();
-      output.appendRange(least.block, least.row, least.row + 1);
-      least.row++;
+      int end = endOfLead(least, wanted - output.size());
+      output.appendRange(least.block, least.row, end);
+      least.row = end;
       enqueue(least);
     }
     return output;
+  }
+
+  /**
+   * How far to take the least run's rows at once. It looks ahead only in a run that has just led
+   * twice, so runs that interleave cost hardly a comparison more.
+   */
+  private int endOfLead(Run least, int room) {
+    int most = Math.min(room, least.block.size() - least.row);
+    Run next = runs.peek();
+    int count = 1;
+    while (least.equals(leader) && count < most) {
+      int more = Math.min(most, 2 * count);
+      if (next != null
+          && order.compare(least.block, least.row + more - 1, next.block, next.row) > 0) {
+        break;
+      }
+      count = more;
+    }
+    leader = least;
+    if (count > 1) {
+      long rowBytes = 1 + least.block.usedBytes() / least.block.size();
+      count = Math.clamp((Batch.BYTES - output.usedBytes()) / rowBytes, 1, count);
+    }
+    return least.row + count;
   }
 
   @Override
