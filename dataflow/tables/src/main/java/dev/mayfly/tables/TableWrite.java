@@ -94,7 +94,15 @@ public final class TableWrite {
     return Planner.planDelivery(ways.map(rows -> delivery(rows, tuning)), catalog, costs);
   }
 
-  private Planner.Delivery delivery(Plan given, Tuning tuning) {
+  String tableId() {
+    return table.metadata.uuid();
+  }
+
+  boolean isAppend() {
+    return input == Input.ROWS && replaced instanceof Commit.Nothing;
+  }
+
+  Planner.Delivery delivery(Plan given, Tuning tuning) {
     requireTypes(given);
     List<Wanted> reads = readsOf(given);
     Commit.Removal removal = input == Input.ROW_IDS ? RowChanges.wholeFilesOf(given) : replaced;
@@ -123,7 +131,7 @@ public final class TableWrite {
   }
 
   /** Taken from the plan as it is written, since planning may answer a scan from the metadata. */
-  private List<Wanted> readsOf(Plan plan) {
+  List<Wanted> readsOf(Plan plan) {
     if (table.isDescribedInAPlan) {
       return List.of(Wanted.EVERYTHING);
     }

@@ -42,6 +42,20 @@ public interface Destination extends Serializable {
   record Arrangement(
       Operator.Spec keying, List<Type> types, List<Integer> keys, List<SortKey> order) {}
 
+  /** What follows the sinks of all a job's destinations. */
+  interface LastStage extends Serializable {
+    /** As {@link Destination#after}, with the stage of each sink. */
+    Optional<TaskGraph.Stage> after(List<Integer> writers, List<Integer> keepers);
+  }
+
+  /** That of a job with one destination. */
+  record OwnLastStage(Destination only) implements LastStage {
+    @Override
+    public Optional<TaskGraph.Stage> after(List<Integer> writers, List<Integer> keepers) {
+      return only.after(writers.getFirst(), keepers);
+    }
+  }
+
   /** The files of an output. */
   record Files(Sink.Spec sink) implements Destination {}
 }

@@ -11,9 +11,11 @@ import dev.mayfly.formats.TableOptions;
 import dev.mayfly.operators.table.TableSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a logical plan into stages of resumable tasks. */
 public final class Planner {
@@ -50,34 +52,40 @@ public final class Planner {
   /** The same, for rows that go elsewhere than to an output's files. */
   public static TaskGraph planDelivery(Stream<Delivery> ways, Catalog catalog, Costs costs)
       throws IOException {
-    return firstThatFits(
-        ways.map(
-            way ->
-                new Way(
-                    way.output(),
-                    true,
-                    (plan, _) -> new LastRewrite.Result(plan, way.destination()))),
-        catalog,
-        costs);
+    return firstThatFits(ways.map(way -> List.of(wayOf(way))), null, catalog, costs);
   }
 
-  /** The same, with a last pass that also says where the rows go. */
+  /** Plans one job for several results. It has the first one's tuning. */
+  public static TaskGraph planTogether(
+      List<Delivery> results, Destination.LastStage last, Catalog catalog, Costs costs)
+      throws IOException {
+    return firstThatFits(
+        Stream.of(results.stream().map(Planner::wayOf).toList()), last, catalog, costs);
+  }
+
+  private static Way wayOf(Delivery result) {
+    return new Way(
+        result.output(), true, (plan, _) -> new LastRewrite.Result(plan, result.destination()));
+  }
+
+  /** Plans one result, with a last pass that also says where the rows go. */
   public static TaskGraph planRewriting(
       Stream<Output> ways, LastRewrite last, Catalog catalog, Costs costs) throws IOException {
-    return firstThatFits(ways.map(way -> new Way(way, false, last)), catalog, costs);
+    return firstThatFits(ways.map(way -> List.of(new Way(way, false, last))), null, catalog, costs);
   }
 
   private record Way(Output output, boolean groupsFirst, LastRewrite last) {}
 
-  private static TaskGraph firstThatFits(Stream<Way> ways, Catalog catalog, Costs costs)
+  private static TaskGraph firstThatFits(
+      Stream<List<Way>> ways, Destination.@Nullable LastStage shared, Catalog catalog, Costs costs)
       throws IOException {
     try (Listings listings = new Listings(catalog)) {
-      Iterator<Way> rest = ways.iterator();
+      Iterator<List<Way>> rest = ways.iterator();
       while (true) {
         try {
-          Planned planned = plan(rest.next(), listings, catalog.slots(), costs);
+          Planned planned = plan(rest.next(), shared, listings, catalog.slots(), costs);
           if (Stages.fit(planned.graph().stages()) || !rest.hasNext()) {
-            reportScans(planned.rewritten(), catalog);
+            planned.rewritten().forEach(result -> reportScans(result.plan(), catalog));
             return planned.graph();
           }
         } catch (StackOverflowError tooDeep) {
@@ -104,26 +112,37 @@ public final class Planner {
     }
   }
 
-  private record Planned(Plan rewritten, TaskGraph graph) {}
+  private record Planned(List<Round.Result> rewritten, TaskGraph graph) {}
 
-  private static Planned plan(Way way, Listings listings, int slots, Costs costs)
+  private static Planned plan(
+      List<Way> ways,
+      Destination.@Nullable LastStage shared,
+      Listings listings,
+      int slots,
+      Costs costs)
       throws IOException {
-    Output output = way.output();
+    Output output = ways.getFirst().output();
     Schema schema = output.plan().schema();
     OutputFormat format = OutputFormat.parse(output.format());
     Scans scans = new Scans(listings, slots, output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
-    Plan plan =
-        new Rewrites(way.groupsFirst() ? sizes : sizes.neverGroupingFirst(), costs, listings)
-            .apply(NestedKeys.apply(output.plan()));
-    LastRewrite.Result last = way.last().apply(plan, new PlanInputs(listings, sizes));
+    List<Round.Result> results = new ArrayList<>();
+    for (Way way : ways) {
+      Plan plan =
+          new Rewrites(way.groupsFirst() ? sizes : sizes.neverGroupingFirst(), costs, listings)
+              .apply(NestedKeys.apply(way.output().plan()));
+      LastRewrite.Result result = way.last().apply(plan, new PlanInputs(listings, sizes));
+      results.add(new Round.Result(Plans.steps(result.plan()), result.destination()));
+    }
+    Destination.LastStage last =
+        shared == null ? new Destination.OwnLastStage(results.getFirst().destination()) : shared;
     List<TaskGraph.Stage> stages =
-        Round.first(new Round.Job(last.plan(), last.destination(), output.tuning(), costs, scans));
+        Round.first(new Round.Job(results, last, output.tuning(), costs, scans));
     List<TaskGraph.OutputColumn> columns =
         schema.columns().stream()
             .map(column -> new TaskGraph.OutputColumn(column.name(), column.type().toString()))
             .toList();
-    return new Planned(plan, new TaskGraph(stages, format.extension(), columns));
+    return new Planned(results, new TaskGraph(stages, format.extension(), columns));
   }
 
   private static Destination filesOf(Output output) {

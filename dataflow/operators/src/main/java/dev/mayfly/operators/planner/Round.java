@@ -9,11 +9,13 @@ import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.exchange.Contents;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +28,17 @@ final class Round implements PlanningTask {
   /** What an operator gets of a task's memory, with two others and room to grow. */
   private static final int OPERATOR_PARTS = 9;
 
+  /** A job whose plans have been rewritten and whose inputs are pinned. */
+  record Job(
+      List<Result> results, Destination.LastStage last, Tuning tuning, Costs costs, Scans scans)
+      implements Serializable {}
+
   /**
-   * A job whose plan has been rewritten and whose inputs are pinned.
+   * One plan, and where its rows go.
    *
    * @param steps those of the plan, inputs first, or serializing a long plan would overflow a stack
    */
-  record Job(List<Plan> steps, Destination destination, Tuning tuning, Costs costs, Scans scans)
-      implements Serializable {
-    Job(Plan plan, Destination destination, Tuning tuning, Costs costs, Scans scans) {
-      this(Plans.steps(plan), destination, tuning, costs, scans);
-    }
-
+  record Result(List<Plan> steps, Destination destination) implements Serializable {
     Plan plan() {
       return steps.getLast();
     }
@@ -105,15 +107,20 @@ final class Round implements PlanningTask {
     HotKeys hotKeys = new HotKeys(stages, exchanges, sizes, job.costs(), taskMemory);
     Joins joins = new Joins(stages, exchanges, hotKeys, sizes, job.costs(), taskMemory);
     FirstRows firstRows = new FirstRows(stages, exchanges, sizes, job.costs());
-    RangeSort rangeSort = new RangeSort(job.plan(), stages, exchanges, sizes, job.costs());
+    Function<Plan.Scan, Scans.Reading> scans = job.scans().inOrder();
     try {
-      Flow flow =
-          new Compiler(job.scans().inOrder(), sizes, exchanges, joins, firstRows, rangeSort)
-              .compile(job.plan());
-      if (flow.isForked()) {
-        throw new IllegalStateException("The last stage lacks the rows that left its flow");
+      List<Integer> writers = new ArrayList<>();
+      for (Result result : job.results()) {
+        Plan plan = result.plan();
+        RangeSort rangeSort = new RangeSort(plan, stages, exchanges, sizes, job.costs());
+        Flow flow =
+            new Compiler(scans, sizes, exchanges, joins, firstRows, rangeSort).compile(plan);
+        if (flow.isForked()) {
+          throw new IllegalStateException("The last stage lacks the rows that left its flow");
+        }
+        writers.add(new Writers(stages, exchanges, sizes).close(flow, plan, result.destination()));
       }
-      new Writers(stages, exchanges, sizes).close(flow, job.plan(), job.destination());
+      job.last().after(writers, stages.keepers()).ifPresent(stages.planned()::add);
     } catch (Stages.Pause pause) {
       stages.handOver(unread -> new Round(job, history, unread, expectedWidth, plainStages));
     }

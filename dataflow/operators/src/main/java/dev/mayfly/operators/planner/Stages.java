@@ -145,6 +145,11 @@ final class Stages {
     return new Measured(segments);
   }
 
+  /** Tells later rounds that a stage has written files, and no exchange. */
+  void neverMeasure(int stage) {
+    unread.remove(stage);
+  }
+
   /** Lets later rounds measure these stages, although a closed one has read them. */
   void keepMeasuring(List<Integer> stages) {
     unread.addAll(stages);

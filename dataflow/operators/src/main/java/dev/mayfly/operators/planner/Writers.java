@@ -8,10 +8,12 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
   /** A key's rows are shared among tasks only in pieces of this weight, so that files are large. */
   private static final long LEAST_PIECE = 64 << 20;
 
-  void close(Flow rows, Plan plan, Destination destination) {
+  /** Returns the number of the sink's stage. */
+  int close(Flow rows, Plan plan, Destination destination) {
     Flow flow = destination.arrangement().map(wanted -> arrange(rows, plan, wanted)).orElse(rows);
     int writers = stages.close(flow.named("write"), destination.sink());
-    destination.after(writers, stages.keepers()).ifPresent(stages.planned()::add);
+    stages.neverMeasure(writers);
+    return writers;
   }
 
   /**

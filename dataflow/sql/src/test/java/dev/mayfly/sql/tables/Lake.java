@@ -134,18 +134,21 @@ final class Lake {
 
   /** Runs a job on the table as it is now, and seals it unless it meets a conflict. */
   TableCommit.Result attempt(String name, TaskGraph job) throws IOException {
-    JobTester.Committed run = tester.commit(job, List.of(tables.get(name)));
+    return attempt(List.of(name), job);
+  }
+
+  TableCommit.Result attempt(List<String> names, TaskGraph job) throws IOException {
+    JobTester.Committed run = tester.commit(job, names.stream().map(tables::get).toList());
     lastJob = run.job();
     if (run.result() instanceof TableCommit.NewHeads heads) {
-      seal(name, heads.tables().getFirst());
+      for (int index = 0; index < names.size(); index++) {
+        seal(names.get(index), heads.tables().get(index));
+      }
+      sweep();
     }
     return run.result();
   }
 
-  /**
-   * Deletes at once what the scheduler would: all metadata that no table has. Planned jobs pin
-   * data.
-   */
   private void seal(String name, TableCommit.NewHead table) throws IOException {
     swap(name, table.head());
     for (String list : table.releaseLists()) {
@@ -154,6 +157,10 @@ final class Lake {
       }
     }
     owned.addAll(table.added());
+  }
+
+  /** Deletes at once all metadata that no table has. Data stays, as if planned jobs pinned it. */
+  private void sweep() throws IOException {
     store.delete(
         keys().stream()
             .filter(key -> key.matches("_mayfly/.*(avro|\\p{XDigit}{8}\\.json)"))
