@@ -23,7 +23,10 @@ outputs in a folder looks for one, with one more listing. I first put the mark i
 
 The mark could also have spared globs their new spelling. I kept the spelling, since it needs no stored fact, and so also holds for outputs that 0.4.0 published.
 
-**What is left.** A folder has no mark if its outputs were all first published before 0.5.0. `put` still guards its last file, but another tool can delete that. And a folder of outputs to which another tool adds a file
-still becomes a table of files, with a notice.
+That left the other direction: a folder of outputs to which another tool added a file became a table of files, with only a notice. Now a folder with both kinds and no mark is refused, and the next
+publish in it leaves no mark. That also refuses a folder of files whose outputs are from before 0.5.0, so its readers move to a glob while it still has files.
+
+**What is left.** If such an old folder has lost its last file before anyone reads it on 0.5.0, it is byte for byte a folder of outputs. And the scheduler looks at one page of a folder,
+so 1,000 stray files that sort before all of its outputs still get it marked.
 
 **Test.** `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput`, `soDoesAFolderWhoseFilesAnotherToolHasDeleted` and `StoredOutputsTest.onlyAFolderOfFilesIsMarkedAsOne`.

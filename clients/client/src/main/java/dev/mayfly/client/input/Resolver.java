@@ -226,7 +226,9 @@ record Resolver(
       passedOver.remove(match.key().path());
       doubtful.remove(match.key().path());
     }
-    parts.forEach(part -> requireOneKind(part, passedOver));
+    for (Part part : parts) {
+      requireOneKind(part, passedOver);
+    }
     tellOf(name, passedOver, doubtful);
     matches.removeIf(match -> !isNeeded(match.key().path()));
     versions.addAll(Parallel.map(matches, SMALL_REQUESTS, each -> read(each.part(), each.key())));
@@ -242,12 +244,17 @@ record Resolver(
   private void requireNoFolderOfFiles(Part part, List<ManifestKey> outputs) throws IOException {
     String folder = part.name().replaceFirst("/*$", "/");
     if (outputs.stream().anyMatch(output -> output.path().startsWith(folder))
-        && !store.list(Layout.FILE_FOLDERS + folder).isEmpty()) {
+        && isKnownForFiles(folder)) {
       throw new BadInputException(
           "'%s' is a folder of files, and has none left; to read the outputs that were published in it, such as '%s', write '%1$s**/manifest-*'"
               .formatted(folder, outputs.getFirst().path()),
           new NoSuchFileException(folder));
     }
+  }
+
+  /** Whether an output was published among this folder's files, so that they came first. */
+  private boolean isKnownForFiles(String folder) throws IOException {
+    return !store.list(Layout.FILE_FOLDERS + folder).isEmpty();
   }
 
   /** The last manifest of each outermost output. */
@@ -270,13 +277,20 @@ record Resolver(
     return new Manifests(store).readUnlessRemoved(matched);
   }
 
-  private static void requireOneKind(Part part, Set<String> passedOver) {
+  private void requireOneKind(Part part, Set<String> passedOver) throws IOException {
     String folder = part.name().replaceFirst("/+$", "");
     Optional<ObjectInfo> file = part.found().stream().filter(each -> !isManifest(each)).findFirst();
     if (passedOver.contains(folder) && file.isPresent()) {
       throw new BadInputException(
           "'%s' holds both a published output and other files, such as %s; write '%1$s/manifest-*' for the output, or a glob such as '%1$s/*.csv' for the files"
               .formatted(folder, file.get().key()));
+    }
+    Optional<String> inner =
+        passedOver.stream().filter(path -> path.startsWith(folder + "/")).findFirst();
+    if (inner.isPresent() && file.isPresent() && !isKnownForFiles(folder + "/")) {
+      throw new BadInputException(
+          "'%s' holds both files, such as %s, and published outputs, such as '%s'; write '%1$s/**' for the files, or '%1$s/**/manifest-*' for the outputs"
+              .formatted(folder, file.get().key(), inner.get()));
     }
   }
 

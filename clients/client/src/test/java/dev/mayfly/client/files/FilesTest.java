@@ -108,6 +108,7 @@ class FilesTest {
     put("logs/d1/a.csv");
     List<String> daily = keys(publish(1, "a"));
     publishAt("results/daily/copy", 2, "copy");
+    put("_mayfly/file-folders/logs/_mark", "_mayfly/file-folders/logs/d1/_mark");
     publishAt("logs/clean", 3, "clean");
     publishAt("logs/d1/clean", 4, "clean");
     publishAt("logs/d1/a.csv/clean", 5, "clean");
@@ -162,7 +163,7 @@ class FilesTest {
   })
   void theLastFilesOfATableAreNotDeletedIfOutputsWouldTakeTheirPlace(
       String prefix, String old, String output, String exported) throws IOException {
-    put(old, "others/a.csv");
+    put(old, "others/a.csv", "_mayfly/file-folders/orders/_mark");
     publishAt(output, 2, "b");
     Files.writeString(scratch.resolve(exported), "x");
 

@@ -2,6 +2,7 @@ package dev.mayfly.client.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
@@ -121,6 +122,10 @@ class LargeTablesTest {
     fill("t/_temporary", 1100);
     store("t/day=1/a.csv");
     publish("t/day=2");
+    assertThatThrownBy(() -> survey("t", new Only("day", Set.of("2"))))
+        .hasMessageContaining("holds both files");
+
+    store("_mayfly/file-folders/t/_mark");
     assertThat(survey("t", new Only("day", Set.of("2")))).noneMatch(InputFile::isPublished);
   }
 

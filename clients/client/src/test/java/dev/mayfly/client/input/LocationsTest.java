@@ -278,6 +278,17 @@ class LocationsTest {
   }
 
   @Test
+  void aFileFromAnotherToolDoesNotHideAFolderOfOutputs() throws IOException {
+    publish("daily/monday", 1);
+    put("daily/notes.csv");
+
+    assertThatThrownBy(() -> resolve("daily"))
+        .hasMessageContainingAll("daily/notes.csv", "'daily/**'", "'daily/**/manifest-*'");
+    assertThat(resolve("daily/**")).isEqualTo(resolve("daily/notes.csv"));
+    assertThat(resolve("daily/**/manifest-*")).isEqualTo(resolve("daily/monday"));
+  }
+
+  @Test
   void bracesMayBeLongerThanAKey() throws IOException {
     List<String> days = IntStream.range(100, 300).mapToObj(day -> "2027-" + day).toList();
     put(days.stream().map(day -> "logs/" + day + "/a.csv").toArray(String[]::new));

@@ -145,16 +145,26 @@ public final class StoredOutputs {
         .orElse(seen);
   }
 
-  /** Once the files have gone, nothing else would tell their folder from a table of outputs. */
+  /**
+   * Once the files have gone, nothing else would tell their folder from a table of outputs. A
+   * folder that already has outputs and no mark may be one of those, into which a file has strayed.
+   */
   private void markIfAmongFiles(PublishedVersion seen) throws IOException {
     String folder = seen.getFolder();
     String mark = Layout.FILE_FOLDERS + folder + "_mark";
     if (!folder.isEmpty()
         && !seen.hasFolderOwner()
         && !sharedFolders.contains(folder.substring(0, folder.length() - 1))
-        && !store.has(mark)) {
+        && !store.has(mark)
+        && !showsOutputs(folder)) {
       store.put(mark, new byte[0]);
     }
+  }
+
+  /** It looks at one page, since a folder of files may have millions. */
+  private boolean showsOutputs(String folder) throws IOException {
+    return ManifestKey.withoutRemoved(store.listSome(folder), ObjectInfo::key).stream()
+        .anyMatch(object -> ManifestKey.parse(object.key()).isPresent());
   }
 
   private static Optional<String> briefly(Future<Optional<String>> denial) {

@@ -103,12 +103,21 @@ class StoredOutputsTest {
 
   @Test
   void onlyAFolderOfFilesIsMarkedAsOne() throws IOException {
-    for (String path : List.of("bill/x", "team/x", "gone/x", "top", "demo/other/x")) {
+    for (String path : List.of("bill/x", "team/x", "gone/x", "top", "sales/other/x")) {
       assertThat(outputs.lookToWrite(path, "ana", false, true).getObstacle()).isEmpty();
     }
 
     assertThat(store.list("_mayfly/"))
         .map(ObjectInfo::key)
-        .containsExactly("_mayfly/file-folders/demo/_mark");
+        .containsExactly("_mayfly/file-folders/sales/_mark");
+  }
+
+  @Test
+  void aStrayFileDoesNotMakeAFolderOfOutputsOneOfFiles() throws IOException {
+    store.put("team/notes.csv", new byte[1]);
+
+    assertThat(outputs.lookToWrite("team/x", "ana", false, true).getObstacle()).isEmpty();
+
+    assertThat(store.list("_mayfly/")).isEmpty();
   }
 }
