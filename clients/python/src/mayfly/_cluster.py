@@ -8,18 +8,14 @@ import tempfile
 import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from decimal import Decimal
-from enum import Enum
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 
 from mayfly._command import MayflyError, call
+from mayfly._values import Value, spell, spell_option
 
 if TYPE_CHECKING:
     import pyarrow as pa
-
-Value = str | bool | int | float | Decimal | datetime.date
-"""What a parameter or an argument may be. A `datetime` is a `date` too."""
 
 LocalPath = str | os.PathLike[str]
 
@@ -132,7 +128,7 @@ class Cluster:
         if isinstance(args, str):
             raise TypeError("args must be a list of arguments, not one string")
         return self._start(
-            "submit", [os.fspath(jar), class_name, *map(_spell, args)], output, options
+            "submit", [os.fspath(jar), class_name, *map(spell, args)], output, options
         )
 
     def job(self, id: str) -> Job:
@@ -175,10 +171,8 @@ class Cluster:
             for value in given if isinstance(given, list) else [given]:
                 if value is True:
                     words.append(option)
-                elif isinstance(value, datetime.timedelta):
-                    words.append(f"{option}={value // datetime.timedelta(milliseconds=1)}ms")
                 elif value is not None and value is not False:
-                    words.append(f"{option}={_plain(value)}")
+                    words.append(f"{option}={spell_option(value)}")
         return call([*words, "--", *arguments], text)
 
 
@@ -221,20 +215,4 @@ def _source(sql: str | os.PathLike[str]) -> tuple[str, str]:
 
 
 def _pairs(params: Mapping[str, Value] | None) -> list[str]:
-    return [f"{_plain(name)}={_spell(value)}" for name, value in (params or {}).items()]
-
-
-def _plain(value: object) -> object:
-    """A member of an enum of text or numbers equals its value, but would be spelled as its name."""
-    return value.value if isinstance(value, Enum) and isinstance(value, Value) else value
-
-
-def _spell(given: Value) -> str:
-    value = _plain(given)
-    if isinstance(value, bool):
-        return str(value).lower()
-    if isinstance(value, Decimal):
-        return f"{value:f}"
-    if isinstance(value, Value):
-        return str(value)
-    raise TypeError(f"{value!r} is not text, a number, a truth value, a date or a time")
+    return [f"{spell(name)}={spell(value)}" for name, value in (params or {}).items()]

@@ -1,0 +1,99 @@
+import datetime
+import json
+import math
+import pickle
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import mayfly
+
+EVERY_TYPE = """
+SELECT true AS b, 1 AS i, -9223372036854775807 AS l, 1e300 AS d, 12.50 AS m, 'é"' AS s,
+    DATE '2027-01-05' AS day, CAST('2027-01-05 01:02:03' AS timestamp(6)) AS t,
+    ARRAY[1, NULL] AS a, MAP(ARRAY[1], ARRAY[ARRAY['x']]) AS p, CAST(NULL AS bigint) AS nothing,
+    ARRAY[CAST(ROW(1, 'y') AS ROW(n bigint, "s t" varchar)), NULL] AS r"""
+
+
+@pytest.fixture(scope="module")
+def access(home: Path) -> tuple[str, str]:
+    """The gateway's address, and the token of a user who is not trusted."""
+
+    def run(*words: str) -> str:
+        return subprocess.check_output(["mayfly", *words], cwd=home, text=True)
+
+    token = run("user", "add", "tess")
+    run("sql", "CREATE SCHEMA tess AUTHORIZATION tess")
+    nodes = json.loads(run("nodes", "--json"))
+    return next(node["address"] for node in nodes if node["role"] == "gateway"), token
+
+
+@pytest.fixture
+def gateway(access: tuple[str, str], monkeypatch: pytest.MonkeyPatch) -> mayfly.Gateway:
+    """It can start no process, so it needs neither the command nor a JDK."""
+    monkeypatch.setattr(subprocess, "Popen", None)
+    return mayfly.Gateway(*access, schema="tess")
+
+
+@pytest.mark.parametrize("limit", [0, 1])
+def test_rows_are_as_a_stored_result_has_them(
+    cluster: mayfly.Cluster, access: tuple[str, str], limit: int
+) -> None:
+    query = f"{EVERY_TYPE} LIMIT {limit}"
+    stored = cluster.sql(query, f"every-type-{limit}", dialect="trino").read()
+
+    assert stored.num_rows == limit
+    assert mayfly.Gateway(*access).query(query).equals(stored)
+
+
+def test_names_may_repeat_and_numbers_need_not_be_finite(gateway: mayfly.Gateway) -> None:
+    table = gateway.query("SELECT x, x FROM (VALUES 1e0, infinity(), nan()) t (x) ORDER BY 1")
+
+    assert table.column_names == ["x", "x"]
+    assert table[1].to_pylist() == pytest.approx([1, math.inf, math.nan], nan_ok=True)
+
+
+def test_a_keyed_write_is_applied_once_and_its_values_stay_values(gateway: mayfly.Gateway) -> None:
+    gateway.execute("CREATE TABLE notes (day date, note varchar, blank varchar)")
+    insert = "INSERT INTO notes VALUES ($day, $Note, $blank)"
+    values = {"day": datetime.date(2027, 1, 5), "Note": "'); --\n+é, a=$day ?", "blank": ""}
+
+    first = gateway.execute(insert, values, key="notes/5, a=b")
+    again = gateway.execute(insert, values, key="notes/5, a=b")
+    with pytest.raises(mayfly.StatementError, match="another statement"):
+        gateway.execute(insert, {**values, "Note": "other"}, key="notes/5, a=b")
+
+    assert (first.rows, first.repeat, bool(first.job)) == (1, False, True)
+    assert again == mayfly.Commit("INSERT", 1, first.job, True)
+    assert [list(row.values()) for row in gateway.query("SELECT * FROM notes").to_pylist()] == [
+        list(values.values())
+    ]
+    assert gateway.execute("DROP TABLE IF EXISTS nothing") == mayfly.Commit(
+        "DROP TABLE", None, None, False
+    )
+
+
+def test_a_large_result_comes_in_ordered_pages(gateway: mayfly.Gateway) -> None:
+    pages = list(
+        gateway.pages(
+            "SELECT n, lpad('', 2000, 'x') AS pad FROM UNNEST(sequence(1, 5000)) t (n) ORDER BY n",
+            deadline=datetime.timedelta(hours=1),
+        )
+    )
+
+    assert len(pages) > 1
+    assert [n for page in pages for n in page["n"].to_pylist()] == list(range(1, 5001))
+
+
+def test_failures_name_their_causes(gateway: mayfly.Gateway, access: tuple[str, str]) -> None:
+    with pytest.raises(mayfly.StatementError) as failed:
+        gateway.query("SELECT 1 / n FROM (VALUES 0, 1) t (n)")
+    assert pickle.loads(pickle.dumps(failed.value)).name == "DIVISION_BY_ZERO"
+    for other in ("SHOW SCHEMAS", "SET SESSION mayfly.key = 'forgotten at once'"):
+        with pytest.raises(mayfly.MayflyError, match="changes tables"):
+            gateway.execute(other)
+    with pytest.raises(mayfly.MayflyError, match="401"):
+        mayfly.Gateway(access[0], "wrong").query("SELECT 1")
+    with pytest.raises(mayfly.MayflyError, match="in the clear"):
+        mayfly.Gateway("http://gateway.invalid", "token")
