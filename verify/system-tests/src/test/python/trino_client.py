@@ -1,4 +1,4 @@
-"""A session of Trino's Python client, which TrinoClientsTest runs: URL CERTIFICATE."""
+"""Trino's client and Mayfly's package, which TrinoClientsTest runs: URL CERTIFICATE."""
 
 import os
 import sys
@@ -7,6 +7,8 @@ from decimal import Decimal
 
 import pytest
 import trino
+
+import mayfly
 
 
 def cursor(auth: trino.auth.Authentication) -> trino.dbapi.Cursor:
@@ -40,3 +42,8 @@ assert ana.execute("SELECT ?, ?", [["a", "b"], {1: "x"}]).fetchall() == [[["a", 
 with pytest.raises(trino.exceptions.TrinoUserError) as denied:
     bo.execute("SELECT * FROM py")
 assert denied.value.error_name == "PERMISSION_DENIED"
+
+package = mayfly.Gateway(sys.argv[1], os.environ["ANA"], certificate=sys.argv[2], schema="sales")
+assert list(package.query("SELECT * FROM py").to_pylist()[0].values()) == row
+with pytest.raises(mayfly.MayflyError, match="not trusted"):
+    mayfly.Gateway(sys.argv[1], os.environ["ANA"]).query("SELECT 1")

@@ -39,7 +39,7 @@ final class GatewaySql {
 
   void run(GatewayClient gateway, QueryText text, Session session, PrintedResult.Style style)
       throws IOException {
-    gateway.run(withValues(text.sql(), session.sql().parameters()), headers(session), this::take);
+    gateway.run(text.sql(), headers(session), this::take);
     if (last.has("error")) {
       throw new IOException(text.origin() + ", " + last.get("error").get("message").asString());
     } else if (last.has("updateType")) {
@@ -87,23 +87,11 @@ final class GatewaySql {
     }
   }
 
-  private static String withValues(String sql, Map<String, String> parameters) {
-    var bound = new StringBuilder();
-    int copied = 0;
-    for (var tokens = new Tokens(sql, parameters); !tokens.atEnd(); ) {
-      Token token = tokens.take();
-      if (token.parameter()) {
-        bound.append(sql, copied, token.offset()).append(' ').append(token.text()).append(' ');
-        copied = token.end();
-      }
-    }
-    return bound + sql.substring(copied);
-  }
-
   private static Map<String, String> headers(Session session) {
     JobLimits limits = session.limits();
     Map<String, @Nullable Object> properties = new TreeMap<>();
-    properties.put("key", session.key());
+    session.sql().parameters().forEach((name, value) -> properties.put("param." + name, value));
+ properties.put("key", session.key());
     properties.put("deadline", limits.deadlineMs() == null ? null : limits.deadlineMs() + "ms");
     properties.put("max_cost", limits.maxDollars());
     properties.put("priority", limits.priority());
@@ -116,7 +104,7 @@ final class GatewaySql {
                 .map(
                     each ->
                         "mayfly."
-                            + each.getKey()
+                            + URLEncoder.encode(each.getKey(), UTF_8)
                             + "="
                             + URLEncoder.encode(String.valueOf(each.getValue()), UTF_8))
                 .collect(Collectors.joining(",")));

@@ -1,5 +1,9 @@
 package dev.mayfly.gateway.flow;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.mayfly.gateway.protocol.Json;
+import dev.mayfly.gateway.flow.SubmitKeys.Closing;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.gateway.planning.PlanAnswer;
@@ -26,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * several at once. An {@link IOException} leaves the outcome open, and the client asks again.
  */
 public record StatementFlow(Cursors cursors, Planners planners, ResultPages pages) {
-  private static final Duration POLL = Duration.ofSeconds(1);
+  private static final Logger LOG = LoggerFactory.getLogger(StatementFlow.class);
+ private static final Duration POLL = Duration.ofSeconds(1);
   private static final int MOST_ROUNDS = 10;
 
   /** Fills in a response, and returns the next cursor unless the statement has ended. */
@@ -48,7 +53,7 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
     Optional<String> job =
         switch (cursor) {
           case Cursor.Planning planning ->
-              SubmitKeys.close(user.api(), planning).map(JobStatus::id);
+              SubmitKeys.close(user.api(), planning, Closing.REFUSED).map(JobStatus::id);
           case Cursor.Running running -> Optional.of(running.job());
           case Cursor.Reading _ -> Optional.empty();
         };
@@ -82,8 +87,14 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
       }
       case PlanAnswer.Started started ->
           Optional.of(new Cursor.Running(cursor, started.job(), started.updateType()));
-      case PlanAnswer.Failed(StatementError error) ->
-          Optional.of(failUnlessStarted(user, cursor, error));
+      case PlanAnswer.NothingToDo(String type) -> {
+        Optional<JobStatus> twins = SubmitKeys.close(user.api(), cursor, Closing.NOTHING_TO_DO);
+        if (twins.isEmpty()) {
+          results.content(Content.ofChange(type, null, null, false));
+        }
+        yield twins.map(job -> new Cursor.Running(cursor, job.id(), type));
+      }
+      case PlanAnswer.Failed(StatementError error) -> failUnlessSettled(user, cursor, error, results);
       case PlanAnswer.Queued _ -> {
         Thread.sleep(POLL);
         yield Optional.of(cursor);
@@ -93,16 +104,21 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
   }
 
   /** A planner may have submitted just before it died, and another gateway's may be about to. */
-  private Cursor failUnlessStarted(User user, Cursor.Planning cursor, StatementError error)
-      throws IOException {
-    ClientStatement statement = cursors.statementOf(cursor);
+  private Optional<Cursor> failUnlessSettled(User user, Cursor.Planning cursor, StatementError error, QueryResults results) throws IOException { ClientStatement statement = cursors.statementOf(cursor);
+ if (error.name() == ErrorName.PERMISSION_DENIED) {
+   LOG.info("denied {}: {}", user.name(), Json.MAPPER.writeValueAsString(error.message()));
+ }
     if (error.name() == ErrorName.SYNTAX_ERROR || !statement.mayWrite()) {
       throw new StatementException(error);
     }
-    JobStatus job =
-        SubmitKeys.close(user.api(), cursor).orElseThrow(() -> new StatementException(error));
-    return new Cursor.Running(
-        cursor, job.id(), job.output().equals(cursor.output()) ? null : statement.firstWord());
+    Optional<JobStatus> started = SubmitKeys.close(user.api(), cursor, Closing.REFUSED);
+    if (started.isEmpty()) {
+      if (!SubmitKeys.hadNothingToDo(user.api(), cursor)) {
+        throw new StatementException(error);
+      }
+      results.content(Content.ofChange(statement.firstWord(), null, null, false));
+    }
+    return started.map(job -> new Cursor.Running( cursor, job.id(), job.output().equals(cursor.output()) ? null : statement.firstWord()));
   }
 
   private Optional<Cursor> follow(User user, Cursor.Running cursor, QueryResults results)
@@ -126,7 +142,7 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
     results.content(
         Content.ofChange(
             cursor.updateType(),
-            commit == null ? null : commit.rows(),
+            commit == null ? null : commit.rows(), commit == null ? null : commit.job(),
             outcome == CommitStatus.Outcome.REPEAT));
     return Optional.empty();
   }
@@ -146,14 +162,16 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
       JobStatus job, CommitStatus.@Nullable Outcome outcome) {
     JobStatus.Failure failure = job.failure();
     if (failure == null) {
-      return ErrorName.USER_CANCELED.because("Query was canceled by " + job.cancelledBy());
+      return JobStatus.CLIENT_TIMEOUT.equals(job.cancelledBy())
+ ? ErrorName.ABANDONED_QUERY.because("Query was canceled, since its client had stopped asking about it")
+ : ErrorName.USER_CANCELED.because("Query was canceled by " + job.cancelledBy());
     }
     ErrorName name =
         switch (outcome) {
           case CONFLICT -> ErrorName.TRANSACTION_CONFLICT;
           case DENIED -> ErrorName.PERMISSION_DENIED;
           case KEY_SPENT -> ErrorName.ALREADY_EXISTS;
-          case null, default -> ErrorName.GENERIC_USER_ERROR;
+          case null, default -> ErrorName.named(Objects.requireNonNullElse(failure.errorName(), ""));
         };
     return name.because(failure.message());
   }

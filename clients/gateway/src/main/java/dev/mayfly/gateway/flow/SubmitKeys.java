@@ -17,17 +17,23 @@ import java.util.UUID;
 final class SubmitKeys {
   private static final int MOST_LOOKS = 10;
 
+  /** Why a key is closed. It is the request's hash in the log, so every gateway can tell. */
+  enum Closing {
+    REFUSED,
+    NOTHING_TO_DO
+  }
+
   private SubmitKeys() {}
 
   /**
    * Returns the job that was submitted under a cursor's key. If there is none, there never will be:
    * the key then stands for a reservation that was cancelled.
    */
-  static Optional<JobStatus> close(SchedulerApi api, Cursor.Planning cursor) throws IOException {
+  static Optional<JobStatus> close(SchedulerApi api, Cursor.Planning cursor, Closing why) throws IOException {
     for (int look = 0; look < MOST_LOOKS; look++) {
       JobStatus job = api.key(cursor.submitKey()).job();
       if (job == null || job.state() == JobState.ABANDONED) {
-        reserve(api, cursor);
+        reserve(api, cursor, why);
       } else if (job.state() == JobState.RESERVED) {
         cancelUnlessTooLate(api, job.id());
       } else {
@@ -37,11 +43,15 @@ final class SubmitKeys {
     throw new UnavailableException("it is not yet known whether the statement has started");
   }
 
-  private static void reserve(SchedulerApi api, Cursor.Planning cursor) throws IOException {
+  static boolean hadNothingToDo(SchedulerApi api, Cursor.Planning cursor) throws IOException {
+    return Closing.NOTHING_TO_DO.name().equals(api.key(cursor.submitKey()).requestHash());
+  }
+
+  private static void reserve(SchedulerApi api, Cursor.Planning cursor, Closing why) throws IOException {
     try {
       var _ =
           api.reserve(
-              ReserveRequest.of(cursor.submitKey(), "refused", cursor.receivedAt(), cursor.output())
+              ReserveRequest.of(cursor.submitKey(), why.name(), cursor.receivedAt(), cursor.output())
                   .tryId(UUID.randomUUID().toString())
                   .build());
     } catch (RefusedException e) {

@@ -11,6 +11,9 @@ public sealed interface PlanAnswer {
   /** It needed no job. */
   record Done(Content content) implements PlanAnswer {}
 
+  /** It is a write that would change nothing, unless another planner has found otherwise. */
+  record NothingToDo(String updateType) implements PlanAnswer {}
+
   /** Its job is durable. A query has no update type. */
   record Started(String job, @Nullable String updateType) implements PlanAnswer {}
 

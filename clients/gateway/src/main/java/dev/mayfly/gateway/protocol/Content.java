@@ -1,5 +1,6 @@
 package dev.mayfly.gateway.protocol;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +24,17 @@ public record Content(
     return new Content(columns, rows, null, null, Map.of(), List.of());
   }
 
-  /** Of a change, with its count of rows unless it changed only definitions. */
-  public static Content ofChange(String type, @Nullable Long count, boolean repeat) {
+  /**
+   * Of a change, with its count of rows unless it changed only definitions.
+   *
+   * @param job the one that committed it, unless there was nothing to do
+   */
+  public static Content ofChange(String type, @Nullable Long count, @Nullable String job, boolean repeat) {
+    Map<String, String> headers = Map.of("X-Mayfly-Job", Objects.requireNonNullElse(job, ""), "X-Mayfly-Repeat", "" + repeat);
     Content content =
         count == null
-            ? ofSession(type, Map.of())
-            : new Content(
-                List.of(new ResultColumn("rows", "BIGINT")),
-                "[[" + count + "]]",
-                type,
-                count,
-                Map.of(),
-                List.of());
+            ? ofSession(type, headers)
+            : new Content(List.of(new ResultColumn("rows", "BIGINT")), "[[" + count + "]]", type, count, headers, List.of());
     return repeat
         ? content.warning(
             "This statement had already committed under its key, so nothing was changed now")

@@ -1,5 +1,6 @@
 package dev.mayfly.gateway.session;
 
+import dev.mayfly.api.data.ValueException;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
@@ -84,7 +85,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
 
   private PlanAnswer run() throws IOException {
     ClientStatement statement = request.statement();
-    var runner = new Statements(client, JdbcTables.ALL);
+    var runner = new Statements(client, SystemCatalog.TABLES);
     var own =
         new SessionStatements(
             statement, request.user().name(), client.api(), sql -> runner.describe(sql, session()));
@@ -105,8 +106,8 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
           new PlanAnswer.Done(SessionStatements.contentOf(rows.columns(), rows.rows()));
       case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), null);
       case Outcome.Change change -> new PlanAnswer.Started(change.job().id(), change.type());
-      case Outcome.Finished done ->
-          new PlanAnswer.Done(Content.ofChange(done.type(), done.rows(), done.repeat()));
+      case Outcome.Finished done when done.job() == null -> new PlanAnswer.NothingToDo(done.type());
+ case Outcome.Finished done -> new PlanAnswer.Done(Content.ofChange(done.type(), done.rows(), done.job(), done.repeat()));
     };
   }
 
@@ -155,8 +156,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
                 failed(ErrorName.PERMISSION_DENIED, "Access Denied: " + message);
             default -> failed(ErrorName.QUERY_REJECTED, message);
           };
-      case Exception e when e.getCause() instanceof ArithmeticException ->
-          failed(ErrorName.GENERIC_USER_ERROR, message);
+      case Exception e when e.getCause() instanceof ArithmeticException cause -> failed(ErrorName.named(ValueException.Reason.of(cause).name()), message);
       case BadInputException _ -> failedInPrivate(ErrorName.GENERIC_USER_ERROR, failure);
       case IllegalArgumentException _ -> failed(ErrorName.GENERIC_USER_ERROR, message);
       default -> failedInPrivate(ErrorName.GENERIC_INTERNAL_ERROR, failure);

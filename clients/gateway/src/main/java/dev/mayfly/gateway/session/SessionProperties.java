@@ -1,5 +1,6 @@
 package dev.mayfly.gateway.session;
 
+import java.util.stream.Collectors;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.http.Durations;
 import dev.mayfly.scheduler.api.JobLimits;
@@ -14,6 +15,7 @@ final class SessionProperties {
   /** Where Trino too keeps the zone of {@code SET TIME ZONE}. */
   static final String TIME_ZONE = "time_zone_id";
 
+  private static final String PARAMETER = "mayfly.param.";
   private static final String KEY = "mayfly.key";
   private static final String DEADLINE = "mayfly.deadline";
   private static final String MAX_COST = "mayfly.max_cost";
@@ -33,7 +35,7 @@ final class SessionProperties {
   private SessionProperties() {}
 
   static String requireKnown(String name) {
-    if (ALL.stream().noneMatch(property -> property.name().equals(name))) {
+    if (!name.startsWith(PARAMETER) && ALL.stream().noneMatch(property -> property.name().equals(name))) {
       throw ErrorName.INVALID_SESSION_PROPERTY.because(
           "Session property %s does not exist; SHOW SESSION lists those that do".formatted(name));
     }
@@ -42,7 +44,7 @@ final class SessionProperties {
 
   /** Applies properties to a session, or refuses the first that is wrong. */
   static Session apply(Map<String, String> properties, Session start) {
-    Session session = start;
+    Session session = start.withParameters(parameters(properties));
     for (Map.Entry<String, String> property : properties.entrySet()) {
       try {
         session = with(session, requireKnown(property.getKey()), property.getValue());
@@ -55,7 +57,17 @@ final class SessionProperties {
     return session;
   }
 
+  /** The values of {@code $name}. */
+  static Map<String, String> parameters(Map<String, String> properties) {
+    return properties.entrySet().stream()
+        .filter(each -> each.getKey().startsWith(PARAMETER))
+        .collect(Collectors.toMap(each -> each.getKey().substring(PARAMETER.length()), Map.Entry::getValue));
+  }
+
   private static Session with(Session session, String name, String value) {
+    if (name.startsWith(PARAMETER)) {
+      return session;
+    }
     JobLimits old = session.limits();
     var limits =
         new JobLimits(

@@ -41,7 +41,7 @@ record SessionStatements(
 
   /** The statement that {@code EXECUTE} stands for, with its values. Any other stays as it is. */
   String withoutExecute() {
-    var tokens = new Tokens(statement.sql(), Map.of());
+    var tokens = tokensOf(statement.sql());
     if (!tokens.skip("EXECUTE")) {
       return statement.sql();
     }
@@ -56,7 +56,7 @@ record SessionStatements(
 
   /** Answers a statement, if it is one of these. */
   Optional<Content> answer(String sql) throws IOException {
-    var tokens = new Tokens(sql, Map.of());
+    var tokens = tokensOf(sql);
     if (tokens.skip("PREPARE")) {
       return Optional.of(prepare(tokens, sql));
     }
@@ -71,7 +71,11 @@ record SessionStatements(
     return Optional.ofNullable(content);
   }
 
-  private @Nullable Content read(Tokens tokens) throws IOException {
+  private Tokens tokensOf(String sql) {
+ return new Tokens(sql, SessionProperties.parameters(statement.properties()));
+}
+
+ private @Nullable Content read(Tokens tokens) throws IOException {
     if (tokens.skip("USE")) {
       return use(dottedName(tokens));
     } else if (tokens.skip("SET", "SESSION")) {

@@ -1,5 +1,9 @@
 package dev.mayfly.gateway.flow;
 
+import dev.mayfly.storage.ForwardingStore;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -107,4 +111,34 @@ class ResultPagesTest {
 
     assertThatThrownBy(this::readAll).hasMessageContaining("over 16 MiB");
   }
+
+
+  @Test
+  @Timeout(120)
+  void oneUsersSlowPagesLeaveTurnsForOthers() throws Exception {
+    readAll();
+    var storageAnswers = new CompletableFuture<Void>();
+    var pages = new ResultPages(new ForwardingStore(store) {
+      @Override
+      public byte[] get(String key) throws IOException {
+        if (key.equals("slow")) {
+          storageAnswers.join();
+        }
+        return store.get("manifest");
+      }
+    });
+    try {
+      for (int count = 0; count < 20; count++) {
+        Thread reader = Thread.startVirtualThread(new FutureTask<>(() -> pages.read("ana", new Cursor.Reading("id", "slow", 0, 0))));
+        while (reader.getState() != Thread.State.WAITING) {
+          Thread.sleep(1);
+        }
+      }
+
+      assertThat(pages.read("bo", new Cursor.Reading("id", "manifest", 0, 0)).next()).isNull();
+    } finally {
+      storageAnswers.complete(null);
+    }
+  }
+
 }

@@ -1,5 +1,8 @@
 package dev.mayfly.system.gateway;
 
+import tools.jackson.databind.json.JsonMapper;
+import java.nio.file.Files;
+import java.util.concurrent.Callable;
 import static dev.mayfly.system.gateway.Analyst.rows;
 import static dev.mayfly.system.gateway.RawClient.errorOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -38,7 +41,9 @@ class GatewayFaultsTest {
           .mapToObj(Integer::toString)
           .collect(Collectors.joining(",", "(VALUES ", ")"));
 
-  private static TestCluster cluster;
+  private static final String TRILLION = " FROM s.thousand a, s.thousand b, s.thousand c, s.thousand d";
+
+ private static TestCluster cluster;
   private static Analyst ana;
   private static RawClient raw;
 
@@ -91,6 +96,40 @@ class GatewayFaultsTest {
     assertThat(errorOf(raw.finish(first, 2))).isNotEmpty();
 
     assertThat(ana.query("SELECT count(*) FROM s.late")).containsExactly("0");
+  }
+
+  @Test
+  void aWriteThatHadNothingToDoNeverDoesAnythingLater() throws Exception {
+    JsonNode first = raw.post(1, "DROP TABLE IF EXISTS s.reborn");
+    assertThat(errorOf(raw.finish(first, 1))).isEmpty();
+    ana.run("CREATE TABLE s.reborn (n integer)");
+
+    assertThat(errorOf(raw.finish(first, 2))).isEmpty();
+    assertThat(ana.query("SHOW TABLES FROM s")).contains("reborn");
+  }
+
+  @Test
+  void aWriteThatMeetsAConflictIsPlannedAgain() throws Exception {
+    ana.run("CREATE TABLE s.raced AS SELECT 0 AS n");
+    Callable<Long> update = () -> ana.run("UPDATE s.raced SET n = n + 1");
+    var sent = new AtomicInteger();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Eventually.until("two updates have conflicted", () -> {
+        for (Future<Long> count : threads.invokeAll(List.of(update, update, update))) {
+          assertThat(count.get()).isOne();
+          sent.incrementAndGet();
+        }
+        return jobsNamed("UPDATE s.raced").stream().anyMatch(job -> job.state() == JobState.FAILED);
+      });
+    }
+
+    assertThat(ana.query("SELECT n FROM s.raced")).containsExactly(sent.toString());
+  }
+
+  @Test
+  void aStatementPastItsDeadlineHasExceededItsTimeLimit() throws Exception {
+    assertThatThrownBy(() -> ana.run("SET SESSION mayfly.deadline = '1ms'", "CREATE TABLE s.never AS SELECT max(a.n + b.n + c.n + d.n) AS n" + TRILLION))
+      .extracting("errorCode").isEqualTo(131_075);
   }
 
   @Test
@@ -158,40 +197,64 @@ class GatewayFaultsTest {
   }
 
   @Test
-  void jdbcLosesAndDoublesNothingThroughKilledGatewaysAndAKilledLeader() throws Exception {
+  void realClientsLoseAndDoubleNothingThroughKilledGatewaysAndAKilledLeader(@TempDir Path dir) throws Exception {
     ana.run("CREATE TABLE s.log (n integer)");
     var acknowledged = new AtomicInteger();
-    var stop = new CompletableFuture<Void>();
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    var pythonRounds = new AtomicInteger();
+    Path stop = dir.resolve("stop");
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        var python = PythonScript.start("checks", "day_of_work.py", dir, List.of(ana), cluster.nodes().url("gateway-1"), dir)) {
       Future<?> writer =
           threads.submit(
               () -> {
-                while (!stop.isDone()) {
+                while (!Files.exists(stop)) {
                   assertThat(ana.run("INSERT INTO s.log VALUES " + acknowledged.get())).isOne();
-                  acknowledged.incrementAndGet();
+                  assertThat(ana.query("SELECT count(*) FROM s.log")).containsExactly("" + acknowledged.incrementAndGet());
                 }
                 return null;
               });
       try {
-        for (String victim : List.of("gateway-1", cluster.nodes().leader(), "gateway-1")) {
+        for (String victim : List.of("gateway-1", "the leader", "gateway-1")) {
           int before = acknowledged.get();
+          Path round = dir.resolve("round-" + pythonRounds.incrementAndGet());
+          Eventually.until("Python is at work", () -> Files.exists(round) || !python.process().isAlive());
           Eventually.until(
               "an insert is running",
               () ->
                   writer.isDone()
                       || (acknowledged.get() > before
-                          && jobsNamed("s.log").stream().anyMatch(job -> !job.state().ended())));
-          cluster.crashAndRestart(victim);
+                          && jobsNamed("INTO s.log").stream().anyMatch(job -> !job.state().ended())));
+          cluster.crashAndRestart(victim.equals("the leader") ? cluster.nodes().leader() : victim);
         }
       } finally {
-        stop.complete(null);
+        Files.createFile(stop);
       }
       Eventually.get("the writer ends", writer);
+      python.awaitSuccess();
     }
 
     assertThat(ana.query("SELECT n FROM s.log ORDER BY n"))
         .hasSizeGreaterThan(3)
         .isEqualTo(IntStream.range(0, acknowledged.get()).mapToObj(Integer::toString).toList());
+    String last = jobsNamed("SELECT n FROM s.log").getFirst().id();
+    for (String member : TestCluster.MEMBERS) {
+      assertLoggedOnce(member, last, acknowledged.get());
+    }
+  }
+
+  /** The member that was killed has replayed its log since. */
+  private static void assertLoggedOnce(String member, String lastJob, int rounds) throws Exception {
+    Path file = cluster.nodes().folder(member).resolve("access.jsonl");
+    String text = Eventually.until(member + " has caught up", () -> Files.readString(file), all -> all.contains(lastJob) && all.endsWith("\n"));
+    List<JsonNode> lines = text.lines().map(JsonMapper.shared()::readTree).toList();
+    List<JsonNode> writes = lines.stream().filter(line -> line.at("/writes/0/name").asString("").equals("s.log")).map(line -> line.get("job")).toList();
+
+    assertThat(writes).doesNotHaveDuplicates();
+    assertThat(lines).filteredOn(line -> writes.contains(line.get("job")) && line.path("rows").asInt(0) == 1).hasSize(rounds);
+    assertThat(lines)
+        .filteredOn(line -> line.path("text").asString("").startsWith("SELECT") && line.at("/reads/0").asString("").equals("s.log"))
+        .hasSize(rounds + 1)
+        .allMatch(line -> line.get("user").asString().equals("ana"));
   }
 
   @Test
@@ -204,8 +267,7 @@ class GatewayFaultsTest {
               () ->
                   rows(
                       statement.executeQuery(
-                          "SELECT max(a.n + b.n + c.n + d.n) AS endless FROM s.thousand a,"
-                              + " s.thousand b, s.thousand c, s.thousand d")));
+                          "SELECT max(a.n + b.n + c.n + d.n) AS endless" + TRILLION)));
       Eventually.until("it runs", () -> query.isDone() || !jobsNamed("endless").isEmpty());
 
       statement.cancel();

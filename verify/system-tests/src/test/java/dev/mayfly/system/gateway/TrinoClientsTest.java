@@ -1,5 +1,6 @@
 package dev.mayfly.system.gateway;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.mayfly.system.gateway.Analyst.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -180,6 +181,23 @@ class TrinoClientsTest {
   }
 
   @Test
+  void errorsOfRunningJobsHaveTrinosNames() throws Exception {
+    ana.run("CREATE TABLE sales.odd (n integer NOT NULL, s varchar)", "INSERT INTO sales.odd VALUES (0, 'x'), (2147483647, NULL)");
+    try (RawClient raw = RawClient.of(cluster, ana.token())) {
+      Map.of(
+        "SELECT 1 / n FROM sales.odd", "DIVISION_BY_ZERO",
+        "SELECT (SELECT max(1 / b.n) FROM sales.odd b WHERE b.s = a.s) FROM sales.odd a", "DIVISION_BY_ZERO",
+        "SELECT 1 / (ordinal_position - 1) FROM information_schema.columns", "DIVISION_BY_ZERO",
+        "SELECT n + n FROM sales.odd", "NUMERIC_VALUE_OUT_OF_RANGE",
+        "SELECT CAST(s AS integer) FROM sales.odd", "INVALID_CAST_ARGUMENT",
+        "SELECT ARRAY[1][n] FROM sales.odd", "INVALID_FUNCTION_ARGUMENT",
+        "SELECT (SELECT n FROM sales.odd)", "SUBQUERY_MULTIPLE_ROWS",
+        "INSERT INTO sales.odd SELECT nullif(n, 0), s FROM sales.odd", "CONSTRAINT_VIOLATION")
+      .forEach((sql, name) -> assertThat(RawClient.errorOf(raw.finish(raw.post(1, sql), 1))).as(sql).isEqualTo(name));
+    }
+  }
+
+  @Test
   void aBrowserSeesOnlyWhatItsUserMayAndStartsNoJob() throws Exception {
     ana.run(
         "CREATE TABLE sales.shown (id bigint NOT NULL, price decimal(8,2))",
@@ -299,7 +317,7 @@ class TrinoClientsTest {
     try (RawClient raw = RawClient.of(cluster, cy.token())) {
       String jobs =
           raw.send(1, "GET", cluster.nodes().url(TestCluster.SCHEDULER) + "/v1/jobs", "").body();
-      assertThat(jobs).contains("bo.broken").doesNotContain("visa");
+      assertThat(jobs).contains("bo.broken").doesNotContain("visa", "mayfly.sales.cards", "INVALID_CAST");
     }
     ana.run("REVOKE GRANT OPTION FOR SELECT ON sales.cards FROM bo");
     cy.isDenied("SELECT * FROM bo.masked");
@@ -334,29 +352,11 @@ class TrinoClientsTest {
     cy.isDenied("SELECT * FROM books.days", "GRANT finance TO cy", "CREATE ROLE ana");
   }
 
-  @Test
-  void thePythonClientWorks(@TempDir Path dir) throws Exception {
-    Path home = Installation.find().home();
-    Path python = home.resolve(".tools/checks/bin/python");
-    assumeTrue(Files.exists(python) || Boolean.getBoolean("mayfly.ci"), "run scripts/get-checks");
-    var command =
-        new ProcessBuilder(
-            python.toString(),
-            home.resolve("verify/system-tests/src/test/python/trino_client.py").toString(),
-            cluster.nodes().url("gateway-1").toString(),
-            cluster.folder().resolve("tls/public.crt").toString());
-    command.environment().clear();
-    command.environment().putAll(Map.of("ANA", ana.token(), "BO", bo.token()));
-
-    Process process =
-        command.redirectErrorStream(true).redirectOutput(dir.resolve("out").toFile()).start();
-
-    try {
-      assertThat(Eventually.get("Python ends", process.onExit()).exitValue())
-          .as("%s", Files.readString(dir.resolve("out")))
-          .isZero();
-    } finally {
-      process.destroyForcibly();
+  @ParameterizedTest
+  @CsvSource({"checks, trino_client.py", "pandas, pandas_client.py"})
+  void pythonsClientsWork(String tools, String script, @TempDir Path dir) throws Exception {
+    try (var python = PythonScript.start(tools, script, dir, List.of(ana, bo), cluster.nodes().url("gateway-1"), cluster.folder().resolve("tls/public.crt"))) {
+      python.awaitSuccess();
     }
   }
 }

@@ -1,0 +1,24 @@
+package dev.mayfly.gateway.session;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.sql.script.TableName;
+import dev.mayfly.statements.catalog.SystemTable;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The tables of Trino's catalog {@code system} that clients ask by themselves. */
+final class SystemCatalog {
+  /** SQLAlchemy reads it whenever it reflects a table. */
+  private static final SystemTable TABLE_COMMENTS =
+      new SystemTable(
+          new TableName(JdbcTables.CATALOG, "metadata", "table_comments"),
+          Schema.parse("catalog_name VARCHAR, schema_name VARCHAR, table_name VARCHAR, comment VARCHAR"),
+          "schema_name",
+          "table_name",
+          catalog -> catalog.descriptions().map(each -> Row.of(TableName.CATALOG, each.name().schema(), each.name().table(), each.comment())));
+
+  static final List<SystemTable> TABLES = Stream.concat(JdbcTables.ALL.stream(), Stream.of(TABLE_COMMENTS)).toList();
+
+  private SystemCatalog() {}
+}
