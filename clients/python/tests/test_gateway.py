@@ -56,7 +56,7 @@ def test_names_may_repeat_and_numbers_need_not_be_finite(gateway: mayfly.Gateway
 
 def test_a_keyed_write_is_applied_once_and_its_values_stay_values(gateway: mayfly.Gateway) -> None:
     gateway.execute("CREATE TABLE notes (day date, note varchar, blank varchar)")
-    insert = "INSERT INTO notes VALUES ($day, $Note, $blank)"
+    insert = "INSERT INTO notes VALUES (DATE $day, $Note, $blank)"
     values = {"day": datetime.date(2027, 1, 5), "Note": "'); --\n+é, a=$day ?", "blank": ""}
 
     first = gateway.execute(insert, values, key="notes/5, a=b")

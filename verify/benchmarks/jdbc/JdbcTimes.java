@@ -87,7 +87,8 @@ final class JdbcTimes {
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT sum(n), count(*) FROM small WHERE n >= %d AND shop < %d".formatted(from, shops))) {
+                "SELECT sum(n), count(*) FROM small WHERE n >= %d AND shop < %d"
+                    .formatted(from, shops))) {
       while (rows.next()) {
         sum += rows.getLong(1);
       }
@@ -110,7 +111,8 @@ final class JdbcTimes {
       }
     }
     check(sum, LARGE_ROWS * (LARGE_ROWS - 1) / 2);
-    System.out.printf("%d rows: the first after %d ms, the last after %d ms%n", LARGE_ROWS, first, since(start));
+    System.out.printf(
+        "%d rows: the first after %d ms, the last after %d ms%n", LARGE_ROWS, first, since(start));
   }
 
   private static void check(long found, long expected) {

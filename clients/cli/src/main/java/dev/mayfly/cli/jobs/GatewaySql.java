@@ -9,8 +9,6 @@ import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.Terminal;
 import dev.mayfly.client.http.GatewayClient;
 import dev.mayfly.scheduler.api.JobLimits;
-import dev.mayfly.sql.script.Tokens;
-import dev.mayfly.sql.script.Tokens.Token;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.Session;
 import java.io.IOException;
@@ -91,7 +89,7 @@ final class GatewaySql {
     JobLimits limits = session.limits();
     Map<String, @Nullable Object> properties = new TreeMap<>();
     session.sql().parameters().forEach((name, value) -> properties.put("param." + name, value));
- properties.put("key", session.key());
+    properties.put("key", session.key());
     properties.put("deadline", limits.deadlineMs() == null ? null : limits.deadlineMs() + "ms");
     properties.put("max_cost", limits.maxDollars());
     properties.put("priority", limits.priority());

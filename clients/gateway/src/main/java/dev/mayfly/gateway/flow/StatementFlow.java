@@ -1,17 +1,15 @@
 package dev.mayfly.gateway.flow;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.mayfly.gateway.protocol.Json;
-import dev.mayfly.gateway.flow.SubmitKeys.Closing;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
+import dev.mayfly.gateway.flow.SubmitKeys.Closing;
 import dev.mayfly.gateway.planning.PlanAnswer;
 import dev.mayfly.gateway.planning.PlanRequest;
 import dev.mayfly.gateway.planning.Planners;
 import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.gateway.protocol.Content;
 import dev.mayfly.gateway.protocol.ErrorName;
+import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.gateway.protocol.QueryResults;
 import dev.mayfly.gateway.protocol.StatementError;
 import dev.mayfly.gateway.protocol.StatementException;
@@ -24,6 +22,8 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes a statement one step on from its cursor. Any step may be repeated, at any gateway and at
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StatementFlow(Cursors cursors, Planners planners, ResultPages pages) {
   private static final Logger LOG = LoggerFactory.getLogger(StatementFlow.class);
- private static final Duration POLL = Duration.ofSeconds(1);
+  private static final Duration POLL = Duration.ofSeconds(1);
   private static final int MOST_ROUNDS = 10;
 
   /** Fills in a response, and returns the next cursor unless the statement has ended. */
@@ -94,7 +94,8 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
         }
         yield twins.map(job -> new Cursor.Running(cursor, job.id(), type));
       }
-      case PlanAnswer.Failed(StatementError error) -> failUnlessSettled(user, cursor, error, results);
+      case PlanAnswer.Failed(StatementError error) ->
+          failUnlessSettled(user, cursor, error, results);
       case PlanAnswer.Queued _ -> {
         Thread.sleep(POLL);
         yield Optional.of(cursor);
@@ -104,10 +105,13 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
   }
 
   /** A planner may have submitted just before it died, and another gateway's may be about to. */
-  private Optional<Cursor> failUnlessSettled(User user, Cursor.Planning cursor, StatementError error, QueryResults results) throws IOException { ClientStatement statement = cursors.statementOf(cursor);
- if (error.name() == ErrorName.PERMISSION_DENIED) {
-   LOG.info("denied {}: {}", user.name(), Json.MAPPER.writeValueAsString(error.message()));
- }
+  private Optional<Cursor> failUnlessSettled(
+      User user, Cursor.Planning cursor, StatementError error, QueryResults results)
+      throws IOException {
+    ClientStatement statement = cursors.statementOf(cursor);
+    if (error.name() == ErrorName.PERMISSION_DENIED) {
+      LOG.info("denied {}: {}", user.name(), Json.MAPPER.writeValueAsString(error.message()));
+    }
     if (error.name() == ErrorName.SYNTAX_ERROR || !statement.mayWrite()) {
       throw new StatementException(error);
     }
@@ -118,7 +122,12 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
       }
       results.content(Content.ofChange(statement.firstWord(), null, null, false));
     }
-    return started.map(job -> new Cursor.Running( cursor, job.id(), job.output().equals(cursor.output()) ? null : statement.firstWord()));
+    return started.map(
+        job ->
+            new Cursor.Running(
+                cursor,
+                job.id(),
+                job.output().equals(cursor.output()) ? null : statement.firstWord()));
   }
 
   private Optional<Cursor> follow(User user, Cursor.Running cursor, QueryResults results)
@@ -142,7 +151,8 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
     results.content(
         Content.ofChange(
             cursor.updateType(),
-            commit == null ? null : commit.rows(), commit == null ? null : commit.job(),
+            commit == null ? null : commit.rows(),
+            commit == null ? null : commit.job(),
             outcome == CommitStatus.Outcome.REPEAT));
     return Optional.empty();
   }
@@ -163,15 +173,17 @@ public record StatementFlow(Cursors cursors, Planners planners, ResultPages page
     JobStatus.Failure failure = job.failure();
     if (failure == null) {
       return JobStatus.CLIENT_TIMEOUT.equals(job.cancelledBy())
- ? ErrorName.ABANDONED_QUERY.because("Query was canceled, since its client had stopped asking about it")
- : ErrorName.USER_CANCELED.because("Query was canceled by " + job.cancelledBy());
+          ? ErrorName.ABANDONED_QUERY.because(
+              "Query was canceled, since its client had stopped asking about it")
+          : ErrorName.USER_CANCELED.because("Query was canceled by " + job.cancelledBy());
     }
     ErrorName name =
         switch (outcome) {
           case CONFLICT -> ErrorName.TRANSACTION_CONFLICT;
           case DENIED -> ErrorName.PERMISSION_DENIED;
           case KEY_SPENT -> ErrorName.ALREADY_EXISTS;
-          case null, default -> ErrorName.named(Objects.requireNonNullElse(failure.errorName(), ""));
+          case null, default ->
+              ErrorName.named(Objects.requireNonNullElse(failure.errorName(), ""));
         };
     return name.because(failure.message());
   }

@@ -29,7 +29,8 @@ final class SubmitKeys {
    * Returns the job that was submitted under a cursor's key. If there is none, there never will be:
    * the key then stands for a reservation that was cancelled.
    */
-  static Optional<JobStatus> close(SchedulerApi api, Cursor.Planning cursor, Closing why) throws IOException {
+  static Optional<JobStatus> close(SchedulerApi api, Cursor.Planning cursor, Closing why)
+      throws IOException {
     for (int look = 0; look < MOST_LOOKS; look++) {
       JobStatus job = api.key(cursor.submitKey()).job();
       if (job == null || job.state() == JobState.ABANDONED) {
@@ -47,11 +48,13 @@ final class SubmitKeys {
     return Closing.NOTHING_TO_DO.name().equals(api.key(cursor.submitKey()).requestHash());
   }
 
-  private static void reserve(SchedulerApi api, Cursor.Planning cursor, Closing why) throws IOException {
+  private static void reserve(SchedulerApi api, Cursor.Planning cursor, Closing why)
+      throws IOException {
     try {
       var _ =
           api.reserve(
-              ReserveRequest.of(cursor.submitKey(), why.name(), cursor.receivedAt(), cursor.output())
+              ReserveRequest.of(
+                      cursor.submitKey(), why.name(), cursor.receivedAt(), cursor.output())
                   .tryId(UUID.randomUUID().toString())
                   .build());
     } catch (RefusedException e) {

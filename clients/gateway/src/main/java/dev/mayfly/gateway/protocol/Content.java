@@ -1,8 +1,8 @@
 package dev.mayfly.gateway.protocol;
 
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +29,20 @@ public record Content(
    *
    * @param job the one that committed it, unless there was nothing to do
    */
-  public static Content ofChange(String type, @Nullable Long count, @Nullable String job, boolean repeat) {
-    Map<String, String> headers = Map.of("X-Mayfly-Job", Objects.requireNonNullElse(job, ""), "X-Mayfly-Repeat", "" + repeat);
+  public static Content ofChange(
+      String type, @Nullable Long count, @Nullable String job, boolean repeat) {
+    Map<String, String> headers =
+        Map.of("X-Mayfly-Job", Objects.requireNonNullElse(job, ""), "X-Mayfly-Repeat", "" + repeat);
     Content content =
         count == null
             ? ofSession(type, headers)
-            : new Content(List.of(new ResultColumn("rows", "BIGINT")), "[[" + count + "]]", type, count, headers, List.of());
+            : new Content(
+                List.of(new ResultColumn("rows", "BIGINT")),
+                "[[" + count + "]]",
+                type,
+                count,
+                headers,
+                List.of());
     return repeat
         ? content.warning(
             "This statement had already committed under its key, so nothing was changed now")

@@ -1,7 +1,7 @@
 package dev.mayfly.gateway.session;
 
-import dev.mayfly.api.data.ValueException;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.ValueException;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
@@ -107,7 +107,9 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
       case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), null);
       case Outcome.Change change -> new PlanAnswer.Started(change.job().id(), change.type());
       case Outcome.Finished done when done.job() == null -> new PlanAnswer.NothingToDo(done.type());
- case Outcome.Finished done -> new PlanAnswer.Done(Content.ofChange(done.type(), done.rows(), done.job(), done.repeat()));
+      case Outcome.Finished done ->
+          new PlanAnswer.Done(
+              Content.ofChange(done.type(), done.rows(), done.job(), done.repeat()));
     };
   }
 
@@ -156,7 +158,8 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
                 failed(ErrorName.PERMISSION_DENIED, "Access Denied: " + message);
             default -> failed(ErrorName.QUERY_REJECTED, message);
           };
-      case Exception e when e.getCause() instanceof ArithmeticException cause -> failed(ErrorName.named(ValueException.Reason.of(cause).name()), message);
+      case Exception e when e.getCause() instanceof ArithmeticException cause ->
+          failed(ErrorName.named(ValueException.Reason.of(cause).name()), message);
       case BadInputException _ -> failedInPrivate(ErrorName.GENERIC_USER_ERROR, failure);
       case IllegalArgumentException _ -> failed(ErrorName.GENERIC_USER_ERROR, message);
       default -> failedInPrivate(ErrorName.GENERIC_INTERNAL_ERROR, failure);

@@ -1,6 +1,5 @@
 package dev.mayfly.gateway.session;
 
-import java.util.stream.Collectors;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.http.Durations;
 import dev.mayfly.scheduler.api.JobLimits;
@@ -9,6 +8,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The properties that a client may set, and the session that they make. */
 final class SessionProperties {
@@ -35,7 +35,8 @@ final class SessionProperties {
   private SessionProperties() {}
 
   static String requireKnown(String name) {
-    if (!name.startsWith(PARAMETER) && ALL.stream().noneMatch(property -> property.name().equals(name))) {
+    if (!name.startsWith(PARAMETER)
+        && ALL.stream().noneMatch(property -> property.name().equals(name))) {
       throw ErrorName.INVALID_SESSION_PROPERTY.because(
           "Session property %s does not exist; SHOW SESSION lists those that do".formatted(name));
     }
@@ -61,7 +62,9 @@ final class SessionProperties {
   static Map<String, String> parameters(Map<String, String> properties) {
     return properties.entrySet().stream()
         .filter(each -> each.getKey().startsWith(PARAMETER))
-        .collect(Collectors.toMap(each -> each.getKey().substring(PARAMETER.length()), Map.Entry::getValue));
+        .collect(
+            Collectors.toMap(
+                each -> each.getKey().substring(PARAMETER.length()), Map.Entry::getValue));
   }
 
   private static Session with(Session session, String name, String value) {

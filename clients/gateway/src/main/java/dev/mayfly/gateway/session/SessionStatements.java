@@ -72,10 +72,10 @@ record SessionStatements(
   }
 
   private Tokens tokensOf(String sql) {
- return new Tokens(sql, SessionProperties.parameters(statement.properties()));
-}
+    return new Tokens(sql, SessionProperties.parameters(statement.properties()));
+  }
 
- private @Nullable Content read(Tokens tokens) throws IOException {
+  private @Nullable Content read(Tokens tokens) throws IOException {
     if (tokens.skip("USE")) {
       return use(dottedName(tokens));
     } else if (tokens.skip("SET", "SESSION")) {

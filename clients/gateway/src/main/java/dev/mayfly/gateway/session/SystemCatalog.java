@@ -13,12 +13,23 @@ final class SystemCatalog {
   private static final SystemTable TABLE_COMMENTS =
       new SystemTable(
           new TableName(JdbcTables.CATALOG, "metadata", "table_comments"),
-          Schema.parse("catalog_name VARCHAR, schema_name VARCHAR, table_name VARCHAR, comment VARCHAR"),
+          Schema.parse(
+              "catalog_name VARCHAR, schema_name VARCHAR, table_name VARCHAR, comment VARCHAR"),
           "schema_name",
           "table_name",
-          catalog -> catalog.descriptions().map(each -> Row.of(TableName.CATALOG, each.name().schema(), each.name().table(), each.comment())));
+          catalog ->
+              catalog
+                  .descriptions()
+                  .map(
+                      each ->
+                          Row.of(
+                              TableName.CATALOG,
+                              each.name().schema(),
+                              each.name().table(),
+                              each.comment())));
 
-  static final List<SystemTable> TABLES = Stream.concat(JdbcTables.ALL.stream(), Stream.of(TABLE_COMMENTS)).toList();
+  static final List<SystemTable> TABLES =
+      Stream.concat(JdbcTables.ALL.stream(), Stream.of(TABLE_COMMENTS)).toList();
 
   private SystemCatalog() {}
 }

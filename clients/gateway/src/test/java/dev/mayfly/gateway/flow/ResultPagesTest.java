@@ -1,9 +1,5 @@
 package dev.mayfly.gateway.flow;
 
-import dev.mayfly.storage.ForwardingStore;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.MemoryStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -112,24 +112,27 @@ class ResultPagesTest {
     assertThatThrownBy(this::readAll).hasMessageContaining("over 16 MiB");
   }
 
-
   @Test
   @Timeout(120)
   void oneUsersSlowPagesLeaveTurnsForOthers() throws Exception {
     readAll();
     var storageAnswers = new CompletableFuture<Void>();
-    var pages = new ResultPages(new ForwardingStore(store) {
-      @Override
-      public byte[] get(String key) throws IOException {
-        if (key.equals("slow")) {
-          storageAnswers.join();
-        }
-        return store.get("manifest");
-      }
-    });
+    var pages =
+        new ResultPages(
+            new ForwardingStore(store) {
+              @Override
+              public byte[] get(String key) throws IOException {
+                if (key.equals("slow")) {
+                  storageAnswers.join();
+                }
+                return store.get("manifest");
+              }
+            });
     try {
       for (int count = 0; count < 20; count++) {
-        Thread reader = Thread.startVirtualThread(new FutureTask<>(() -> pages.read("ana", new Cursor.Reading("id", "slow", 0, 0))));
+        Thread reader =
+            Thread.startVirtualThread(
+                new FutureTask<>(() -> pages.read("ana", new Cursor.Reading("id", "slow", 0, 0))));
         while (reader.getState() != Thread.State.WAITING) {
           Thread.sleep(1);
         }
@@ -140,5 +143,4 @@ class ResultPagesTest {
       storageAnswers.complete(null);
     }
   }
-
 }

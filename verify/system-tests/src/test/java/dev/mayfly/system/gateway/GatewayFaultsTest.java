@@ -1,8 +1,5 @@
 package dev.mayfly.system.gateway;
 
-import tools.jackson.databind.json.JsonMapper;
-import java.nio.file.Files;
-import java.util.concurrent.Callable;
 import static dev.mayfly.system.gateway.Analyst.rows;
 import static dev.mayfly.system.gateway.RawClient.errorOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,12 +13,14 @@ import dev.mayfly.system.fixture.TestCluster;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A gateway holds no promise. */
 class GatewayFaultsTest {
@@ -41,9 +41,10 @@ class GatewayFaultsTest {
           .mapToObj(Integer::toString)
           .collect(Collectors.joining(",", "(VALUES ", ")"));
 
-  private static final String TRILLION = " FROM s.thousand a, s.thousand b, s.thousand c, s.thousand d";
+  private static final String TRILLION =
+      " FROM s.thousand a, s.thousand b, s.thousand c, s.thousand d";
 
- private static TestCluster cluster;
+  private static TestCluster cluster;
   private static Analyst ana;
   private static RawClient raw;
 
@@ -114,13 +115,16 @@ class GatewayFaultsTest {
     Callable<Long> update = () -> ana.run("UPDATE s.raced SET n = n + 1");
     var sent = new AtomicInteger();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Eventually.until("two updates have conflicted", () -> {
-        for (Future<Long> count : threads.invokeAll(List.of(update, update, update))) {
-          assertThat(count.get()).isOne();
-          sent.incrementAndGet();
-        }
-        return jobsNamed("UPDATE s.raced").stream().anyMatch(job -> job.state() == JobState.FAILED);
-      });
+      Eventually.until(
+          "two updates have conflicted",
+          () -> {
+            for (Future<Long> count : threads.invokeAll(List.of(update, update, update))) {
+              assertThat(count.get()).isOne();
+              sent.incrementAndGet();
+            }
+            return jobsNamed("UPDATE s.raced").stream()
+                .anyMatch(job -> job.state() == JobState.FAILED);
+          });
     }
 
     assertThat(ana.query("SELECT n FROM s.raced")).containsExactly(sent.toString());
@@ -128,8 +132,13 @@ class GatewayFaultsTest {
 
   @Test
   void aStatementPastItsDeadlineHasExceededItsTimeLimit() throws Exception {
-    assertThatThrownBy(() -> ana.run("SET SESSION mayfly.deadline = '1ms'", "CREATE TABLE s.never AS SELECT max(a.n + b.n + c.n + d.n) AS n" + TRILLION))
-      .extracting("errorCode").isEqualTo(131_075);
+    assertThatThrownBy(
+            () ->
+                ana.run(
+                    "SET SESSION mayfly.deadline = '1ms'",
+                    "CREATE TABLE s.never AS SELECT max(a.n + b.n + c.n + d.n) AS n" + TRILLION))
+        .extracting("errorCode")
+        .isEqualTo(131_075);
   }
 
   @Test
@@ -197,19 +206,28 @@ class GatewayFaultsTest {
   }
 
   @Test
-  void realClientsLoseAndDoubleNothingThroughKilledGatewaysAndAKilledLeader(@TempDir Path dir) throws Exception {
+  void realClientsLoseAndDoubleNothingThroughKilledGatewaysAndAKilledLeader(@TempDir Path dir)
+      throws Exception {
     ana.run("CREATE TABLE s.log (n integer)");
     var acknowledged = new AtomicInteger();
     var pythonRounds = new AtomicInteger();
     Path stop = dir.resolve("stop");
     try (var threads = Executors.newVirtualThreadPerTaskExecutor();
-        var python = PythonScript.start("checks", "day_of_work.py", dir, List.of(ana), cluster.nodes().url("gateway-1"), dir)) {
+        var python =
+            PythonScript.start(
+                "checks",
+                "day_of_work.py",
+                dir,
+                List.of(ana),
+                cluster.nodes().url("gateway-1"),
+                dir)) {
       Future<?> writer =
           threads.submit(
               () -> {
                 while (!Files.exists(stop)) {
                   assertThat(ana.run("INSERT INTO s.log VALUES " + acknowledged.get())).isOne();
-                  assertThat(ana.query("SELECT count(*) FROM s.log")).containsExactly("" + acknowledged.incrementAndGet());
+                  assertThat(ana.query("SELECT count(*) FROM s.log"))
+                      .containsExactly("" + acknowledged.incrementAndGet());
                 }
                 return null;
               });
@@ -217,13 +235,15 @@ class GatewayFaultsTest {
         for (String victim : List.of("gateway-1", "the leader", "gateway-1")) {
           int before = acknowledged.get();
           Path round = dir.resolve("round-" + pythonRounds.incrementAndGet());
-          Eventually.until("Python is at work", () -> Files.exists(round) || !python.process().isAlive());
+          Eventually.until(
+              "Python is at work", () -> Files.exists(round) || !python.process().isAlive());
           Eventually.until(
               "an insert is running",
               () ->
                   writer.isDone()
                       || (acknowledged.get() > before
-                          && jobsNamed("INTO s.log").stream().anyMatch(job -> !job.state().ended())));
+                          && jobsNamed("INTO s.log").stream()
+                              .anyMatch(job -> !job.state().ended())));
           cluster.crashAndRestart(victim.equals("the leader") ? cluster.nodes().leader() : victim);
         }
       } finally {
@@ -245,14 +265,27 @@ class GatewayFaultsTest {
   /** The member that was killed has replayed its log since. */
   private static void assertLoggedOnce(String member, String lastJob, int rounds) throws Exception {
     Path file = cluster.nodes().folder(member).resolve("access.jsonl");
-    String text = Eventually.until(member + " has caught up", () -> Files.readString(file), all -> all.contains(lastJob) && all.endsWith("\n"));
+    String text =
+        Eventually.until(
+            member + " has caught up",
+            () -> Files.readString(file),
+            all -> all.contains(lastJob) && all.endsWith("\n"));
     List<JsonNode> lines = text.lines().map(JsonMapper.shared()::readTree).toList();
-    List<JsonNode> writes = lines.stream().filter(line -> line.at("/writes/0/name").asString("").equals("s.log")).map(line -> line.get("job")).toList();
+    List<JsonNode> writes =
+        lines.stream()
+            .filter(line -> line.at("/writes/0/name").asString("").equals("s.log"))
+            .map(line -> line.get("job"))
+            .toList();
 
     assertThat(writes).doesNotHaveDuplicates();
-    assertThat(lines).filteredOn(line -> writes.contains(line.get("job")) && line.path("rows").asInt(0) == 1).hasSize(rounds);
     assertThat(lines)
-        .filteredOn(line -> line.path("text").asString("").startsWith("SELECT") && line.at("/reads/0").asString("").equals("s.log"))
+        .filteredOn(line -> writes.contains(line.get("job")) && line.path("rows").asInt(0) == 1)
+        .hasSize(rounds);
+    assertThat(lines)
+        .filteredOn(
+            line ->
+                line.path("text").asString("").startsWith("SELECT")
+                    && line.at("/reads/0").asString("").equals("s.log"))
         .hasSize(rounds + 1)
         .allMatch(line -> line.get("user").asString().equals("ana"));
   }

@@ -1,14 +1,6 @@
 package dev.mayfly.system.gateway;
 
-import java.nio.file.Files;
-import tools.jackson.databind.json.JsonMapper;
-import dev.mayfly.system.fixture.Command;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.Socket;
-import java.net.URI;
-import java.util.Map;
-import java.util.Optional;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.cluster.Role;
@@ -16,10 +8,17 @@ import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** No statement stops a gateway, and none leaves anything behind. */
 class GatewayLimitsTest {
@@ -51,7 +51,8 @@ class GatewayLimitsTest {
         TestCluster.start(
             dir,
             spec ->
-                spec.gateways(1).schedulerOption("client-timeout", "15s")
+                spec.gateways(1)
+                    .schedulerOption("client-timeout", "15s")
                     .option(Role.GATEWAY, "planners", "2")
                     .option(Role.GATEWAY, "planning-time", "15s")
                     .option(Role.GATEWAY, "planning-memory-mb", "256")
@@ -127,7 +128,6 @@ class GatewayLimitsTest {
     assertThat(RawClient.errorOf(ana.finish(responses.getFirst(), 1))).isEqualTo("ABANDONED_QUERY");
   }
 
-
   @Test
   void aQueryIsCancelledOnceItsClientHasGoneButAWriteIsNot() throws Exception {
     try (RawClient admin = RawClient.of(cluster, cluster.nodes().profile().token())) {
@@ -137,20 +137,26 @@ class GatewayLimitsTest {
       List<JsonNode> sent = new ArrayList<>();
       try {
         Eventually.until("no worker is left", () -> cluster.client().api().workers().isEmpty());
-        for (String sql : List.of("CREATE TABLE kept.t AS SELECT 1 AS n", "SELECT 'followed'", "SELECT 'left'")) {
+        for (String sql :
+            List.of("CREATE TABLE kept.t AS SELECT 1 AS n", "SELECT 'followed'", "SELECT 'left'")) {
           JsonNode first = admin.post(1, sql);
           sent.add(first);
- Eventually.until("it has a job", () -> admin.next(1, first).has("nextUri") && job(sql).isPresent());
+          Eventually.until(
+              "it has a job", () -> admin.next(1, first).has("nextUri") && job(sql).isPresent());
         }
-        Eventually.until("the last is cancelled", () -> {
-          sent.set(1, admin.next(1, sent.get(1)));
-          return job("SELECT 'left'").orElseThrow().state().ended();
-        });
+        Eventually.until(
+            "the last is cancelled",
+            () -> {
+              sent.set(1, admin.next(1, sent.get(1)));
+              return job("SELECT 'left'").orElseThrow().state().ended();
+            });
       } finally {
         cluster.nodes().start("platform");
       }
 
-      assertThat(sent).map(each -> RawClient.errorOf(admin.finish(each, 1))).containsExactly("", "", "ABANDONED_QUERY");
+      assertThat(sent)
+          .map(each -> RawClient.errorOf(admin.finish(each, 1)))
+          .containsExactly("", "", "ABANDONED_QUERY");
       admin.finish(admin.post(1, "DROP TABLE kept.t"), 1);
       admin.finish(admin.post(1, "DROP SCHEMA kept"), 1);
     }
@@ -170,7 +176,11 @@ class GatewayLimitsTest {
       for (int count = 0; count < 180; count++) {
         var socket = new Socket(gateway.getHost(), gateway.getPort());
         stalled.add(socket);
-        socket.getOutputStream().write("POST /v1/statement HTTP/1.1\r\nHost: a\r\nContent-Length: 2900000\r\n\r\n".getBytes(UTF_8));
+        socket
+            .getOutputStream()
+            .write(
+                "POST /v1/statement HTTP/1.1\r\nHost: a\r\nContent-Length: 2900000\r\n\r\n"
+                    .getBytes(UTF_8));
         socket.getOutputStream().write(new byte[count < 80 ? 2_800_000 : 1]);
       }
 
@@ -183,16 +193,20 @@ class GatewayLimitsTest {
   }
 
   @Test
-  void aGatewayCanBeStartedByHandButServesPlainHttpOnlyOnLoopback(@TempDir Path dir) throws Exception {
+  void aGatewayCanBeStartedByHandButServesPlainHttpOnlyOnLoopback(@TempDir Path dir)
+      throws Exception {
     // This address is kept for documentation, so no machine could listen on it.
-    Command.run(cluster.folder(), "gateway", "--bind", "192.0.2.1", "--port", 0).assertFailedWith("in the clear");
+    Command.run(cluster.folder(), "gateway", "--bind", "192.0.2.1", "--port", 0)
+        .assertFailedWith("in the clear");
 
     Path out = dir.resolve("out");
     Process gateway = Command.start(cluster.folder(), out, Map.of(), "gateway", "--port", 0);
     try {
-      String ready = Eventually.until("it listens", () -> Files.readString(out), text -> text.endsWith("\n"));
+      String ready =
+          Eventually.until("it listens", () -> Files.readString(out), text -> text.endsWith("\n"));
       String url = ready.strip().replace("ready ", "") + "/v1/statement";
-      JsonNode first = JsonMapper.shared().readTree(ana.send(1, "POST", url, "SELECT current_user").body());
+      JsonNode first =
+          JsonMapper.shared().readTree(ana.send(1, "POST", url, "SELECT current_user").body());
 
       assertThat(ana.finish(first, 1).getLast().at("/data/0/0").asString()).isEqualTo("ana");
     } finally {
@@ -200,5 +214,4 @@ class GatewayLimitsTest {
       gateway.destroyForcibly().waitFor();
     }
   }
-
 }

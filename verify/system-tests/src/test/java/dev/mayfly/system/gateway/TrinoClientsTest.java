@@ -1,18 +1,13 @@
 package dev.mayfly.system.gateway;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.mayfly.system.gateway.Analyst.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.mayfly.cluster.Installation;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -28,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trino's own clients, unchanged, over TLS and with only a token. */
@@ -182,18 +178,26 @@ class TrinoClientsTest {
 
   @Test
   void errorsOfRunningJobsHaveTrinosNames() throws Exception {
-    ana.run("CREATE TABLE sales.odd (n integer NOT NULL, s varchar)", "INSERT INTO sales.odd VALUES (0, 'x'), (2147483647, NULL)");
+    ana.run(
+        "CREATE TABLE sales.odd (n integer NOT NULL, s varchar)",
+        "INSERT INTO sales.odd VALUES (0, 'x'), (2147483647, NULL)");
     try (RawClient raw = RawClient.of(cluster, ana.token())) {
       Map.of(
-        "SELECT 1 / n FROM sales.odd", "DIVISION_BY_ZERO",
-        "SELECT (SELECT max(1 / b.n) FROM sales.odd b WHERE b.s = a.s) FROM sales.odd a", "DIVISION_BY_ZERO",
-        "SELECT 1 / (ordinal_position - 1) FROM information_schema.columns", "DIVISION_BY_ZERO",
-        "SELECT n + n FROM sales.odd", "NUMERIC_VALUE_OUT_OF_RANGE",
-        "SELECT CAST(s AS integer) FROM sales.odd", "INVALID_CAST_ARGUMENT",
-        "SELECT ARRAY[1][n] FROM sales.odd", "INVALID_FUNCTION_ARGUMENT",
-        "SELECT (SELECT n FROM sales.odd)", "SUBQUERY_MULTIPLE_ROWS",
-        "INSERT INTO sales.odd SELECT nullif(n, 0), s FROM sales.odd", "CONSTRAINT_VIOLATION")
-      .forEach((sql, name) -> assertThat(RawClient.errorOf(raw.finish(raw.post(1, sql), 1))).as(sql).isEqualTo(name));
+              "SELECT 1 / n FROM sales.odd", "DIVISION_BY_ZERO",
+              "SELECT (SELECT max(1 / b.n) FROM sales.odd b WHERE b.s = a.s) FROM sales.odd a",
+                  "DIVISION_BY_ZERO",
+              "SELECT 1 / (ordinal_position - 1) FROM information_schema.columns",
+                  "DIVISION_BY_ZERO",
+              "SELECT n + n FROM sales.odd", "NUMERIC_VALUE_OUT_OF_RANGE",
+              "SELECT CAST(s AS integer) FROM sales.odd", "INVALID_CAST_ARGUMENT",
+              "SELECT ARRAY[1][n] FROM sales.odd", "INVALID_FUNCTION_ARGUMENT",
+              "SELECT (SELECT n FROM sales.odd)", "SUBQUERY_MULTIPLE_ROWS",
+              "INSERT INTO sales.odd SELECT nullif(n, 0), s FROM sales.odd", "CONSTRAINT_VIOLATION")
+          .forEach(
+              (sql, name) ->
+                  assertThat(RawClient.errorOf(raw.finish(raw.post(1, sql), 1)))
+                      .as(sql)
+                      .isEqualTo(name));
     }
   }
 
@@ -317,7 +321,9 @@ class TrinoClientsTest {
     try (RawClient raw = RawClient.of(cluster, cy.token())) {
       String jobs =
           raw.send(1, "GET", cluster.nodes().url(TestCluster.SCHEDULER) + "/v1/jobs", "").body();
-      assertThat(jobs).contains("bo.broken").doesNotContain("visa", "mayfly.sales.cards", "INVALID_CAST");
+      assertThat(jobs)
+          .contains("bo.broken")
+          .doesNotContain("visa", "mayfly.sales.cards", "INVALID_CAST");
     }
     ana.run("REVOKE GRANT OPTION FOR SELECT ON sales.cards FROM bo");
     cy.isDenied("SELECT * FROM bo.masked");
@@ -355,7 +361,14 @@ class TrinoClientsTest {
   @ParameterizedTest
   @CsvSource({"checks, trino_client.py", "pandas, pandas_client.py"})
   void pythonsClientsWork(String tools, String script, @TempDir Path dir) throws Exception {
-    try (var python = PythonScript.start(tools, script, dir, List.of(ana, bo), cluster.nodes().url("gateway-1"), cluster.folder().resolve("tls/public.crt"))) {
+    try (var python =
+        PythonScript.start(
+            tools,
+            script,
+            dir,
+            List.of(ana, bo),
+            cluster.nodes().url("gateway-1"),
+            cluster.folder().resolve("tls/public.crt"))) {
       python.awaitSuccess();
     }
   }
