@@ -210,7 +210,7 @@ class GatewayFaultsTest {
       throws Exception {
     ana.run("CREATE TABLE s.log (n integer)");
     var acknowledged = new AtomicInteger();
-    var pythonRounds = new AtomicInteger();
+    int pythonRounds = 0;
     Path stop = dir.resolve("stop");
     try (var threads = Executors.newVirtualThreadPerTaskExecutor();
         var python =
@@ -234,7 +234,8 @@ class GatewayFaultsTest {
       try {
         for (String victim : List.of("gateway-1", "the leader", "gateway-1")) {
           int before = acknowledged.get();
-          Path round = dir.resolve("round-" + pythonRounds.incrementAndGet());
+          pythonRounds++;
+ Path round = dir.resolve("round-" + pythonRounds);
           Eventually.until(
               "Python is at work", () -> Files.exists(round) || !python.process().isAlive());
           Eventually.until(
