@@ -4,11 +4,13 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.ValueException;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.gateway.planning.PlanAnswer;
 import dev.mayfly.gateway.planning.PlanRequest;
 import dev.mayfly.gateway.protocol.ClientStatement;
@@ -56,7 +58,11 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
           IntStream.range(0, columns.size())
               .mapToObj(at -> ResultColumn.storedName(at, columns.name(at)))
               .toList();
-      return new Output(new Plan.Project(rows, Plans.identity(columns.types()), names), "jsonl");
+      return new Output(
+          new Plan.Project(rows, Plans.identity(columns.types()), names),
+          "jsonl",
+          Map.of(OutputFormat.ZONE_NAMES, "true"),
+          Tuning.AUTOMATIC);
     }
 
     @Override

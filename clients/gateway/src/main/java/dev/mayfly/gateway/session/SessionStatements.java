@@ -224,7 +224,7 @@ record SessionStatements(
   /** Spells rows as a worker would, so that values have one way to a client. */
   static Content contentOf(Schema schema, List<Row> rows) throws IOException {
     var lines = new ByteArrayOutputStream();
-    BatchWriter writer = JsonLinesWriter.open(schema, lines);
+    BatchWriter writer = JsonLinesWriter.open(schema, lines, true);
     var batch = new Batch(schema.types());
     for (Row row : rows) {
       batch.clear();

@@ -235,7 +235,7 @@ class GatewayFaultsTest {
         for (String victim : List.of("gateway-1", "the leader", "gateway-1")) {
           int before = acknowledged.get();
           pythonRounds++;
- Path round = dir.resolve("round-" + pythonRounds);
+          Path round = dir.resolve("round-" + pythonRounds);
           Eventually.until(
               "Python is at work", () -> Files.exists(round) || !python.process().isAlive());
           Eventually.until(
