@@ -23,6 +23,7 @@ import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
+import dev.mayfly.tables.MaterializedView;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedSql {
   /** Each conflict means that a rival has committed, so this many racing writers all succeed. */
   public static final int MOST_TRIES = 10;
+
+  /** A refresh looks through this many for one that found a stored part damaged. */
+  private static final int RECENT_FAILURES = 200;
 
   private final MayflyClient client;
   private final SystemTables system;
@@ -147,7 +152,15 @@ public final class PreparedSql {
             new WholeObjects(client)::open,
             system,
             client.api()::me),
-        storage::columns);
+        storage::columns,
+        this::recentFailures);
+  }
+
+  private List<String> recentFailures() throws IOException {
+    return client.api().failedJobs(RECENT_FAILURES).stream()
+        .flatMap(job -> Stream.ofNullable(job.failure()))
+        .map(JobStatus.Failure::message)
+        .toList();
   }
 
   /** Makes one try, and returns as soon as its job is durable, if it needs one. */
@@ -257,12 +270,17 @@ public final class PreparedSql {
     }
   }
 
-  /** Whether a job has met a conflict, and its statement has tries left after this many. */
+  /**
+   * Whether a job has met a conflict or a damaged part of a view, and its statement has tries left
+   * after this many.
+   */
   public static boolean isTriedAgain(JobStatus ended, int tries) {
     CommitStatus commit = ended.commit();
-    return commit != null
-        && commit.outcome() == CommitStatus.Outcome.CONFLICT
-        && tries < MOST_TRIES;
+    JobStatus.Failure failure = ended.failure();
+    return tries < MOST_TRIES
+        && (commit != null
+            ? commit.outcome() == CommitStatus.Outcome.CONFLICT
+            : failure != null && MaterializedView.blamesAPart(failure.message()));
   }
 
   private Outcome.Finished finished(CommitStatus commit, boolean sentBefore) {

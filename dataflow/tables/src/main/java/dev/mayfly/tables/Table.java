@@ -205,6 +205,7 @@ public final class Table implements Snapshots {
             new SnapshotIndex.Identity(
                 metadata.uuid(), snapshot == null ? null : snapshot.snapshotId(), fields, ""),
             rows == null ? null : Long.valueOf(rows),
+            List.copyOf(metadata.spec().identitySourceIds()),
             wanted -> holding(List.of(wanted)).in(snapshot, FileEntries::inputOf));
     return new Plan.Scan(name, schema, Map.of()).withIndex(index);
   }

@@ -152,6 +152,11 @@ public final class SchedulerApi implements LeaderChecks {
     return List.of(get("/v1/jobs", JobStatus[].class));
   }
 
+  /** Lists the latest of the failed jobs that the user may see. */
+  public List<JobStatus> failedJobs(int most) throws IOException {
+    return List.of(get("/v1/jobs?state=FAILED&limit=" + most, JobStatus[].class));
+  }
+
   /** Lists a job's attempts. */
   public List<Attempt> attempts(String job) throws IOException {
     return List.of(get(path(job) + "/attempts", Attempt[].class));

@@ -17,12 +17,14 @@ import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.TableName;
+import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.outside.OutsideFiles;
 import dev.mayfly.tables.outside.OutsideTable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,8 +144,12 @@ public final class CatalogReader {
     }
   }
 
-  /** That of a view or an external table. */
+  /** That of a view, a materialized view or an external table. */
   public StoredDefinition definition(CatalogEntry entry) throws IOException {
+    if (entry.kind() == EntryKind.MATERIALIZED_VIEW) {
+      String json = MaterializedView.of(table(entry)).definition();
+      return StoredDefinition.read(json.getBytes(StandardCharsets.UTF_8), nameOf(entry));
+    }
     Head head = Objects.requireNonNull(entry.head());
     try (InputStream in =
         storage.read(new InputFile(head.key(), head.size(), ""), 0, head.size())) {
@@ -161,7 +167,7 @@ public final class CatalogReader {
   }
 
   public Description describe(CatalogEntry entry) throws IOException {
-    if (entry.kind() != EntryKind.TABLE) {
+    if (!entry.kind().hasRows()) {
       return withCurrentColumns(definition(entry)).describe(nameOf(entry));
     }
     TableDefinition table = table(entry).definition();

@@ -123,6 +123,10 @@ public record StoredDefinition(
     }
   }
 
+  public String json() {
+    return JsonMapper.shared().writeValueAsString(this);
+  }
+
   public HeadUpload upload() {
     return new HeadUpload(JsonMapper.shared().writeValueAsBytes(this), "definition.json");
   }

@@ -1,7 +1,6 @@
 package dev.mayfly.statements.plan;
 
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
-import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.Alteration;
@@ -33,7 +32,7 @@ final class Alterations {
     ResolvedNames names = binder.resolve(target);
     CatalogEntry entry = column == null ? names.require(target) : names.requireAnyKind(target);
     Function<Head, Write> write = head -> Write.alter(entry, head);
-    if (entry.kind() != EntryKind.TABLE) {
+    if (!entry.kind().hasRows()) {
       StoredDefinition old = catalog.definition(entry);
       StoredDefinition changed =
           column == null

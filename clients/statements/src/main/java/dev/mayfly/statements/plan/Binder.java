@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Resolves one statement's names, compiles its query with its views, and notes what that reads. */
 final class Binder {
   private static final int MOST_NESTED_VIEWS = 64;
+  private static final int MOST_REPLACEMENTS = 10;
 
   private final Script script;
   private final CatalogReader catalog;
@@ -88,6 +89,28 @@ final class Binder {
     return resolve(List.of(targets), List.of());
   }
 
+  /** A materialized view, with its query. */
+  record Defined(CatalogEntry entry, StoredDefinition definition, ParsedQuery query) {}
+
+  /** Makes the statement's one call for a materialized view and its tables, once it knows those. */
+  Defined resolveWithItsQuery(Target target) throws IOException {
+    CatalogEntry entry = resolve(target).require(target);
+    for (int tries = 0; tries < MOST_REPLACEMENTS; tries++) {
+      String id = entry.id();
+      StoredDefinition definition = catalog.definition(entry);
+      ParsedQuery query = parse(Objects.requireNonNull(definition.query()));
+      names = null;
+      entry = resolve(List.of(target), query.tables()).require(target);
+      if (entry.id().equals(id)) {
+        reads.put(id, Read.of(entry));
+        return new Defined(entry, definition, query);
+      }
+    }
+    throw target
+        .place()
+        .error(Code.INVALID_VIEW, "The view " + entry.name() + " keeps being replaced");
+  }
+
   /** The entries that these name. */
   List<EntryName> entryNames(List<TableReference> tables) {
     return tables.stream()
@@ -123,6 +146,17 @@ final class Binder {
 
   List<Read> reads() {
     return isBlind() ? List.of() : List.copyOf(reads.values());
+  }
+
+  /** Whether views lead it to entries of other users, which it may not be allowed to know of. */
+  boolean readsOthersThroughViews() throws IOException {
+    for (CatalogEntry entry : Objects.requireNonNull(names).all()) {
+      Read read = reads.get(entry.id());
+      if (read != null && read.indirect() && !catalog.isOwn(entry)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Emptying a table shows none of its rows, so it takes no right to read them. */
@@ -165,13 +199,13 @@ final class Binder {
           .error(Code.NOT_SUPPORTED, "'" + name + "' has no snapshots to go back to");
     } else if (!suffix.isEmpty()) {
       Optional<Plan> rows =
-          entry.kind() == EntryKind.TABLE
+          entry.kind().hasRows()
               ? catalog.table(entry).metadataTable(suffix.substring(1))
               : Optional.empty();
       return rows.orElseThrow(() -> ResolvedNames.missing(name, table.place()));
     }
     return switch (entry.kind()) {
-      case TABLE ->
+      case TABLE, MATERIALIZED_VIEW ->
           table.withRowIds() && table.asOf() == null
               ? catalog.table(entry).scanWithRowIds()
               : scan(catalog.table(entry), table);
@@ -224,22 +258,28 @@ final class Binder {
     } finally {
       open.removeLast();
     }
-    Schema now = NewColumns.inLowerCase(rows.schema());
-    if (!now.equals(definition.schema())) {
-      throw use.error(
-          Code.INVALID_VIEW,
-          "The view %s is stale, since its query no longer gives the columns (%s); replace it"
-              .formatted(view.name(), definition.schema()));
-    }
+    requireColumns(view, definition.schema(), rows, use);
     views.put(view.id(), rows);
     return rows;
   }
 
-  private Plan compile(StoredDefinition.Query view) throws IOException {
+  static void requireColumns(CatalogEntry view, Schema columns, Plan rows, Place use) {
+    if (!NewColumns.inLowerCase(rows.schema()).equals(columns)) {
+      throw use.error(
+          Code.INVALID_VIEW,
+          "The view %s is stale, since its query no longer gives the columns (%s); replace it"
+              .formatted(view.name(), columns));
+    }
+  }
+
+  private ParsedQuery parse(StoredDefinition.Query view) {
     Script stored = Script.read(view.sql(), view.settings(script.settings()));
-    ParsedQuery query =
-        new ParsedQuery(
-            ((Statement.Query) stored.statement()).query(), Set.of(), stored.settings());
+    return new ParsedQuery(
+        ((Statement.Query) stored.statement()).query(), Set.of(), stored.settings());
+  }
+
+  private Plan compile(StoredDefinition.Query view) throws IOException {
+    ParsedQuery query = parse(view);
     return Relations.withOrigins(query.plans(Map.of(), rowsOf(query)).findFirst().orElseThrow());
   }
 }

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers SHOW CREATE, with a statement that would make the same entry. */
@@ -44,11 +45,22 @@ final class CreateText {
             Description view = catalog.describe(entry);
             yield "CREATE VIEW " + name + comment(" ", view.comment()) + " AS\n" + view.query();
           }
+          case MATERIALIZED_VIEW -> {
+            TableDefinition table = catalog.table(entry).definition();
+            yield "CREATE MATERIALIZED VIEW "
+                + name
+                + comment("\n", table.comment())
+                + properties(table)
+                + " AS\n"
+                + Objects.requireNonNull(catalog.definition(entry).query()).sql();
+          }
           case EXTERNAL -> "CREATE EXTERNAL TABLE " + name + files(catalog.definition(entry));
           default -> "CREATE SCHEMA " + name + " AUTHORIZATION " + quoteName(entry.owner());
         };
-    String kind = target.kind().name();
-    String heading = "Create " + kind.charAt(0) + kind.substring(1).toLowerCase(Locale.ROOT);
+    String heading =
+        Stream.of(target.kind().words().split(" "))
+            .map(word -> word.charAt(0) + word.substring(1).toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining(" ", "Create ", ""));
     return new Plan.Values(
         Schema.of(new Schema.Column(heading, Type.VARCHAR)), List.of(Row.of(text)));
   }

@@ -20,13 +20,8 @@ import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableWrite;
 import java.io.IOException;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Spliterator;
-import java.util.Spliterators;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Plans CREATE. */
@@ -107,29 +102,30 @@ final class Creations {
     if (vacancy == null) {
       return Draft.NOTHING;
     }
-    Iterator<Plan> ways = binder.plans(query).iterator();
-    Plan best = ways.next();
+    Ways ways = Ways.withFirstCompiled(binder.plans(query));
     if (create.names().isEmpty()) {
       query.requireNames();
     }
     List<TableColumn> columns =
-        NewColumns.of(best.schema(), create.names(), create.query().place()).columns().stream()
-            .map(column -> new TableColumn(column.name(), column.type(), false, null))
-            .toList();
+        optional(NewColumns.of(ways.best().schema(), create.names(), create.query().place()));
     Table table =
         catalog.define(create.target().name(), properties.define(columns, create.comment()));
     if (!create.withData()) {
       return Draft.storing(table, vacancy::fill);
     }
-    Stream<Plan> others =
-        StreamSupport.stream(Spliterators.spliteratorUnknownSize(ways, Spliterator.ORDERED), false);
+
     return Draft.ofRows(
         vacancy.fill(null).byCommitStage(),
-        TableWrite.append(table)
-            .plan(Stream.concat(Stream.of(best), others), Tuning.AUTOMATIC, catalog.storage()));
+        TableWrite.append(table).plan(ways.all(), Tuning.AUTOMATIC, catalog.storage()));
   }
 
-  Draft view(Statement.CreateView create) throws IOException {
+  private static List<TableColumn> optional(Schema columns) {
+    return columns.columns().stream()
+        .map(column -> new TableColumn(column.name(), column.type(), false, null))
+        .toList();
+  }
+
+  private void refuseDeclarations() {
     if (!script.tables().isEmpty()) {
       throw script
           .place()
@@ -138,6 +134,17 @@ final class Creations {
               "A view outlives this file's declarations; store them, with their schema in their"
                   + " names");
     }
+  }
+
+  private void refuseLoop(Target view, Vacancy vacancy) {
+    CatalogEntry old = vacancy.replaced();
+    if (old != null && binder.reads().stream().anyMatch(read -> read.id().equals(old.id()))) {
+      throw view.place().error(Code.INVALID_VIEW, "The view " + old.name() + " would read itself");
+    }
+  }
+
+  Draft view(Statement.CreateView create) throws IOException {
+    refuseDeclarations();
     ParsedQuery query = binder.parse(create.query());
     Vacancy vacancy = vacancy(create.target(), EntryKind.VIEW, create.ifExists(), query.tables());
     if (vacancy == null) {
@@ -145,18 +152,35 @@ final class Creations {
     }
     Plan rows = binder.plans(query, List.of()).findFirst().orElseThrow();
     query.requireNames();
-    CatalogEntry old = vacancy.replaced();
-    if (old != null && binder.reads().stream().anyMatch(read -> read.id().equals(old.id()))) {
-      throw create
-          .target()
-          .place()
-          .error(Code.INVALID_VIEW, "The view " + old.name() + " would read itself");
-    }
+    refuseLoop(create.target(), vacancy);
     Schema columns = NewColumns.of(rows.schema(), List.of(), create.query().place());
     return Draft.storing(
         StoredDefinition.ofView(columns, create.comment(), create.text(), script.settings())
             .upload(),
         head -> vacancy.fill(head).reading(binder.entryNames(query.tables())));
+  }
+
+  Draft materializedView(Statement.CreateMaterializedView create, Refreshes refreshes)
+      throws IOException {
+    refuseDeclarations();
+    TableProperties properties = TableProperties.of(create.properties());
+    ParsedQuery query = binder.parse(create.query());
+    Vacancy vacancy =
+        vacancy(create.target(), EntryKind.MATERIALIZED_VIEW, create.ifExists(), query.tables());
+    if (vacancy == null) {
+      return Draft.NOTHING;
+    }
+    Ways ways = Ways.withFirstCompiled(binder.plans(query));
+    query.requireNames();
+    refuseLoop(create.target(), vacancy);
+    Schema columns = NewColumns.of(ways.best().schema(), List.of(), create.query().place());
+    return Draft.ofRows(
+        vacancy.fill(null).byCommitStage().reading(binder.entryNames(query.tables())),
+        refreshes.first(
+            catalog.define(
+                create.target().name(), properties.define(optional(columns), create.comment())),
+            StoredDefinition.ofView(columns, null, create.text(), script.settings()),
+            ways.all()));
   }
 
   Draft externalTable(Statement.CreateExternalTable create) throws IOException {

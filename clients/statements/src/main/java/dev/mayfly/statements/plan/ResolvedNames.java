@@ -64,7 +64,8 @@ final class ResolvedNames {
   CatalogEntry require(Target target) {
     CatalogEntry entry = requireAnyKind(target);
     if ((entry.kind() == EntryKind.VIEW) != (target.kind() == Target.Kind.VIEW)
-        || target.kind() == Target.Kind.MATERIALIZED_VIEW) {
+        || (entry.kind() == EntryKind.MATERIALIZED_VIEW)
+            != (target.kind() == Target.Kind.MATERIALIZED_VIEW)) {
       throw wrongKind(target, entry, "not a " + target.kind().noun());
     }
     return entry;
@@ -100,7 +101,7 @@ final class ResolvedNames {
     String kind =
         entry.kind() == EntryKind.EXTERNAL
             ? "an external table"
-            : "a " + entry.kind().name().toLowerCase(Locale.ROOT);
+            : "a " + entry.kind().name().toLowerCase(Locale.ROOT).replace('_', ' ');
     return target
         .place()
         .error(Code.NOT_SUPPORTED, "'%s' is %s, %s".formatted(target.name(), kind, consequence));

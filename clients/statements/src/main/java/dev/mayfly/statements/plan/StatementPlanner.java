@@ -4,6 +4,7 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
@@ -13,7 +14,6 @@ import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;
-import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.StatedColumns;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
@@ -30,11 +30,17 @@ public final class StatementPlanner {
   private final Script script;
   private final CatalogReader catalog;
   private final Binder binder;
+  private final Refreshes refreshes;
 
-  public StatementPlanner(Script script, CatalogReader catalog, StatedColumns stated) {
+  public StatementPlanner(
+      Script script,
+      CatalogReader catalog,
+      StatedColumns stated,
+      Parallel.Call<List<String>> recentFailures) {
     this.script = script;
     this.catalog = catalog;
     this.binder = new Binder(script, catalog, stated);
+    this.refreshes = new Refreshes(binder, catalog, script.settings(), recentFailures);
   }
 
   /**
@@ -53,13 +59,10 @@ public final class StatementPlanner {
         catalog.storage().willRead(entry);
         yield Stream.of(CreateText.of(target, entry, catalog));
       }
-      case Statement.ExplainRefresh(Target view) -> throw notBuilt(view, "EXPLAIN REFRESH");
+      case Statement.ExplainRefresh(Target view) ->
+          Stream.of(Located.at(view.place(), () -> refreshes.explain(view)));
       case Statement.Change _ -> throw new IllegalStateException("a change has no rows");
     };
-  }
-
-  private static SqlException notBuilt(Target target, String what) {
-    return target.place().error(SqlException.Code.NOT_SUPPORTED, what + " is not supported");
   }
 
   private Stream<Plan> show(Statement.Show show) throws IOException {
@@ -103,8 +106,8 @@ public final class StatementPlanner {
       case Statement.CreateTableAs create -> creations.tableAs(create);
       case Statement.CreateView create -> creations.view(create);
       case Statement.CreateExternalTable create -> creations.externalTable(create);
-      case Statement.CreateMaterializedView _, Statement.RefreshMaterializedView _ ->
-          throw notBuilt(change.target(), change.type());
+      case Statement.CreateMaterializedView create -> creations.materializedView(create, refreshes);
+      case Statement.RefreshMaterializedView(Target view) -> refreshes.refresh(view);
       case Statement.Drop drop -> entries.drop(drop);
       case Statement.Rename rename -> entries.rename(rename);
       case Statement.SetOwner set -> entries.setOwner(set);

@@ -37,6 +37,12 @@ final class Analyst {
     }
   }
 
+  /** Starts a statement that has no output, and returns its job's id. */
+  static String change(Path cluster, String schema, String sql)
+      throws IOException, InterruptedException {
+    return mayfly("sql", sql, "--cluster", cluster.toString(), "--schema", schema, "--detach");
+  }
+
   private static String mayfly(String... arguments) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addFirst(Installation.find().home().resolve("mayfly").toString());

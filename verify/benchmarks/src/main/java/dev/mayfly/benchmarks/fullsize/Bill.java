@@ -50,7 +50,7 @@ record Bill(Run run, Traffic traffic, int workers) {
     report.figure("time against the ideal", run.seconds() / ideal.seconds());
   }
 
-  private double dollars() {
+  double dollars() {
     return run.computeDollars() + traffic.dollars();
   }
 

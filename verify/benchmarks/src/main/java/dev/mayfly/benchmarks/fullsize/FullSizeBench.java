@@ -9,6 +9,7 @@ import dev.mayfly.benchmarks.harness.ProgressLines;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Run;
 import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.cluster.ClusterSpec;
@@ -63,6 +64,13 @@ public final class FullSizeBench implements Callable<Integer> {
       description = "Save the job's status and attempts as JSON.")
   private @Nullable Path timeline;
 
+  @Option(
+      names = "--nights",
+      description =
+          "Keep the week in daily folders, and the query as a materialized view. Run it plainly,"
+              + " and then for this many nights, each with a new day.")
+  private int nights;
+
   @Mixin private StoreSpeed store;
   @Mixin private Options options;
 
@@ -70,6 +78,15 @@ public final class FullSizeBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (options.namesCluster() == fronts.isEmpty()) {
       throw new IllegalArgumentException("--cluster and --fronts go together");
+    }
+    if (nights < 0 || nights > Nights.MOST) {
+      throw new IllegalArgumentException("--nights can be from 1 to " + Nights.MOST);
+    } else if (nights > 0
+        && (workload.shape != Shape.NIGHTLY
+            || workload.clicks(workers).format() != Format.CSV
+            || timeline != null)) {
+      throw new IllegalArgumentException(
+          "--nights takes no --shape, --format, --wide or --timeline");
     }
     options.profileByDefault(ClusterSpec.AWS);
     Report report = options.newReport("full-size");
@@ -85,20 +102,36 @@ public final class FullSizeBench implements Callable<Integer> {
     return 0;
   }
 
+  private void setFaults(Testbed bed, Ideal ideal, int night)
+      throws IOException, InterruptedException {
+    String window = (long) (ideal.seconds() * 1000) + "ms";
+    bed.platform()
+        .changeProfile(
+            Map.of("seed", options.seed() + night, "faults", faults, "faultWindow", window));
+    bed.platform().dropWarm();
+  }
+
   private void measure(Testbed bed, List<URI> counting, Report report)
       throws IOException, InterruptedException {
     int slots = bed.client().api().cluster().slots();
     Shape shape = workload.shape;
     ClickTable clicks = workload.clicks(slots);
+    if (nights > 0) {
+      new Nights(
+              bed,
+              counting,
+              (job, night) -> setFaults(bed, job, night),
+              (ClickFiles) clicks,
+              nights)
+          .measure(report);
+      return;
+    }
     Format format = clicks.format();
     Ideal ideal = Ideal.of(shape, clicks, slots, store.readShare(slots));
     Report.progress(
         "%s: %.1f GB in %,d %s files on %d workers; the ideal is %.1f s",
         shape, (double) clicks.bytes() / 1e9, clicks.files(), format, slots, ideal.seconds());
-    String window = (long) (ideal.seconds() * 1000) + "ms";
-    bed.platform()
-        .changeProfile(Map.of("seed", options.seed(), "faults", faults, "faultWindow", window));
-    bed.platform().dropWarm();
+    setFaults(bed, ideal, 0);
     report.figure("hosts", bed.platform().meter().hosts());
 
     FaultReport faultsBefore = bed.platform().faults();

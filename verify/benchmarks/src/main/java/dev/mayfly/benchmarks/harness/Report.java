@@ -14,11 +14,24 @@ public final class Report {
   private record Target(String name, String goal, double measured, boolean met) {}
 
   private final boolean json;
-  private final List<Target> targets = new ArrayList<>();
-  private final Map<String, Object> figures = new LinkedHashMap<>();
+  private final String label;
+  private final List<Target> targets;
+  private final Map<String, Object> figures;
 
   public Report(boolean json) {
+    this(json, "", new ArrayList<>(), new LinkedHashMap<>());
+  }
+
+  private Report(boolean json, String label, List<Target> targets, Map<String, Object> figures) {
     this.json = json;
+    this.label = label;
+    this.targets = targets;
+    this.figures = figures;
+  }
+
+  /** The same report, for one of several cases. Its figures' names start with this. */
+  public Report labelled(String start) {
+    return new Report(json, start, targets, figures);
   }
 
   /** Says what is going on, apart from the report. */
@@ -28,7 +41,7 @@ public final class Report {
   }
 
   public void figure(String name, Object value) {
-    figures.put(name, value instanceof Double number ? (Object) round(number) : value);
+    figures.put(label + name, value instanceof Double number ? (Object) round(number) : value);
   }
 
   public void atMost(String name, double limit, double measured) {

@@ -39,6 +39,12 @@ public record Click(
     return by(other, rotate(user, shift));
   }
 
+  /** The same click at the same time of another day. */
+  Click on(int day) {
+    return new Click(
+        (FIRST_DAY + day) * DAY_MS + ts % DAY_MS, account, user, category, item, bytes, durationMs);
+  }
+
   Click by(int otherAccount, int otherUser) {
     return new Click(ts, otherAccount, otherUser, category, item, bytes, durationMs);
   }

@@ -143,9 +143,14 @@ public record ClickFiles(Format format, Dimension billing, int blocksPerFile, in
    */
   @Override
   public void forEach(boolean withUsers, ObjLongConsumer<Click> rows) {
+    forEach(0, files, withUsers, rows);
+  }
+
+  /** The same for the files from one up to another. */
+  void forEach(int from, int to, boolean withUsers, ObjLongConsumer<Click> rows) {
     int[][] uses = new int[Clicks.BLOCKS][Click.SHIFTS];
     long period = firstBlock(withoutRepeats().files);
-    for (long place = 0; place < firstBlock(files); place++) {
+    for (long place = firstBlock(from); place < firstBlock(to); place++) {
       long block = place % period;
       uses[Clicks.inPool(block)][Clicks.shiftOf(block)]++;
     }

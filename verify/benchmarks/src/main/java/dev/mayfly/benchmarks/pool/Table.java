@@ -17,7 +17,10 @@ public interface Table {
   /** The table that a key, or the start of one, lies in. */
   static Optional<Table> at(String key) {
     String folder = key.substring(0, key.indexOf('/') + 1);
-    return Dimension.at(folder).or(() -> ClickFiles.at(folder)).or(() -> WideFiles.at(folder));
+    return Dimension.at(folder)
+        .or(() -> ClickFiles.at(folder))
+        .or(() -> WideFiles.at(folder))
+        .or(() -> DailyClicks.at(folder));
   }
 
   /** Its top-level folder, ending in a slash. */

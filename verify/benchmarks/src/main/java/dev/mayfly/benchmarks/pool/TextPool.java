@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pool of clicks as text. A shift changes no row's length, so serving a block is one copy and
@@ -20,10 +22,15 @@ final class TextPool {
   /**
    * @param ids for each id that shifts: the place of its last three digits, times 1,024, plus their
    *     value
+   * @param times for each row: the place of its time, times 1,024, plus its tick of the day
    */
-  private record Block(ByteBuffer text, int[] ids) {}
+  private record Block(ByteBuffer text, int[] ids, int[] times) {}
 
   private static final int VALUE_BITS = 10;
+
+  /** The first eight digits of a time count these, and only they differ from day to day. */
+  private static final int TICK_MS = 100_000;
+
   private static final Map<Key, TextPool> MADE = new ConcurrentHashMap<>();
 
   /** The last three digits of each number below 2,000. */
@@ -60,6 +67,29 @@ final class TextPool {
   /** Writes a range of the file that starts with this block. */
   void send(long first, long from, long to, ByteBuffer scratch, WritableByteChannel out)
       throws IOException {
+    send(first, null, from, to, scratch, out);
+  }
+
+  /** The eight digits of each tick of a day. */
+  static long[] ticksOf(int day) {
+    long perDay = Click.DAY_MS / TICK_MS;
+    return LongStream.range(0, perDay)
+        .map(tick -> (Click.FIRST_DAY + day) * perDay + tick)
+        .map(tick -> ByteBuffer.wrap(Long.toString(tick).getBytes(US_ASCII)).getLong())
+        .toArray();
+  }
+
+  /**
+   * The same, with every row moved to the day of these {@link #ticksOf ticks}, if there are any.
+   */
+  void send(
+      long first,
+      long @Nullable [] ticks,
+      long from,
+      long to,
+      ByteBuffer scratch,
+      WritableByteChannel out)
+      throws IOException {
     if (from < header.length) {
       int length = (int) (Math.min(to, header.length) - from);
       Table.writeFully(ByteBuffer.wrap(header, (int) from, length), out);
@@ -71,6 +101,11 @@ final class TextPool {
       long end = Math.min(origin + to, start(block + 1));
       if (at < end) {
         fill(block, scratch.clear());
+        if (ticks != null) {
+          for (int time : blocks.get(Clicks.inPool(block)).times()) {
+            scratch.putLong(time >>> VALUE_BITS, ticks[time & ((1 << VALUE_BITS) - 1)]);
+          }
+        }
         scratch.limit((int) (end - start(block))).position((int) (at - start(block)));
         Table.writeFully(scratch, out);
         at = end;
@@ -99,8 +134,11 @@ final class TextPool {
   private static Block render(List<Click> rows, String[] punctuation) {
     StringBuilder text = new StringBuilder(Table.SCRATCH_BYTES);
     IntStream.Builder ids = IntStream.builder();
+    IntStream.Builder times = IntStream.builder();
     for (Click row : rows) {
-      text.append(punctuation[0]).append(row.ts()).append(punctuation[1]).append(row.account());
+      text.append(punctuation[0]);
+      times.add(text.length() << VALUE_BITS | (int) (row.ts() % Click.DAY_MS / TICK_MS));
+      text.append(row.ts()).append(punctuation[1]).append(row.account());
       if (row.shiftsAccount()) {
         ids.add((text.length() - 3) << VALUE_BITS | row.account() % Click.SHIFTS);
       }
@@ -109,7 +147,10 @@ final class TextPool {
       text.append(punctuation[3]).append(row.url()).append(punctuation[4]).append(row.bytes());
       text.append(punctuation[5]).append(row.durationMs()).append(punctuation[6]);
     }
-    return new Block(ByteBuffer.wrap(text.toString().getBytes(US_ASCII)), ids.build().toArray());
+    return new Block(
+        ByteBuffer.wrap(text.toString().getBytes(US_ASCII)),
+        ids.build().toArray(),
+        times.build().toArray());
   }
 
   private static byte[] digits() {

@@ -1,0 +1,205 @@
+package dev.mayfly.sql.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.reuse.TableUse;
+import dev.mayfly.tables.MaterializedView;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The edges of what a materialized view reuses. */
+class RefreshTest {
+  private static final String TOTALS =
+      "SELECT id, sum(n * rate) FROM t JOIN rates USING (id) GROUP BY id";
+
+  private final ViewLake views = new ViewLake();
+
+  @BeforeEach
+  void fill() throws IOException {
+    views.declare("t", "id BIGINT, n BIGINT, day INTEGER");
+    views.declare("rates", "id BIGINT, rate BIGINT");
+    views.put("rates/a.csv", "id,rate\n1,10\n2,20\n");
+    addDay(1);
+    addDay(2);
+  }
+
+  private void addDay(int day) throws IOException {
+    views.put("t/day=" + day + "/a.csv", "id,n\n" + ("1," + day + "\n2,7\n3,0\n").repeat(20));
+  }
+
+  private static List<String> notes(MaterializedView.Refresh refresh) {
+    return refresh.uses().stream().map(use -> use.table() + " " + use.note()).toList();
+  }
+
+  @Test
+  void theStagesSayWhatIsReused() throws IOException {
+    ViewLake.View view = views.view(TOTALS);
+    assertThat(notes(view.refresh()))
+        .containsExactly(
+            "t/ 0 of 2 parts reused, since the view is new",
+            "rates/ read in full, since it is the smaller side of a join");
+    addDay(3);
+    views.lake.store.delete(List.of("t/day=1/a.csv"));
+
+    assertThat(view.refresh().job().stages())
+        .extracting(TaskGraph.Stage::name)
+        .contains("scan t/, 1 of 2 parts reused (1 new, 0 changed, 1 gone)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT sum(n + rate) FROM t JOIN rates USING (id)                    | each row's n is needed after a join
+          SELECT max(r) FROM (SELECT rank() OVER (ORDER BY n) AS r FROM t)     | a window
+          SELECT sum(n) FROM (SELECT n FROM t ORDER BY n DESC LIMIT 50)        | sorted or limited
+          SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT id FROM rates)  | a UNION
+          SELECT n FROM t WHERE n > 0 LIMIT 3                                  | a LIMIT
+          SELECT id, n + 1 FROM t WHERE day > 1                                | no filter or grouping
+          """)
+  void anythingElseIsComputedInFull(String sql, String reason) throws IOException {
+    ViewLake.View view = views.view(sql);
+    view.refresh();
+    assertThat(view.refresh().changesNothing()).isTrue();
+    addDay(9);
+
+    assertThat(notes(view.refresh()).getFirst())
+        .startsWith("t/ read in full, since")
+        .contains(reason);
+  }
+
+  @Test
+  void aLimitOnBadRecordsIsJudgedOverAllFiles() throws IOException {
+    views.files.put(
+        "t",
+        new Plan.Scan("t/", Schema.parse("id BIGINT, n BIGINT"), Map.of("max_bad_records", "1")));
+
+    assertThat(notes(views.view(TOTALS).refresh()).getFirst())
+        .contains("read in full", "bad records");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(n + day(current_date)) FROM t",
+        "SELECT count(*) FROM t WHERE n > day(current_date)"
+      })
+  void aClockThatWentIntoAPartStopsItsReuse(String sql) throws IOException {
+    ViewLake.View view = views.view(sql);
+    view.refresh();
+    views.now = views.now.plus(Duration.ofDays(1));
+
+    assertThat(view.refresh().uses().getFirst().reused()).isZero();
+  }
+
+  @Test
+  void aWindowThatEndsInsideAPartitionReadsOnlyThatOne() throws IOException {
+    views.lake.create("timed", "seen TIMESTAMP, n INTEGER", "day(seen)");
+    for (int day = 1; day <= 3; day++) {
+      views.lake.insert(
+          "timed",
+          "VALUES (TIMESTAMP '1970-01-0X 03:00:00', 1), (TIMESTAMP '1970-01-0X 20:00:00', 2)"
+              .replace("X", "" + day));
+    }
+    ViewLake.View view = views.view("SELECT sum(n) FROM timed WHERE seen >= localtimestamp");
+    view.refresh();
+    views.now = views.now.plus(Duration.ofHours(12));
+
+    assertThat(notes(view.refresh()))
+        .containsExactly("timed 2 of 3 parts reused (0 new, 1 changed, 0 gone)");
+  }
+
+  @Test
+  void aSubqueryMayChooseThePartitionsOfATable() throws IOException {
+    views.lake.createAs("stored", views.query("SELECT * FROM t"), "day");
+    ViewLake.View view =
+        views.view(
+            "SELECT id, sum(n) FROM stored WHERE day > (SELECT max(day) - 2 FROM stored) GROUP BY"
+                + " id");
+    view.refresh();
+    views.lake.insert("stored", "SELECT id, n, 3 FROM stored");
+
+    assertThat(view.refresh().uses()).extracting(TableUse::reused).containsExactly(2, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TOTALS, "SELECT id, n * rate FROM t JOIN rates USING (id) WHERE n > 0"})
+  void partsAreWholeEvenIfAJoinNeededNoneOfTheirRows(String sql) throws IOException {
+    views.put("rates/a.csv", "id,rate\n");
+    ViewLake.View view = views.view(sql);
+    view.refresh();
+    views.put("rates/a.csv", "id,rate\n1,10\n");
+
+    assertThat(view.refresh().uses().getFirst().reused()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(10 / n) FROM t JOIN rates USING (id)",
+        "sum(10 / n * rate) FROM t JOIN rates USING (id)",
+        "10 / n, count(*) FROM t JOIN rates USING (id) GROUP BY 1"
+      })
+  void aStoredFailureCountsOnceItsRowIsJoined(String sql) throws IOException {
+    ViewLake.View view = views.view("SELECT " + sql);
+    view.refresh();
+    views.put("rates/b.csv", "id,rate\n3,30\n");
+
+    assertThatThrownBy(() -> view.run(view.plan())).hasMessageContaining("zero");
+  }
+
+  @Test
+  void aNewDayMayLackAColumnThatEarlierOnesHad() throws IOException {
+    views.declare("logs", "id BIGINT, rare BIGINT");
+    views.put("logs/day=1/a.jsonl", "{\"id\":1,\"rare\":5}\n");
+    ViewLake.View view = views.view("SELECT count(id), sum(rare) FROM logs");
+    view.refresh();
+    views.put("logs/day=2/a.jsonl", "{\"id\":2}\n");
+
+    assertThat(view.refresh().uses().getFirst().reused()).isOne();
+    views.declare("logs", "id BIGINT, raer BIGINT");
+    ViewLake.View misspelled = views.view("SELECT count(id), sum(raer) FROM logs");
+    assertThatThrownBy(() -> misspelled.run(misspelled.plan())).hasMessageContaining("raer");
+  }
+
+  @Test
+  void aDamagedPartFailsOneJobAndIsThenComputedAgain() throws IOException {
+    ViewLake.View view = views.view(TOTALS);
+    view.refresh();
+    byte[] bytes = views.lake.store.get(view.cached.getLast()).clone();
+    bytes[bytes.length / 2] ^= 1;
+    views.lake.store.put(view.cached.getLast(), bytes);
+    addDay(3);
+
+    assertThatThrownBy(view::refresh)
+        .satisfies(failure -> views.failures.add(failure.getMessage()));
+    assertThat(notes(view.refresh()).getFirst()).contains("0 of 3", "lost or damaged");
+  }
+
+  @Test
+  void anOlderRefreshNeverReplacesANewerOne() throws IOException {
+    ViewLake.View view = views.view("SELECT id, count(*) FROM t WHERE n = 3 GROUP BY id");
+    view.refresh();
+    addDay(3);
+    MaterializedView.Refresh older = view.plan();
+    addDay(4);
+    view.keepsReleased = true;
+    view.refresh();
+
+    assertThat(view.run(older)).isInstanceOf(TableCommit.Conflict.class);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.mayfly.tables;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.exchange.PartKeeper;
+import dev.mayfly.operators.exchange.StoredSegment;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Destination;
+import dev.mayfly.operators.planner.LastRewrite;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.operators.reuse.Reuse;
+import dev.mayfly.operators.reuse.StoredParts;
+import dev.mayfly.operators.reuse.TableUse;
+import dev.mayfly.tables.commit.ViewCommit;
+import dev.mayfly.tables.commit.ViewProperties;
+import dev.mayfly.tables.write.DataFileSink;
+import dev.mayfly.tables.write.WrittenFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.jspecify.annotations.Nullable;
+
+/** A table that holds the rows of a query, and the parts from which they can be computed again. */
+public final class MaterializedView {
+  private static final int CONCURRENT_CHECKS = 32;
+  private static final String LOST = "the stored ones are lost or damaged";
+
+  /**
+   * What a refresh runs under, besides its plan.
+   *
+   * @param failures the messages of the jobs that have failed lately. Only a job that reads a part
+   *     can find it damaged.
+   */
+  public record Circumstances(String release, ZoneId timeZone, List<String> failures) {}
+
+  /**
+   * A planned refresh.
+   *
+   * @param changesNothing whether its job would give the rows that the view already has
+   */
+  public record Refresh(TaskGraph job, List<TableUse> uses, boolean changesNothing) {}
+
+  /** The parts that count, and why there are none for any other cut. */
+  private record Earlier(StoredParts parts, String whyNone) {}
+
+  private final Table table;
+  private final String definition;
+
+  private MaterializedView(Table table, String definition) {
+    this.table = table;
+    this.definition = definition;
+  }
+
+  /** A new one, whose table is not stored yet. Its first refresh creates it. */
+  public static MaterializedView define(Table table, String definition) {
+    return new MaterializedView(table, definition);
+  }
+
+  public static MaterializedView of(Table stored) {
+    return new MaterializedView(
+        stored,
+        Objects.requireNonNull(stored.metadata.properties().get(ViewProperties.DEFINITION)));
+  }
+
+  public String definition() {
+    return definition;
+  }
+
+  /** Whether a job has failed on a stored part, which the next refresh will then do without. */
+  public static boolean blamesAPart(String failure) {
+    return PartKeeper.KEY.matcher(failure).find();
+  }
+
+  /** Plans the first of several ways to compute its rows that fits a job. */
+  public Refresh refresh(
+      Stream<Plan> ways, Circumstances now, Tuning tuning, Catalog catalog, Costs costs)
+      throws IOException {
+    Earlier earlier = earlier(now, catalog);
+    List<Reuse> tried = new ArrayList<>();
+    LastRewrite reusing =
+        (plan, inputs) -> {
+          tried.add(new Reuse(plan, inputs, earlier.parts(), earlier.whyNone()));
+          return new LastRewrite.Result(
+              tried.getLast().plan(), destination(now, tried.getLast().parts()));
+        };
+    TaskGraph job =
+        Planner.planRewriting(
+            ways.map(rows -> new Output(rows, WrittenFile.EXTENSION).tuned(tuning)),
+            reusing,
+            catalog,
+            costs);
+    return new Refresh(job, tried.getLast().uses(), tried.getLast().changesNothing());
+  }
+
+  private Destination destination(Circumstances now, StoredParts parts) {
+    TableMetadata metadata = table.metadata;
+    boolean isNew = metadata.currentSnapshot() == null;
+    return new IntoView(
+        new DataFileSink.Spec(table.layout(), table.schema().types()),
+        new ViewCommit(
+            table.name,
+            table.bucket,
+            isNew ? TableMetadataParser.toJson(metadata) : null,
+            isNew ? null : metadata.currentSnapshot().snapshotId(),
+            Map.of(
+                ViewProperties.DEFINITION,
+                definition,
+                ViewProperties.RELEASE,
+                now.release(),
+                ViewProperties.TIME_ZONE,
+                now.timeZone().getId()),
+            parts,
+            0));
+  }
+
+  private Earlier earlier(Circumstances now, Catalog catalog) throws IOException {
+    Map<String, String> properties = table.metadata.properties();
+    String index = properties.get(ViewProperties.INDEX);
+    if (index == null) {
+      return new Earlier(StoredParts.NONE, "the view is new");
+    } else if (!now.release().equals(properties.get(ViewProperties.RELEASE))) {
+      return new Earlier(StoredParts.NONE, "another release stored them");
+    } else if (!now.timeZone().getId().equals(properties.get(ViewProperties.TIME_ZONE))) {
+      return new Earlier(StoredParts.NONE, "they were computed in another time zone");
+    }
+    StoredParts all = readIndex(index, catalog);
+    if (all == null) {
+      return new Earlier(StoredParts.NONE, LOST);
+    }
+    Set<String> lost = lostAmong(all.segments(), now.failures(), catalog);
+    return new Earlier(
+        all.without(segment -> lost.contains(segment.key())),
+        lost.isEmpty() ? "its columns, its plan or a time in that plan have changed" : LOST);
+  }
+
+  private static @Nullable StoredParts readIndex(String property, Catalog catalog)
+      throws IOException {
+    String[] words = property.split(" ", 3);
+    InputFile file = new InputFile(words[2], Long.parseLong(words[0]), "");
+    try (InputStream in = catalog.read(file, 0, file.size())) {
+      byte[] bytes = in.readAllBytes();
+      CRC32C checksum = new CRC32C();
+      checksum.update(bytes);
+      return (int) checksum.getValue() == Integer.parseInt(words[1])
+          ? StoredParts.decode(bytes)
+          : null;
+    } catch (BadInputException gone) {
+      return null;
+    }
+  }
+
+  private static Set<String> lostAmong(
+      List<StoredSegment> segments, List<String> failures, Catalog catalog) throws IOException {
+    String blame =
+        failures.stream().filter(MaterializedView::blamesAPart).collect(Collectors.joining("\n"));
+    try {
+      return segments.stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  CONCURRENT_CHECKS,
+                  each ->
+                      Optional.of(each.key())
+                          .filter(key -> blame.contains(key) || !isThere(each, catalog))))
+          .flatMap(Optional::stream)
+          .collect(Collectors.toSet());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static boolean isThere(StoredSegment segment, Catalog catalog) {
+    try (InputStream in =
+        catalog.read(new InputFile(segment.key(), segment.size(), ""), segment.size() - 1, 1)) {
+      return in.read() >= 0;
+    } catch (BadInputException gone) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
