@@ -13,9 +13,9 @@ import trino
 from cases import queries
 
 
-def answer(port: int, query: str) -> list[object]:
+def answer(port: int, query: str, zone: str = "UTC") -> list[object]:
     """The query, and then its type and its values unless Trino refuses it."""
-    with trino.dbapi.connect("127.0.0.1", port, user="reference", timezone="UTC") as connection:
+    with trino.dbapi.connect("127.0.0.1", port, user="reference", timezone=zone) as connection:
         cursor = connection.cursor(legacy_primitive_types=True)
         try:
             rows = cursor.execute(query).fetchall()

@@ -24,6 +24,12 @@ COLUMNS: dict[str, tuple[str, pa.DataType, list[Any]]] = {
         pa.timestamp("us"),
         [datetime.datetime.max, datetime.datetime(1969, 1, 1), None, None],
     ),
+    "i8": ("TINYINT", pa.int8(), [-128, 127, None, 0]),
+    "i16": ("SMALLINT", pa.int16(), [-32768, 32767, None, 0]),
+    "r": ("FLOAT32", pa.float32(), [0.1, math.inf, None, 1e-40]),
+    "raw": ("VARBINARY", pa.binary(), [b"\0\xff,", b"", None, b"a"]),
+    "clock": ("TIME", pa.time64("us"), [datetime.time.min, datetime.time.max, None, None]),
+    "tz": ("TIMESTAMP WITH TIME ZONE", pa.timestamp("us", "UTC"), [-1, 2**51, None, 0]),
 }
 COLUMNS |= {
     "rows": (
@@ -36,6 +42,7 @@ COLUMNS |= {
             [None],
         ],
     ),
+    "id": ("UUID", pa.uuid(), [bytes(range(16)), b"\xff" * 16, None, None]),
     "maps": (
         'ROW("a, ""b" MAP(INTEGER, ARRAY(BOOLEAN)))',
         pa.struct([('a, "b', pa.map_(pa.int32(), pa.list_(pa.bool_())))]),
@@ -81,7 +88,9 @@ def test_a_folder_is_one_table_with_a_column_for_its_days(cluster: mayfly.Cluste
 @pytest.mark.parametrize("format", ["csv", "jsonl"])
 def test_years_need_not_have_four_digits(cluster: mayfly.Cluster, format: Any) -> None:
     query = """SELECT DATE '9999-12-31' + INTERVAL 60 DAY a, DATE '0001-01-01' - INTERVAL 800 DAY b,
-        TIMESTAMP '9999-12-31 23:00:00.5' + INTERVAL 2 HOUR c, CAST(NULL AS DATE) d"""
+        TIMESTAMP '9999-12-31 23:00:00.5' + INTERVAL 2 HOUR c, CAST(NULL AS DATE) d,
+        with_timezone(TIMESTAMP '1800-01-01 00:00:00', 'Asia/Tokyo') e, ROW(TIME '01:02', uuid '00000000-0000-0000-0000-000000000001',
+        CAST('2027-07-01 12:00 Europe/Oslo' AS TIMESTAMP(3) WITH TIME ZONE)) f"""
     stored = cluster.sql(query, f"years-parquet-{format}").read()
     assert cluster.sql(query, f"years-{format}", format=format).read().equals(stored)
 

@@ -1,7 +1,10 @@
 """Turns what `mayfly get` downloaded into one Arrow table, with the manifests' types."""
 
+import base64
+import datetime
 import json
-from collections.abc import Iterator, Mapping, Sequence
+import uuid
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import Any
 from urllib.parse import unquote
@@ -23,6 +26,14 @@ _FOR_NUL = b"\xff"
 
 # The calendar repeats itself after so many years, which have so many days.
 _CYCLE_YEARS, _CYCLE_DAYS = 400, 146_097
+
+
+# Arrow casts no text to these types.
+_PARSERS: list[tuple[pa.DataType, Callable[[str], object]]] = [
+    (pa.binary(), base64.b64decode),
+    (pa.uuid(), lambda text: uuid.UUID(text).bytes),
+    (pa.time64("us"), datetime.time.fromisoformat),
+]
 
 
 def read_outputs(location: str, outputs: Sequence[Mapping[str, Any]]) -> pa.Table:
@@ -66,8 +77,14 @@ def _cast(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
     if column.type in (pa.string(), pa.null()) and pa.types.is_nested(kind):
         values = [text and _parse_json(text) for text in column.to_pylist()]
         return pa.chunked_array([_from_json(values, kind)])
+    for parsed, parse in _PARSERS:
+        if kind == parsed and column.type in (pa.string(), pa.null()):
+            values = [None if text is None else parse(text) for text in column.to_pylist()]
+            return pa.chunked_array([pa.array(values, kind)])
     if column.type != pa.string() or not pa.types.is_temporal(kind):
         return column.cast(kind)
+    if pa.types.is_timestamp(kind) and kind.tz:
+        return _instants(column).cast(kind)
     year = pc.replace_substring_regex(column, r"^\+?(-?\d+)-.*", r"\1").cast(pa.int64())
     cycles = pc.subtract(pc.divide(year, _CYCLE_YEARS), 5)
     near = pc.binary_join_element_wise(
@@ -77,6 +94,17 @@ def _cast(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
     ).cast(kind)
     ticks, day = (pa.int32(), 1) if kind == pa.date32() else (pa.int64(), 86_400_000_000)
     return pc.add(near.cast(ticks), pc.multiply(cycles, _CYCLE_DAYS * day)).cast(ticks).cast(kind)
+
+
+def _instants(texts: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Takes each time's offset off it. Arrow reads no offset with seconds, as old times have."""
+    parts = pc.extract_regex(texts, r"^(?P<local>.*)(?P<offset>[+-][\d:]+)$")
+    offsets = pc.struct_field(parts, "offset").combine_chunks().dictionary_encode()
+    lengths = [
+        datetime.time.fromisoformat(f"00:00{each}").utcoffset() for each in offsets.dictionary
+    ]
+    local = _cast(pc.struct_field(parts, "local"), pa.timestamp("us"))
+    return pc.subtract(local, pa.array(lengths, pa.duration("us")).take(offsets.indices))
 
 
 def _from_json(values: list[Any], kind: pa.DataType) -> pa.Array:

@@ -7,14 +7,22 @@ import pyarrow as pa
 
 _TYPES = {
     "BOOLEAN": pa.bool_(),
+    "TINYINT": pa.int8(),
+    "SMALLINT": pa.int16(),
     "INTEGER": pa.int32(),
     "BIGINT": pa.int64(),
+    "REAL": pa.float32(),
     "DOUBLE": pa.float64(),
     "VARCHAR": pa.string(),
+    "JSON": pa.string(),
+    "VARBINARY": pa.binary(),
+    "UUID": pa.uuid(),
     "DATE": pa.date32(),
+    "TIME": pa.time64("us"),
     "TIMESTAMP": pa.timestamp("us"),
 }
-_TOKEN = re.compile(r'"(?:[^"]|"")*"|\w+|[(),]')
+_ZONED = " WITH TIME ZONE"
+_TOKEN = re.compile(r'"(?:[^"]|"")*"|\bTIME(?:STAMP)?\b(?:\(\d\))?(?: WITH TIME ZONE)?|\w+|[(),]')
 
 
 def arrow_type(spelling: str) -> pa.DataType:
@@ -28,7 +36,7 @@ def _take_type(tokens: deque[str]) -> pa.DataType:
         _, precision, _, scale, _ = (tokens.popleft() for _ in range(5))
         return pa.decimal128(int(precision), int(scale))
     if kind not in ("ARRAY", "MAP", "ROW"):
-        return _TYPES[kind]
+        return pa.timestamp("us", "UTC") if kind.endswith(_ZONED) else _TYPES[kind.split("(")[0]]
     fields: list[pa.Field] = []
     while tokens.popleft() != ")":
         name = f"field{len(fields)}" if tokens[1] in "(,)" else _unquoted(tokens.popleft())

@@ -13,8 +13,16 @@ from pyiceberg.expressions import EqualTo, IsNaN, IsNull
 from pyiceberg.io.pyarrow import PyArrowFile, PyArrowFileIO, pyarrow_to_schema
 from pyiceberg.manifest import DataFile
 from pyiceberg.table import StaticTable
-from pyiceberg.types import DateType, NestedField, TimestampType
-from pyiceberg.utils.datetime import date_to_days, datetime_to_micros
+from pyiceberg.types import (
+    DateType,
+    FloatType,
+    NestedField,
+    TimestampType,
+    TimestamptzType,
+    TimeType,
+    UUIDType,
+)
+from pyiceberg.utils.datetime import date_to_days, datetime_to_micros, time_to_micros
 
 BUCKET = Path(sys.argv[1])
 
@@ -32,8 +40,10 @@ class FolderAsBucket(PyArrowFileIO):
 def internal(field: NestedField, value: Any) -> Any:
     if value is not None and field.field_type == DateType():
         return date_to_days(value)
-    if value is not None and field.field_type == TimestampType():
+    if value is not None and field.field_type in (TimestampType(), TimestamptzType()):
         return datetime_to_micros(value)
+    if value is not None and field.field_type == TimeType():
+        return time_to_micros(value)
     return value
 
 
@@ -48,9 +58,16 @@ def check_metrics(file: DataFile, field: NestedField, values: list[Any]) -> None
         for bounds in (file.lower_bounds, file.upper_bounds)
     )
     ordered.sort(key=lambda value: (value, repr(value)))  # -0.0 comes before 0.0.
-    least, most = (ordered[0], ordered[-1]) if ordered else (None, None)
-    assert repr(lower) == repr(least[:16] if isinstance(least, str) else least), (lower, least)
-    if isinstance(most, str) and len(most) > 16:
+    least, most = (
+        (ordered[0], ordered[-1]) if ordered and field.field_type != UUIDType() else (None, None)
+    )
+    assert repr(lower) == repr(least[:16] if isinstance(least, str | bytes) else least), (
+        lower,
+        least,
+    )
+    if isinstance(most, bytes) and len(most) > 16:
+        assert upper > most if upper else most.startswith(b"\xff" * 16)
+    elif isinstance(most, str) and len(most) > 16:
         assert upper > most if upper else most.startswith(chr(sys.maxunicode) * 16)
     else:
         assert repr(upper) == repr(most), (upper, most)
@@ -78,6 +95,9 @@ def check_filters(table: StaticTable, name: str, files: list[DataFile]) -> None:
     for file in files:
         for value in pq.ParquetFile(local(file.file_path)).read([name])[name].to_pylist():
             holders.setdefault(repr(value), (value, set()))[1].add(file.file_path)
+    if table.schema().find_type(name) == FloatType():
+        # pyiceberg 0.11 takes an infinite constant for one beyond every float.
+        holders = {text: each for text, each in holders.items() if "inf" not in text}
     for value, paths in holders.values():
         test = IsNull(name) if value is None else IsNaN(name) if value != value else None
         tasks = table.scan(row_filter=test or EqualTo(name, value)).plan_files()

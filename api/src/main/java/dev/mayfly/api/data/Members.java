@@ -60,10 +60,10 @@ public final class Members {
     return Arrays.compareUnsigned(
         bytes,
         starts[member],
-        starts[member + 1],
+        comparedEnd(member),
         others.bytes,
         others.starts[other],
-        others.starts[other + 1]);
+        others.comparedEnd(other));
   }
 
   /** A member that is nested itself, and not null, for another reader to turn to. */
@@ -75,7 +75,12 @@ public final class Members {
   public Object identity(int member) {
     return isZeroDouble(member)
         ? ByteBuffer.wrap(ZERO)
-        : ByteBuffer.wrap(bytes, starts[member], starts[member + 1] - starts[member]);
+        : ByteBuffer.wrap(bytes, starts[member], comparedEnd(member) - starts[member]);
+  }
+
+  /** A zone is no part of what is compared. */
+  private int comparedEnd(int member) {
+    return starts[member + 1] - (bytes[starts[member]] == NestedEncoding.ZONED ? Integer.BYTES : 0);
   }
 
   private boolean isZeroDouble(int member) {
@@ -95,6 +100,10 @@ public final class Members {
       case NestedEncoding.NULL -> out.appendNull();
       case NestedEncoding.INNER -> out.appendUtf8(bytes, from, to - from - 1);
       case NestedEncoding.TEXT -> appendText(from, to - 1, out);
+      case NestedEncoding.ZONED ->
+          out.appendZoned(
+              word(0, from, from + Long.BYTES) ^ Long.MIN_VALUE,
+              (int) word(0, from + Long.BYTES, to));
       case NestedEncoding.DOUBLE -> {
         long ordered = word(0, from, to);
         out.appendLong(ordered < 0 ? ordered ^ Long.MIN_VALUE : ~ordered);

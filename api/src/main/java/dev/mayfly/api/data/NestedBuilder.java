@@ -60,7 +60,11 @@ public final class NestedBuilder {
   public void add(Vector values, int row) {
     if (values.isNull(row)) {
       addNull();
-    } else if (values.type().kind() == Type.Kind.DOUBLE) {
+    } else if (values.type().isZoned()) {
+      put(NestedEncoding.ZONED);
+      putLast(Long.BYTES, values.getLong(row) ^ Long.MIN_VALUE);
+      putLast(Integer.BYTES, values.getZone(row));
+    } else if (values.type().isFloating()) {
       long bits = Double.doubleToLongBits(values.getDouble(row));
       put(NestedEncoding.DOUBLE);
       putLast(Long.BYTES, bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);

@@ -12,6 +12,7 @@ package dev.mayfly.api.data;
  *   <li>The fewest bytes of a flag, an integer, an unscaled decimal, a date or a time, highest
  *       first. The tag's distance from {@link #ZERO} or {@link #MINUS_ONE} counts them.
  *   <li>The eight bytes of a double. There is one NaN.
+ *   <li>The eight bytes of an instant, and the four of its zone's key. Its canonical zone is UTC.
  *   <li>Text and an {@link #END}, with the bytes 0 and 1 written as 1 1 and 1 2.
  *   <li>The members of an inner value and an {@link #END}.
  *   <li>Nothing, for a null, which sorts last.
@@ -27,6 +28,7 @@ final class NestedEncoding {
   static final byte DOUBLE = 0x60;
   static final byte TEXT = 0x61;
   static final byte INNER = 0x62;
+  static final byte ZONED = 0x63;
   static final byte NULL = 0x7f;
 
   private NestedEncoding() {}
@@ -52,6 +54,7 @@ final class NestedEncoding {
         case INNER -> open++;
         case END -> open--;
         case DOUBLE -> at += Long.BYTES;
+        case ZONED -> at += Long.BYTES + Integer.BYTES;
         case NULL -> {}
         default -> at += width(tag);
       }

@@ -197,16 +197,6 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
     return kind == Kind.DATE || kind == Kind.TIMESTAMP || isZoned();
   }
 
-  /** Whether this is of a kind, or has one anywhere inside. */
-  public boolean holds(Kind wanted) {
-    for (Schema.Column field : fields) {
-      if (field.type().holds(wanted)) {
-        return true;
-      }
-    }
-    return kind == wanted;
-  }
-
   /** The same kind of time, with so many digits of a second. */
   public Type withPrecision(int digits) {
     return new Type(kind, digits, scale);

@@ -18,7 +18,7 @@ public final class ZoneKeys {
   private static final class Regions {
     static final Map<Integer, String> NAMES =
         ZoneId.getAvailableZoneIds().stream()
-            .collect(Collectors.toUnmodifiableMap(String::hashCode, name -> name));
+            .collect(Collectors.toUnmodifiableMap(ZoneKeys::ofRegion, name -> name));
   }
 
   private ZoneKeys() {}
@@ -27,7 +27,12 @@ public final class ZoneKeys {
   public static int of(ZoneId zone) {
     return zone.normalized() instanceof ZoneOffset offset
         ? offset.getTotalSeconds()
-        : zone.getId().hashCode();
+        : ofRegion(zone.getId());
+  }
+
+  /** The hash of a short name, such as GB, would be taken for an offset. */
+  private static int ofRegion(String name) {
+    return (name.hashCode() & Integer.MAX_VALUE) | (1 << 30);
   }
 
   /** Whether a key is the seconds of an offset. */

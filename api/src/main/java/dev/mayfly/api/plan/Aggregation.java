@@ -45,7 +45,7 @@ public record Aggregation(Function function, Expr argument, Type type) implement
           case VAR_POP, VAR_SAMP -> input.isNumeric() && type.equals(Type.DOUBLE);
           case MIN, MAX -> type.equals(input);
           case SUM, AVG ->
-              input.isExact() ? type.isNumeric() : input.isNumeric() && type.equals(input);
+              input.isExact() ? type.isNumeric() : input.equals(Type.DOUBLE) && type.equals(input);
         };
     Checks.require(valid, "Cannot take the %s of %s as %s", function, input, type);
   }
@@ -53,6 +53,9 @@ public record Aggregation(Function function, Expr argument, Type type) implement
   /** An aggregate with the usual result type. */
   public static Aggregation of(Function function, Expr argument) {
     Type input = argument.type();
+    if (input.equals(Type.REAL) && (function == Function.SUM || function == Function.AVG)) {
+      return of(function, Exprs.cast(argument, Type.DOUBLE));
+    }
     boolean decimal = input.kind() == Type.Kind.DECIMAL;
     Type type =
         switch (function) {

@@ -50,7 +50,7 @@ public sealed interface Expr extends Serializable {
                 ? operand.isExact()
                 : type.isIntegral()
                     ? operand.isIntegral()
-                    : type.isNumeric() && operand.equals(type),
+                    : type.equals(Type.DOUBLE) && operand.equals(type),
             "Cannot %s %s and %s into %s",
             operator,
             left.type(),
@@ -150,7 +150,8 @@ public sealed interface Expr extends Serializable {
 
   /**
    * A conversion. Numbers are rounded half up, but a DOUBLE goes to the nearest even integer on a
-   * tie. One that does not fit fails the job.
+   * tie. One that does not fit fails the job. A time that gains a zone gets UTC, and one that loses
+   * its zone is what the clocks there show.
    */
   record Cast(Expr operand, Type type) implements Expr {}
 

@@ -61,6 +61,8 @@ public final class Exprs {
     if (type.kind() == Type.Kind.DECIMAL && isDecimalQuotient(operand)) {
       Expr.Arithmetic quotient = (Expr.Arithmetic) operand;
       return new Expr.Arithmetic(quotient.operator(), quotient.left(), quotient.right(), type);
+    } else if (SessionZone.matters(operand.type(), type)) {
+      return new Expr.Call(SessionZone.CAST, List.of(operand, SessionZone.key()), type);
     }
     return operand.type().equals(type) ? operand : new Expr.Cast(operand, type);
   }
@@ -124,7 +126,11 @@ public final class Exprs {
     Type first = left.type();
     Type second = right.type();
     Type common = commonType(first, second);
-    if (common.kind() != Type.Kind.DECIMAL) {
+    if (common.equals(Type.REAL)) {
+      // A double has over twice the digits, so rounding its result gives what floats would.
+      return cast(
+          arithmetic(operator, cast(cast(left, common), Type.DOUBLE), cast(right, common)), common);
+    } else if (common.kind() != Type.Kind.DECIMAL) {
       return common.isIntegral()
           ? new Expr.Arithmetic(operator, left, right, common)
           : new Expr.Arithmetic(operator, cast(left, common), cast(right, common), common);

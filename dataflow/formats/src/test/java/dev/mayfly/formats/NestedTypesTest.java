@@ -3,6 +3,7 @@ package dev.mayfly.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.data.Binary;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,6 +70,11 @@ final class NestedTypesTest {
   private static int compare(Object left, Object right) {
     if (left == null || right == null) {
       return Boolean.compare(left == null, right == null);
+    }
+    if (left instanceof Binary bytes) {
+      return Arrays.compareUnsigned(bytes.toBytes(), ((Binary) right).toBytes());
+    } else if (left instanceof UUID) {
+      return left.toString().compareTo(right.toString());
     }
     return left instanceof Comparable<?>
         ? ((Comparable<Object>) left).compareTo(right)

@@ -40,10 +40,10 @@ final class RandomValues {
 
   Type nestedType(int depth) {
     Supplier<Type> inner =
-        () -> depth > 1 && random.nextBoolean() ? nestedType(depth - 1) : pick(FLAT.subList(0, 8));
+        () -> depth > 1 && random.nextBoolean() ? nestedType(depth - 1) : pick(FLAT);
     return switch (random.nextInt(3)) {
       case 0 -> Type.array(inner.get());
-      case 1 -> Type.map(pick(FLAT.subList(0, 8)), inner.get());
+      case 1 -> Type.map(pick(FLAT), inner.get());
       default ->
           Type.row(
               NAMES.stream()

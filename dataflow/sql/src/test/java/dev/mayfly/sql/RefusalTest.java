@@ -109,7 +109,7 @@ final class RefusalTest {
     SELECT ^CAST(day AS BIGINT) FROM t => Cannot cast DATE to BIGINT
     SELECT CAST(s AS ^VARCHAR(2)) FROM t => with a size
     SELECT CAST(d AS ^DECIMAL) FROM t => needs its digits
-    SELECT CAST(s AS ^TIME) FROM t => Unknown type
+    SELECT CAST(s AS ^TIME WITH TIME ZONE) FROM t => TIME WITH TIME ZONE is not supported
     SELECT CAST(s AS ^TIMESTAMP WITH LOCAL TIME ZONE) FROM t => Unknown type
     SELECT CAST(s AS ^INTEGER ARRAY) FROM t => type
     SELECT ^DATE '2023-02-29' => Cannot cast '2023-02-29' to DATE
@@ -119,7 +119,7 @@ final class RefusalTest {
     SELECT ^day + INTERVAL '1.5' DAY FROM t => Expected BIGINT
     SELECT ^extract(century FROM day) FROM t => 'century' is not supported
     SELECT ^s SIMILAR TO 'a' FROM t => SIMILAR TO
-    SELECT ^x'00' => BINARY
+    SELECT ^x'0' => not even
     SELECT 1 FROM t, ^json_each(k) => Expected JSON text
     SELECT 1 FROM t, ^json_each(p.value) p => only the tables before it
     SELECT 1 FROM t LEFT ^JOIN json_each(s) p ON k > 1 => LEFT JOIN ... ON TRUE
@@ -137,7 +137,7 @@ final class RefusalTest {
     CREATE MATERIALIZED VIEW s.w ^WHEN STALE FAIL AS SELECT 1 => WHEN STALE is not supported
     CREATE EXTERNAL TABLE ^T (a INT) LOCATION 'x'; SELECT 1 => declared twice
     CREATE EXTERNAL TABLE x (a INT, ^A INT) LOCATION 'x'; SELECT 1 => declared twice
-    CREATE EXTERNAL TABLE x (a ^BLOB) LOCATION 'x'; SELECT 1 => Unknown type
+    CREATE EXTERNAL TABLE x (a ^GEOMETRY) LOCATION 'x'; SELECT 1 => Unknown type
     CREATE EXTERNAL TABLE x (a ^DECIMAL(39,0)) LOCATION 'x'; SELECT 1 => 1 to 38 digits
     CREATE EXTERNAL TABLE x (a INT) LOCATION 'x' ^SELECT 1 => Expected ;
     CREATE EXTERNAL TABLE x (a INT) LOCATION 'x' OPTIONS ^(heder false); SELECT 1 => heder

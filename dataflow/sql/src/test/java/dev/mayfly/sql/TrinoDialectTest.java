@@ -96,8 +96,7 @@ class TrinoDialectTest {
       boolean same =
           recorded.size() > 1
               && type.equals(
-                  Type.parse(
-                      recorded.get(1).asString().replaceAll("(varchar|timestamp)\\(\\d+\\)", "$1")))
+                  Type.parse(recorded.get(1).asString().replaceAll("(varchar)\\(\\d+\\)", "$1")))
               && same(recorded.get(2), values, Type.array(type));
       return same ? Optional.empty() : Optional.of(type + " " + values);
     } catch (IOException | IllegalArgumentException | TaskFailedException e) {
@@ -148,21 +147,14 @@ class TrinoDialectTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "md5('a')",
         "json_extract('{}', '$')",
-        "from_unixtime(0)",
-        "CAST(1 AS REAL)",
         "median(1)",
         "(1, 7) IN (SELECT 1, CAST(NULL AS INTEGER))",
         "1 FROM (VALUES 1) t(k) WHERE (k, 7) NOT IN (SELECT 1, CAST(NULL AS INTEGER))",
         "ARRAY[1, 7] <> ALL (SELECT ARRAY[1, NULL])",
         "a FROM (VALUES (CAST(ROW(1) AS ROW(b INTEGER)))) t(a)",
         "element_at(MAP(ARRAY[nan()], ARRAY[1]), nan())",
-        "CAST(ARRAY[TIMESTAMP '2020-01-01 00:00:00.1236'] AS ARRAY(TIMESTAMP))",
-        "hour(TIMESTAMP '2020-01-01 00:00:00+02:00')",
-        "TIMESTAMP '2020-01-01 00:00:00.1234567'",
         "DATE '2020-01-31' + INTERVAL '24' HOUR",
-        "CAST(TIMESTAMP '2027-01-04 00:00:00' AS VARCHAR)",
         "1e0 IN (SELECT nan())"
       })
   void whatWouldHaveAnotherMeaningIsRefusedByName(String expression) {

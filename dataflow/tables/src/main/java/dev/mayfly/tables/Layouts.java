@@ -14,6 +14,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SortDirection;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types;
 
 /** Reads and writes a table's partitioning and order as Trino spells them. */
 final class Layouts {
@@ -40,6 +41,12 @@ final class Layouts {
       Matcher plain = IDENTITY.matcher(field.strip());
       Matcher call = CALL.matcher(field.strip());
       if (plain.matches()) {
+        if (schema.findType(column(plain, schema)) instanceof Types.UUIDType) {
+          throw new IllegalArgumentException(
+              "Other engines skip the wrong partitions of a UUID, so write bucket("
+                  + field
+                  + ", count)");
+        }
         spec.identity(column(plain, schema));
         continue;
       }

@@ -61,6 +61,16 @@ public final class ZoneOffsets {
   }
 
   /**
+   * As {@link #instant}, but a time that clocks show twice has the offset that held when those of
+   * UTC showed it. That is Trino's choice in casts: mostly the later time east of Greenwich, and
+   * the earlier one west of it.
+   */
+  public long instantInCast(long local, int zone) {
+    long likely = local - at(local, zone);
+    return local(likely, zone) == local ? likely : instant(local, zone);
+  }
+
+  /**
    * The first instant at which a zone's clocks show a time. One that they skip is moved forward by
    * the gap, so that {@link #local} does not give it back.
    */

@@ -51,7 +51,7 @@ final class DistinctSketch implements Accumulator {
   @Override
   public void add(int[] groups, int rows, Vector values) {
     long[] hashes = hasher.hash(new Batch(new Vector[] {values}, rows));
-    boolean doubles = values.type().equals(Type.DOUBLE);
+    boolean doubles = values.type().isFloating();
     for (int row = 0; row < rows; row++) {
       if (!values.isNull(row)) {
         // The exchange may have chosen this task's rows by the same hash, so mix it again.

@@ -96,7 +96,7 @@ final class Extreme implements Accumulator {
 
   /** Numbers in the order of the values. Strings with the same first eight bytes tie. */
   private long[] ranks(Vector given, int rows) {
-    if (!given.isText() && type.kind() != Type.Kind.DOUBLE) {
+    if (!given.isText() && !type.isFloating()) {
       return given.longs();
     }
     scratch = scratch.length < rows ? new long[rows] : scratch;

@@ -6,6 +6,7 @@ import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.SessionZone;
 import dev.mayfly.operators.nested.NestedCasts;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * Converts values for a table's columns. Unlike a cast, it fails where it would round or cut one.
  */
 public final class Assignments {
-  /** The function, of a value and its column's name. */
+  /** The function, of a value, its column's name and the key of the session's zone. */
   public static final String NAME = "assign to";
 
   private Assignments() {}
@@ -34,12 +35,9 @@ public final class Assignments {
     }
     return from.equals(to)
         || (from.isNumeric() && to.isNumeric())
-        || (isTime(from) && isTime(to))
+        || (from.hasDate() && to.hasDate())
+        || (from.kind() == Type.Kind.TIME && to.kind() == Type.Kind.TIME)
         || (untyped && from.equals(Type.VARCHAR));
-  }
-
-  private static boolean isTime(Type type) {
-    return type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
   }
 
   /** Converts a value that {@link #converts}, or text. */
@@ -54,15 +52,15 @@ public final class Assignments {
     if (from.equals(to)) {
       return value;
     }
-    return widens
+    return widens || (from.kind() == to.kind() && to.kind().hasSeconds())
         ? new Expr.Cast(value, to)
-        : new Expr.Call(NAME, List.of(value, Exprs.literal(column.name())), to);
+        : new Expr.Call(NAME, List.of(value, Exprs.literal(column.name()), SessionZone.key()), to);
   }
 
   /** The code for a call of {@link #NAME}. */
   public static ScalarFunction bind(Expr.Call call) {
     Type from = call.arguments().getFirst().type();
-    ScalarFunction.OfRow conversion = exactly(from, call.type());
+    ScalarFunction.OfRow conversion = exactly(from, call.type(), Casts.zoneOf(call));
     return ScalarFunction.strict(
         (in, row, out) -> {
           try {
@@ -77,13 +75,13 @@ public final class Assignments {
         });
   }
 
-  private static ScalarFunction.OfRow exactly(Type from, Type to) {
+  private static ScalarFunction.OfRow exactly(Type from, Type to, int zone) {
     if (to.isNested()) {
       return from.isNested()
-          ? NestedCasts.byMember(from, to, Assignments::exactly)
+          ? NestedCasts.byMember(from, to, (member, target) -> exactly(member, target, zone))
           : (_, _, _) -> require(false);
     }
-    ScalarFunction.OfRow cast = Casts.ofRow(from, to);
+    ScalarFunction.OfRow cast = Casts.ofRow(from, to, zone);
     if (to.equals(Type.DATE) && !from.equals(to)) {
       ScalarFunction.OfRow toTime = Casts.ofRow(from, Type.TIMESTAMP);
       Vector time = new Vector(Type.TIMESTAMP);
@@ -92,6 +90,14 @@ public final class Assignments {
         toTime.apply(in, row, time);
         require(time.getLong(0) % Casts.MICROS_PER_DAY == 0);
         cast.apply(in, row, out);
+      };
+    } else if (from.isFloating() && to.isFloating()) {
+      // Hardly any computed double is a float, so only its size must fit.
+      return (in, row, out) -> {
+        cast.apply(in, row, out);
+        require(
+            Double.isFinite(in[0].getDouble(row))
+                == Double.isFinite(out.getDouble(out.size() - 1)));
       };
     } else if (to.isNumeric() && !from.equals(to)) {
       return (in, row, out) -> {

@@ -4,13 +4,13 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.ValueParser;
 import dev.mayfly.operators.nested.NestedCasts;
 import java.math.BigDecimal;
-import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
 import java.util.Map;
 
@@ -38,10 +38,41 @@ public final class Casts {
 
   /** Like {@link #bind}, for one value that is not null. */
   public static ScalarFunction.OfRow ofRow(Type from, Type to) {
-    if (from.equals(to)) {
+    return ofRow(from, to, 0);
+  }
+
+  /** The same for a call's first operand, in the zone that a second one gives. */
+  public static ScalarFunction.OfRow ofRow(Expr.Call call) {
+    return ofRow(call.arguments().getFirst().type(), call.type(), zoneOf(call));
+  }
+
+  /** The key that is a call's last operand, or else that of UTC. */
+  static int zoneOf(Expr.Call call) {
+    return call.arguments().size() > 1
+            && call.arguments().getLast() instanceof Expr.Literal last
+            && last.value() instanceof Integer key
+        ? key
+        : 0;
+  }
+
+  /** The same, with the key of the zone that is given to times that have none. */
+  static ScalarFunction.OfRow ofRow(Type from, Type to, int zone) {
+    if (from.equals(to)
+        || (to.equals(Type.VARBINARY) && (from.equals(Type.VARCHAR) || from.equals(Type.UUID)))) {
       return (in, row, out) -> out.appendFrom(in[0], row);
     } else if (from.isNested() || to.isNested()) {
-      return NestedCasts.ofRow(from, to);
+      return NestedCasts.ofRow(from, to, (member, target) -> ofRow(member, target, zone));
+    } else if (TimeCasts.exists(from, to)) {
+      return TimeCasts.ofRow(from, to, zone);
+    } else if (from.equals(Type.VARCHAR) && (to.isZoned() || to.kind() == Type.Kind.TIME)) {
+      return TimeCasts.fromText(to, zone);
+    } else if (from.equals(Type.VARBINARY) && to.equals(Type.UUID)) {
+      return Casts::toUuid;
+    } else if (from.equals(Type.VARBINARY) && to.equals(Type.VARCHAR)) {
+      throw new IllegalArgumentException(
+          "Cannot cast VARBINARY to VARCHAR; use from_utf8, to_hex or to_base64");
+    } else if (from.isFloating() && to.isFloating()) {
+      return (in, row, out) -> out.appendDouble((float) in[0].getDouble(row));
     } else if (to.equals(Type.VARCHAR)) {
       return (in, row, out) -> out.appendString(format(in[0], row));
     } else if (from.equals(Type.VARCHAR)) {
@@ -50,17 +81,20 @@ public final class Casts {
           : asInFiles(to);
     } else if ((from.isExact() || from.equals(Type.BOOLEAN)) && to.isNumeric()) {
       return (in, row, out) -> fromExact(in[0], row, out);
-    } else if (from.equals(Type.DOUBLE) && to.isExact()) {
-      return (in, row, out) -> fromDouble(in[0].getDouble(row), out);
+    } else if (from.isFloating() && to.isExact()) {
+      return (in, row, out) -> fromFloating(in[0], row, out);
     } else if (from.isIntegral() && to.equals(Type.BOOLEAN)) {
       return (in, row, out) -> out.appendLong(in[0].getLong(row) == 0 ? 0 : 1);
-    } else if (from.equals(Type.DATE) && to.equals(Type.TIMESTAMP)) {
-      return (in, row, out) ->
-          out.appendLong(Math.multiplyExact(in[0].getLong(row), MICROS_PER_DAY));
-    } else if (from.equals(Type.TIMESTAMP) && to.equals(Type.DATE)) {
-      return (in, row, out) -> out.appendLong(Math.floorDiv(in[0].getLong(row), MICROS_PER_DAY));
     }
     throw new IllegalArgumentException("Cannot cast " + from + " to " + to);
+  }
+
+  private static void toUuid(Vector[] in, int row, Vector out) {
+    byte[] bytes = in[0].getBytes(row);
+    if (bytes.length != 2 * Long.BYTES) {
+      throw unreadable(bytes.length + " bytes", Type.UUID);
+    }
+    out.appendBytes(bytes);
   }
 
   private static void fromExact(Vector in, int row, Vector out) {
@@ -74,13 +108,16 @@ public final class Casts {
     }
   }
 
-  private static void fromDouble(double value, Vector out) {
+  private static void fromFloating(Vector in, int row, Vector out) {
+    double value = in.getDouble(row);
     if (!Double.isFinite(value)) {
       throw Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(value + " does not fit in " + out.type());
     }
     Numbers.append(
         out,
-        out.type().isIntegral() ? new BigDecimal(Math.rint(value)) : BigDecimal.valueOf(value));
+        out.type().isIntegral()
+            ? new BigDecimal(Math.rint(value))
+            : new BigDecimal(format(in, row)));
   }
 
   private static String format(Vector in, int row) {
@@ -88,8 +125,8 @@ public final class Casts {
     if (value instanceof BigDecimal decimal) {
       return decimal.toPlainString();
     }
-    return value instanceof LocalDateTime time
-        ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ')
+    return value instanceof TemporalAccessor time && in.type().kind().hasSeconds()
+        ? TimeCasts.format(time)
         : String.valueOf(value);
   }
 
@@ -123,14 +160,14 @@ public final class Casts {
       if (out.type().isExact()) {
         Numbers.append(out, parseExact(text));
       } else {
-        out.appendDouble(parseDouble(text));
+        out.appendDouble(parseFloating(text, out.type()));
       }
     } catch (NumberFormatException e) {
       throw unreadable(original, out.type());
     }
   }
 
-  private static ArithmeticException unreadable(String text, Type type) {
+  static ArithmeticException unreadable(String text, Type type) {
     return Reason.INVALID_CAST_ARGUMENT.because("Cannot cast '" + text + "' to " + type);
   }
 
@@ -143,12 +180,17 @@ public final class Casts {
   }
 
   /** Java's parser would also take {@code 1d} and hexadecimal. */
-  private static double parseDouble(String text) {
+  private static double parseFloating(String text, Type type) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "nan" -> Double.NaN;
       case "inf", "infinity", "+inf", "+infinity" -> Double.POSITIVE_INFINITY;
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
-      default -> Math.copySign(new BigDecimal(text).doubleValue(), text.startsWith("-") ? -1 : 1);
+      default ->
+          Math.copySign(
+              type.equals(Type.REAL)
+                  ? new BigDecimal(text).floatValue()
+                  : new BigDecimal(text).doubleValue(),
+              text.startsWith("-") ? -1 : 1);
     };
   }
 }

@@ -1,7 +1,6 @@
 package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Decimals;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.formats.value.Words;
@@ -62,7 +61,7 @@ public final class Comparing implements ScalarFunction {
     long[] out = result.longs();
     if (left.isText()) {
       compareText(left, right, rows, out);
-    } else if (left.type().kind() == Type.Kind.DOUBLE) {
+    } else if (left.type().isFloating()) {
       compareDoubles(left.longs(), right.longs(), rows, out);
     } else if (areNarrowAndAlike(left, right)) {
       compareLongs(left.longs(), right.longs(), rows, out);
@@ -138,9 +137,10 @@ public final class Comparing implements ScalarFunction {
   }
 
   private static boolean areNarrowAndAlike(Vector left, Vector right) {
-    return left.highs() == null
-        && right.highs() == null
-        && left.type().scale() == right.type().scale();
+    return left.type().isZoned()
+        || (left.highs() == null
+            && right.highs() == null
+            && left.type().scale() == right.type().scale());
   }
 
   /** Equality has no branch on the outcome, which is often a coin's toss. */
@@ -186,9 +186,15 @@ public final class Comparing implements ScalarFunction {
         : leftLength - rightLength;
   }
 
-  /** Like {@link #compare}, but a negative zero comes first, so that only identical values tie. */
+  /**
+   * Like {@link #compare}, but a negative zero comes first and zones count, so that only identical
+   * values tie.
+   */
   public static int compareStrictly(Vector left, int leftRow, Vector right, int rightRow) {
-    return left.type().kind() == Type.Kind.DOUBLE
+    if (left.type().isZoned() && left.getLong(leftRow) == right.getLong(rightRow)) {
+      return Integer.compare(left.getZone(leftRow), right.getZone(rightRow));
+    }
+    return left.type().isFloating()
         ? Double.compare(left.getDouble(leftRow), right.getDouble(rightRow))
         : compare(left, leftRow, right, rightRow);
   }
@@ -198,7 +204,7 @@ public final class Comparing implements ScalarFunction {
     if (left.isText()) {
       return order(left.bytes(), left.offsets(), leftRow, right.bytes(), right.offsets(), rightRow);
     }
-    if (left.type().kind() == Type.Kind.DOUBLE) {
+    if (left.type().isFloating()) {
       return Long.compare(rank(left.getLong(leftRow)), rank(right.getLong(rightRow)));
     }
     if (areNarrowAndAlike(left, right)) {

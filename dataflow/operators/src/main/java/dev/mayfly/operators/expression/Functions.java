@@ -1,6 +1,7 @@
 package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.function.BinaryFunctions;
 import dev.mayfly.operators.function.Definition;
 import dev.mayfly.operators.function.GenericFunctions;
 import dev.mayfly.operators.function.JsonFunctions;
@@ -23,6 +24,7 @@ public final class Functions {
   public static @Nullable Definition find(String name) {
     Definition found = TextFunctions.find(name);
     found = found != null ? found : TimeFunctions.find(name);
+    found = found != null || !name.startsWith("binary ") ? found : BinaryFunctions.find(name);
     found = found != null ? found : JsonFunctions.find(name);
     found = found != null ? found : UrlFunctions.find(name);
     found = found != null || !name.startsWith("trino ") ? found : TrinoFunctions.find(name);

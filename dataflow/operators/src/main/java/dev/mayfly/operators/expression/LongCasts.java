@@ -15,9 +15,20 @@ final class LongCasts {
   static boolean apply(Vector in, int rows, Vector out) {
     Type from = in.type();
     Type to = out.type();
-    if (from.equals(Type.TIMESTAMP) && to.equals(Type.DATE)) {
+    if (isTimestamp(in) && to.equals(Type.DATE)) {
       out.resize(rows);
       toDays(in.longs(), rows, out.longs());
+      return true;
+    }
+    if (isTimestamp(in) && to.hasDate()) {
+      out.resize(rows);
+      for (int row = 0; row < rows; row++) {
+        out.longs()[row] = TimeCasts.round(in.longs()[row], to);
+      }
+      return true;
+    } else if (from.equals(Type.REAL) && to.equals(Type.DOUBLE)) {
+      out.resize(rows);
+      System.arraycopy(in.longs(), 0, out.longs(), 0, rows);
       return true;
     }
     if (!from.isExact() || in.highs() != null) {
@@ -41,6 +52,11 @@ final class LongCasts {
     out.resize(rows);
     multiply(in.longs(), rows, factor, out.longs());
     return true;
+  }
+
+  /** Whether these are timestamps with no zone, or all in UTC. */
+  private static boolean isTimestamp(Vector in) {
+    return in.type().kind() == Type.Kind.TIMESTAMP || (in.type().isZoned() && in.highs() == null);
   }
 
   /** Whether every value's magnitude is at most a bound, and under 2^62. */

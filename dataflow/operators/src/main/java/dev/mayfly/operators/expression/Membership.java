@@ -49,7 +49,7 @@ final class Membership implements ScalarFunction {
   private static boolean append(Expr.Literal literal, Vector constants) {
     Type type = constants.type();
     if (literal.value() == null
-        || type.equals(Type.DOUBLE)
+        || type.isFloating()
         || type.isNested()
         || literal.type().scale() != type.scale()) {
       return false;

@@ -19,8 +19,8 @@ public final class Numbers {
    */
   public static void append(Vector result, BigDecimal value) {
     Type type = result.type();
-    if (type.kind() == Type.Kind.DOUBLE) {
-      result.appendDouble(value.doubleValue());
+    if (type.isFloating()) {
+      result.appendDouble(type.kind() == Type.Kind.REAL ? value.floatValue() : value.doubleValue());
       return;
     }
     BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
@@ -46,18 +46,18 @@ public final class Numbers {
 
   /** The largest unscaled value that both an exact type and a long can hold. */
   static long largest(Type type) {
-    if (type.kind() == Type.Kind.INTEGER) {
-      return Integer.MAX_VALUE;
+    if (type.isIntegral()) {
+      return type.greatestInteger();
     }
     return fits(Long.MAX_VALUE, type) ? Long.MAX_VALUE : Decimals.powerOfTen(type.precision()) - 1;
   }
 
   /** Whether an unscaled value is within an exact type's range. */
   public static boolean fits(long unscaled, Type type) {
-    if (type.kind() == Type.Kind.INTEGER) {
-      return unscaled == (int) unscaled;
+    if (type.isIntegral()) {
+      return (unscaled ^ (unscaled >> 63)) <= type.greatestInteger();
     }
-    if (type.kind() == Type.Kind.BIGINT || type.precision() > Decimals.LONG_DIGITS) {
+    if (type.precision() > Decimals.LONG_DIGITS) {
       return true;
     }
     long bound = Decimals.powerOfTen(type.precision());

@@ -29,11 +29,15 @@ public record Definition(
     return new Definition(parameters, required, result, true, code);
   }
 
-  /** Whether a parameter takes the type as it is: INTEGER serves as BIGINT, DATE as TIMESTAMP. */
+  /**
+   * Whether a parameter takes the type as it is: any integer serves as BIGINT, a DATE as TIMESTAMP,
+   * and a time as one with more digits.
+   */
   public boolean accepts(int parameter, Type type) {
     Type wanted = parameters.get(parameter);
     return wanted.equals(type)
-        || (wanted.equals(Type.BIGINT) && type.equals(Type.INTEGER))
+        || (wanted.kind() == type.kind() && type.kind().hasSeconds())
+        || (wanted.equals(Type.BIGINT) && type.isIntegral())
         || (wanted.equals(Type.TIMESTAMP) && type.equals(Type.DATE));
   }
 }

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.SessionZone;
 import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.expression.Assignments;
 import dev.mayfly.operators.expression.Attempts;
@@ -50,7 +51,9 @@ public final class GenericFunctions {
       case "interpolate" -> ScalarFunction.strict(GenericFunctions::interpolate);
       case "pack pair" -> ScalarFunction.strict(new Pairs()::pack);
       case "unpack pair" -> ScalarFunction.strict(Pairs::unpack);
-      case "try_cast" -> tryCast(Casts.ofRow(call.arguments().getFirst().type(), call.type()));
+      case "try_cast" -> tryCast(Casts.ofRow(call));
+      case SessionZone.CAST -> ScalarFunction.strict(Casts.ofRow(call));
+      case TimeSequence.NAME -> ScalarFunction.strict(new TimeSequence()::append);
       case TRY_QUOTIENT -> ScalarFunction.strict(GenericFunctions::tryQuotient);
       default ->
           call.name().startsWith(NestedFunction.PREFIX)

@@ -46,7 +46,10 @@ final class Pairs {
     } else if (values.type().kind() == Type.Kind.DECIMAL) {
       writeWord(values.getHigh(row) ^ Long.MIN_VALUE);
       writeWord(values.getLong(row));
-    } else if (values.type().equals(Type.DOUBLE)) {
+    } else if (values.type().isZoned() && !isKey) {
+      writeWord(values.getLong(row) ^ Long.MIN_VALUE);
+      writeWord(values.getZone(row));
+    } else if (values.type().isFloating()) {
       // All NaNs are one, whatever their sign. The two zeros tie as keys, but a value keeps its
       // own.
       double number = isKey ? values.getDouble(row) + 0.0 : values.getDouble(row);
@@ -58,7 +61,7 @@ final class Pairs {
 
   /** Makes a double's bits compare as a long, or undoes that. */
   private static long ordered(long word, Type type) {
-    return type.equals(Type.DOUBLE) && word < 0 ? word ^ Long.MAX_VALUE : word;
+    return type.isFloating() && word < 0 ? word ^ Long.MAX_VALUE : word;
   }
 
   private void writeWord(long word) {
@@ -83,6 +86,8 @@ final class Pairs {
         value[length++] = next == 1 ? (byte) (pair[at++] - 1) : next;
       }
       out.appendUtf8(value, 0, length);
+    } else if (out.type().isZoned()) {
+      out.appendZoned(wordBefore(pair, end - DIGITS) ^ Long.MIN_VALUE, (int) wordBefore(pair, end));
     } else if (out.type().kind() == Type.Kind.DECIMAL) {
       out.appendLong(0);
       out.setWide(

@@ -9,12 +9,16 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.file.ColumnNames;
+import dev.mayfly.formats.value.Times;
 import dev.mayfly.operators.expression.ScalarFunction;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.StringJoiner;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +57,9 @@ public final class TimeFunctions {
       case "second" -> ofTime(BIGINT, time -> Math.floorMod(time, 60_000_000L) / 1_000_000);
       case "epoch" -> ofTime(DOUBLE, time -> Double.doubleToLongBits((double) time / 1e6));
       case "epoch_ms" -> ofTime(BIGINT, time -> Math.floorDiv(time, 1000));
+      case "time on first day" ->
+          Definition.ofVectors(
+              TIMESTAMP, List.of(Type.TIME), (in, rows, out) -> out.appendRange(in[0], 0, rows));
       case "epoch_us" -> ofTime(BIGINT, time -> time);
       case "last_day" ->
           ofTime(
@@ -62,6 +69,14 @@ public final class TimeFunctions {
           Definition.of(DATE, List.of(BIGINT, BIGINT, BIGINT), TimeFunctions::makeDate).failing();
       case "to_timestamp" ->
           Definition.of(TIMESTAMP, List.of(DOUBLE), TimeFunctions::fromSeconds).failing();
+      case "human_readable_seconds" ->
+          Definition.of(VARCHAR, List.of(DOUBLE), TimeFunctions::inWords).failing();
+      case "instant of seconds" ->
+          Definition.of(
+                  Type.TIMESTAMP_WITH_TIME_ZONE.withPrecision(3),
+                  List.of(DOUBLE),
+                  TimeFunctions::toInstant)
+              .failing();
       case "strftime" ->
           Definition.of(
                   VARCHAR,
@@ -71,7 +86,9 @@ public final class TimeFunctions {
               .failing();
       case "strptime", "try_strptime" -> reading(new TimeReading(), name.startsWith("try"));
       case "change zone" -> zoneChange(new Zones());
-      default -> withUnit(name.split(" ", -1));
+      case "milli of second" -> ofTime(BIGINT, time -> Math.floorMod(time, 1_000_000L) / 1000);
+      default ->
+          name.endsWith(" zoned") ? ZonedFunctions.find(name) : withUnit(name.split(" ", -1));
     };
   }
 
@@ -81,6 +98,7 @@ public final class TimeFunctions {
         : switch (words[0]) {
           case "date_trunc" -> ofTime(TIMESTAMP, TimeUnits.parse(words[1])::truncate);
           case "date_diff" -> difference(TimeUnits.parse(words[1]));
+          case "whole" -> whole(TimeUnits.parse(words[1]));
           case "date_add" -> addition(TimeUnits.parse(words[1]));
           default -> null;
         };
@@ -118,6 +136,44 @@ public final class TimeFunctions {
         List.of(TIMESTAMP, TIMESTAMP),
         (in, row, out) ->
             out.appendLong(unit.period(time(in[1], row)) - unit.period(time(in[0], row))));
+  }
+
+  /** Counts whole units, between times that are cut to milliseconds. */
+  private static Definition whole(TimeUnits unit) {
+    return Definition.of(
+        BIGINT,
+        List.of(TIMESTAMP, TIMESTAMP),
+        (in, row, out) ->
+            out.appendLong(
+                unit.wholeBetween(
+                    TimeUnits.MILLISECOND.truncate(time(in[0], row)),
+                    TimeUnits.MILLISECOND.truncate(time(in[1], row)))));
+  }
+
+  private static void inWords(Vector[] in, int row, Vector out) {
+    if (!Double.isFinite(in[0].getDouble(row))) {
+      throw new ArithmeticException(in[0].get(row) + " is no number of seconds");
+    }
+    long left = Math.round(Math.abs(in[0].getDouble(row)));
+    StringJoiner words = new StringJoiner(", ").setEmptyValue("0 seconds");
+    for (TimeUnits unit : EnumSet.range(TimeUnits.WEEK, TimeUnits.SECOND)) {
+      long seconds = unit.micros() / Times.MICROS_PER_SECOND;
+      long count = left / seconds;
+      if (count > 0) {
+        words.add(count + " " + unit.name().toLowerCase(Locale.ROOT) + (count > 1 ? "s" : ""));
+      }
+      left %= seconds;
+    }
+    out.appendString(words.toString());
+  }
+
+  private static void toInstant(Vector[] in, int row, Vector out) {
+    long micros = Math.multiplyExact(Math.round(in[0].getDouble(row) * 1000), 1000);
+    // Trino keeps an instant's milliseconds in 52 bits.
+    if (Math.abs(micros / 1000) >> 51 != 0) {
+      throw new ArithmeticException(in[0].get(row) + " seconds are too far from 1970");
+    }
+    out.appendLong(micros);
   }
 
   private static Definition addition(TimeUnits unit) {
@@ -181,7 +237,7 @@ public final class TimeFunctions {
     }
   }
 
-  private static long inRange(long time) {
+  static long inRange(long time) {
     if (time < EARLIEST || time > LATEST) {
       throw new ArithmeticException("A date is outside the years -9999 to 19999");
     }

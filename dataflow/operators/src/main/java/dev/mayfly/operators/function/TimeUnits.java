@@ -76,6 +76,17 @@ public enum TimeUnits {
         : midnight(LocalDate.of(0, 1, 1).plusMonths(period * months));
   }
 
+  /** Counts whole units. A month from January 31 is complete on February's last day. */
+  long wholeBetween(long start, long end) {
+    if (months == 0) {
+      return (end - start) / micros;
+    } else if (end < start) {
+      return -wholeBetween(/* start= */ end, /* end= */ start);
+    }
+    long count = MONTH.period(end) - MONTH.period(start);
+    return (MONTH.add(start, count) > end ? count - 1 : count) / months;
+  }
+
   /** Adding months keeps the day of the month, or takes the last if there is no such day. */
   long add(long time, long count) {
     if (months == 0) {

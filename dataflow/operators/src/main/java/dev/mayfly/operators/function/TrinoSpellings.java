@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The texts that Trino casts to each type, respelled so that the engine's cast reads them alike.
@@ -51,11 +50,14 @@ final class TrinoSpellings {
   private static String pattern(Type.Kind kind) {
     return switch (kind) {
       case BOOLEAN -> "(?i)(t|f|true|false|1|0)";
-      case INTEGER, BIGINT -> "([-+]?\\p{Nd}+)";
+      case UUID -> "(\\S+)";
+      case TIME -> trimmed("([\\d:.]+)");
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> "([-+]?\\p{Nd}+)";
       case DECIMAL -> "(" + DIGITS + ")";
-      case DOUBLE -> trimmed("([-+]?(?:NaN|Infinity)(?!\\w)|" + DIGITS + ")[dDfF]?");
+      case REAL, DOUBLE -> trimmed("([-+]?(?:NaN|Infinity)(?!\\w)|" + DIGITS + ")[dDfF]?");
       case DATE -> trimmed(DAY);
-      case TIMESTAMP -> trimmed("(?=[-+]?\\d{4})" + DAY + TIME + "\\s*(\\S.*?)??");
+      case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE ->
+          trimmed("((?=[-+]?\\d{4})" + DAY + TIME + ")\\s*(?<zone>\\S.*?)??");
       default -> throw new IllegalArgumentException("Cannot cast VARCHAR to " + kind);
     };
   }
@@ -65,7 +67,13 @@ final class TrinoSpellings {
   }
 
   private static String respell(Type.Kind kind, Matcher text) {
-    if (kind != Type.Kind.DATE && kind != Type.Kind.TIMESTAMP) {
+    if (kind == Type.Kind.TIMESTAMP) {
+      // Trino drops a zone. What is no zone stays, so that the cast refuses it.
+      String zone = text.group("zone");
+      return text.group(1) + (zone == null || isZone(zone) ? " UTC" : " in " + zone);
+    } else if (kind == Type.Kind.TIMESTAMP_WITH_TIME_ZONE) {
+      return text.group(1) + " " + Objects.requireNonNullElse(text.group("zone"), "");
+    } else if (kind != Type.Kind.DATE) {
       return text.group(1);
     }
     int year = Integer.parseInt(text.group(1));
@@ -73,30 +81,11 @@ final class TrinoSpellings {
       throw Reason.INVALID_CAST_ARGUMENT.because(
           "The year of '" + text.group() + "' is not supported");
     }
-    String day =
-        padded(Integer.toString(year), 4)
-            + "-"
-            + padded(text.group(2), 2)
-            + "-"
-            + padded(text.group(3), 2);
-    if (kind == Type.Kind.DATE) {
-      return day;
-    }
-    String fraction = Objects.requireNonNullElse(text.group(7), "");
-    if (fraction.matches("\\.\\d{6}[5-9]\\d*")) {
-      throw Reason.INVALID_CAST_ARGUMENT.because(
-          "Rounding '" + text.group() + "' to microseconds is not supported");
-    }
-    // Trino drops a zone. What is no zone stays, so that the cast refuses it.
-    return day
-        + " "
-        + padded(text.group(4), 2)
-        + ":"
-        + padded(text.group(5), 2)
-        + ":"
-        + padded(text.group(6), 2)
-        + fraction
-        + (text.group(8) == null || isZone(text.group(8)) ? "" : " in " + text.group(8));
+    return padded(Integer.toString(year), 4)
+        + "-"
+        + padded(text.group(2), 2)
+        + "-"
+        + padded(text.group(3), 2);
   }
 
   private static boolean isZone(String name) {
@@ -108,7 +97,7 @@ final class TrinoSpellings {
     }
   }
 
-  private static String padded(@Nullable String digits, int width) {
-    return digits == null ? "0".repeat(width) : "0".repeat(width - digits.length()) + digits;
+  private static String padded(String digits, int width) {
+    return "0".repeat(width - digits.length()) + digits;
   }
 }

@@ -79,7 +79,8 @@ final class DenseKeys {
     }
     boolean allPlain = column.nulls() == null && column.highs() == null;
     for (int row = 0; !allPlain && row < rows; row++) {
-      if (column.isNull(row) || column.getHigh(row) != values[row] >> 63) {
+      if (column.isNull(row)
+          || (column.getHigh(row) != values[row] >> 63 && !column.type().isZoned())) {
         numbers[row] = KeyTable.ABSENT;
       }
     }

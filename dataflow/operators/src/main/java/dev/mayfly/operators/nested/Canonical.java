@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /**
  * Gives equal nested values equal bytes, as whatever hashes or orders them needs. A map's entries
- * go in the order of their keys, and a zero loses its sign.
+ * go in the order of their keys, a zero loses its sign, and an instant its zone.
  */
 public final class Canonical {
   private Canonical() {}
@@ -22,8 +22,7 @@ public final class Canonical {
   }
 
   private static boolean hasSeveralForms(Type type) {
-    return holds(
-        type, part -> part.kind() == Type.Kind.MAP || (part.isNumeric() && !part.isExact()));
+    return holds(type, part -> part.kind() == Type.Kind.MAP || part.isFloating() || part.isZoned());
   }
 
   /** Whether a type is a MAP, or has one at any depth. */
@@ -46,6 +45,8 @@ public final class Canonical {
   static ScalarFunction.OfRow ofRow(Type type) {
     if (!hasSeveralForms(type)) {
       return (in, row, out) -> out.appendFrom(in[0], row);
+    } else if (type.isZoned()) {
+      return (in, row, out) -> out.appendLong(in[0].getLong(row));
     } else if (!type.isNested()) {
       return (in, row, out) -> out.appendDouble(in[0].getDouble(row) + 0.0);
     }

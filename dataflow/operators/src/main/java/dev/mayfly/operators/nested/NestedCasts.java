@@ -23,7 +23,8 @@ public final class NestedCasts {
   private NestedCasts() {}
 
   /** As {@link Casts#ofRow}, where one of two different types is nested. */
-  public static ScalarFunction.OfRow ofRow(Type from, Type to) {
+  public static ScalarFunction.OfRow ofRow(
+      Type from, Type to, BiFunction<Type, Type, ScalarFunction.OfRow> ofMembers) {
     if (to.equals(Type.VARCHAR)) {
       return toJson(from);
     } else if (from.equals(Type.VARCHAR)) {
@@ -31,7 +32,7 @@ public final class NestedCasts {
     } else if (from.kind() != to.kind() || from.fields().size() != to.fields().size()) {
       throw new IllegalArgumentException("Cannot cast " + from + " to " + to);
     }
-    return byMember(from, to, Casts::ofRow);
+    return byMember(from, to, ofMembers);
   }
 
   /** Converts between two types of one shape, with this code for each pair of their fields. */

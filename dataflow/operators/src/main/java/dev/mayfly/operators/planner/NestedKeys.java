@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
@@ -52,7 +53,7 @@ final class NestedKeys {
     };
   }
 
-  /** A key that has a map is shown as one of its group's rows has it. */
+  /** A key that has a map or a zone inside is shown as one of its group's rows has it. */
   private static @Nullable Plan aggregate(Plan.Aggregate groups) {
     List<Aggregation> measures = new ArrayList<>(groups.aggregations());
     measures.replaceAll(
@@ -64,7 +65,8 @@ final class NestedKeys {
     List<Expr> shown = new ArrayList<>(Plans.identity(groups.schema().types()));
     for (int at = 0; at < groups.keys().size(); at++) {
       Expr key = groups.keys().get(at);
-      if (Canonical.hasMap(key.type())) {
+      if (Canonical.hasMap(key.type())
+          || (key.type().isNested() && Canonical.holds(key.type(), Type::isZoned))) {
         shown.set(at, new Expr.Column(names.size(), key.type()));
         names.add(names.get(at));
         measures.add(Aggregation.of(Aggregation.Function.MIN, key));

@@ -163,8 +163,8 @@ public final class Plans {
 
   /** Keys are hashed by their bits, and adding zero gives equal doubles equal bits. */
   public static Expr asKey(Expr key) {
-    return key.type().equals(Type.DOUBLE)
-        ? Exprs.arithmetic(Expr.Operator.ADD, key, Exprs.literal(0.0))
+    return key.type().isFloating()
+        ? Exprs.cast(Exprs.arithmetic(Expr.Operator.ADD, key, Exprs.literal(0.0)), key.type())
         : Canonical.of(key);
   }
 
@@ -251,7 +251,8 @@ public final class Plans {
     if (from.isExact() && to.kind() == Type.Kind.DECIMAL) {
       return to.scale() >= from.scale() && to.wholeDigits() >= from.wholeDigits();
     }
-    return (from.equals(Type.INTEGER) && to.equals(Type.BIGINT))
-        || (from.equals(Type.TIMESTAMP) && to.equals(Type.DATE));
+    return (from.isIntegral() && to.isIntegral() && to.wholeDigits() > from.wholeDigits())
+        || (from.isFloating() && to.isFloating())
+        || (from.kind().hasSeconds() && to.hasDate());
   }
 }

@@ -52,7 +52,11 @@ public final class Coercion {
         throw new IllegalArgumentException("'" + text + "' is not a number", e);
       }
     }
-    return constant(expr, type);
+    return constant(
+        expr,
+        type.kind().hasSeconds() && !expr.equals(NULL)
+            ? type.withPrecision(Type.MAX_TIME_PRECISION)
+            : type);
   }
 
   /** Converts a constant now, or throws {@link IllegalArgumentException}. */
@@ -79,6 +83,11 @@ public final class Coercion {
       throw new IllegalArgumentException("A condition must be BOOLEAN, not " + expr.type());
     }
     return typed;
+  }
+
+  /** Widens a REAL to a DOUBLE, and leaves all else as it is. */
+  public static Expr withoutReal(Expr value) {
+    return value.type().equals(Type.REAL) ? fold(Exprs.cast(value, Type.DOUBLE)) : value;
   }
 
   /** Requires a number. */
@@ -126,6 +135,9 @@ public final class Coercion {
   /** Decimals of one scale compare as plain longs. */
   private static Expr alike(Expr expr, Expr other) {
     Type type = other.type();
+    if (type.hasDate()) {
+      return ZonedRules.comparableWith(type, expr);
+    }
     boolean widens =
         expr instanceof Expr.Literal
             && expr.type().isExact()

@@ -11,6 +11,7 @@ import static dev.mayfly.api.plan.Expr.Comparison.NOT_EQUAL;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.SessionZone;
 import dev.mayfly.operators.expression.Casts;
 import dev.mayfly.operators.function.GenericFunctions;
 import java.util.ArrayList;
@@ -149,12 +150,19 @@ final class LogicRules {
   private static Expr tryCast(Expr value, Type type) {
     return type.kind() == Type.Kind.DECIMAL && Exprs.isDecimalQuotient(value)
         ? new Expr.Call(GenericFunctions.TRY_QUOTIENT, Exprs.children(value), type)
-        : checked(new Expr.Call("try_cast", List.of(value), type));
+        : checked(
+            new Expr.Call(
+                "try_cast",
+                SessionZone.matters(value.type(), type)
+                    ? List.of(value, SessionZone.key())
+                    : List.of(value),
+                type));
   }
 
   private static Expr checked(Expr cast) {
     if (cast instanceof Expr.Cast
-        || (cast instanceof Expr.Call call && call.name().equals("try_cast"))) {
+        || (cast instanceof Expr.Call call
+            && List.of("try_cast", SessionZone.CAST).contains(call.name()))) {
       Objects.requireNonNull(Casts.bind(Exprs.children(cast).getFirst().type(), cast.type()));
     }
     return cast;

@@ -64,7 +64,7 @@ final class NumberRules {
   private static Expr subtract(Expr left, Expr right) {
     if (isDate(left) && isDate(right)) {
       return Rule.call("date_diff day", right, left);
-    } else if (left.type().equals(Type.TIMESTAMP) || right.type().equals(Type.TIMESTAMP)) {
+    } else if (left.type().kind().hasSeconds() || right.type().kind().hasSeconds()) {
       throw new IllegalArgumentException(
           "A difference of timestamps is not a value; write epoch(end - start) or"
               + " date_diff('second', start, end), or compare it with an INTERVAL");

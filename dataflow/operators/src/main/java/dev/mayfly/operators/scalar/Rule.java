@@ -49,7 +49,7 @@ record Rule(int fewest, int most, Function<List<Expr>, Expr> build) {
     for (Expr argument : arguments) {
       Type wanted = definition.parameters().get(converted.size());
       Expr typed = Coercion.toward(argument, wanted);
-      if (wanted.equals(Type.DOUBLE) && typed.type().isExact()) {
+      if (wanted.equals(Type.DOUBLE) && typed.type().isNumeric()) {
         typed = Exprs.cast(typed, wanted);
       }
       if (!definition.accepts(converted.size(), typed.type())) {
@@ -58,6 +58,15 @@ record Rule(int fewest, int most, Function<List<Expr>, Expr> build) {
       converted.add(typed);
     }
     return new Expr.Call(name, converted, definition.result());
+  }
+
+  /** Converts a value to a type that it widens to, or refuses it. */
+  static Expr typed(Expr value, Type type) {
+    Expr given = Coercion.toward(value, type);
+    if (!Exprs.commonType(given.type(), type).equals(type)) {
+      throw new IllegalArgumentException("Expected " + type + " but got " + given.type());
+    }
+    return Exprs.cast(given, type);
   }
 
   /** Applies an associative operator by halves. A chain of hundreds would overflow a stack. */

@@ -21,6 +21,10 @@ public final class Scalars {
    * @throws IllegalArgumentException if the operands do not suit it
    */
   public static Expr apply(String name, List<Expr> operands) {
+    Expr converted = Overloads.apply(name, operands, Scalars::apply);
+    if (converted != null) {
+      return converted;
+    }
     Rule overload = NestedRules.overload(name, operands);
     return build(Objects.requireNonNull(overload != null ? overload : find(name), name), operands);
   }
@@ -43,6 +47,7 @@ public final class Scalars {
     rule = rule != null ? rule : NumberRules.find(name);
     rule = rule != null ? rule : TextRules.find(name);
     rule = rule != null ? rule : TimeRules.find(name);
+    rule = rule != null ? rule : BinaryRules.findForDefault(name);
     rule = rule != null ? rule : NestedRules.find(name);
     rule = rule != null ? rule : JsonRules.find(name);
     rule = rule != null ? rule : Rule.ofEngine(name);

@@ -1,8 +1,8 @@
 package dev.mayfly.operators.scalar;
 
+import dev.mayfly.api.plan.SessionZone;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.function.Consumer;
@@ -10,8 +10,7 @@ import java.util.function.Function;
 
 /**
  * A statement's clock and time zone. Both become constants of its plan, so every attempt of every
- * task agrees on them. Any implicit conversion may need the zone, so they are bound to the thread
- * that plans, and are no argument of each rule.
+ * task agrees on them. They are bound to the thread that plans, as {@link SessionZone} explains.
  *
  * @param readings is told each value that the plan takes from the clock
  */
@@ -25,12 +24,7 @@ public record SessionTime(Instant now, ZoneId zone, Consumer<String> readings) {
 
   /** Runs a step of planning under this clock and zone. */
   public <T, X extends Throwable> T during(ScopedValue.CallableOp<T, X> step) throws X {
-    return ScopedValue.where(BOUND, this).call(step);
-  }
-
-  /** The statement's zone. A dataflow's is UTC. */
-  public static ZoneId currentZone() {
-    return BOUND.isBound() ? BOUND.get().zone() : ZoneOffset.UTC;
+    return SessionZone.being(zone).where(BOUND, this).call(step);
   }
 
   /** Reads as much of the clock as a function needs, such as the day. */

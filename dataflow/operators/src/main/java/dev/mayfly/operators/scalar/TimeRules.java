@@ -3,8 +3,10 @@ package dev.mayfly.operators.scalar;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.function.TimeSequence;
 import dev.mayfly.operators.function.TimeUnits;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -26,8 +28,24 @@ final class TimeRules {
       case "+ interval" -> new Rule(3, 3, in -> add(in.get(0), in.get(1), Rule.word(in.get(2))));
       case "extract", "date_part" -> Rule.binary((field, time) -> extract(Rule.word(field), time));
       case "date_trunc" ->
-          Rule.binary(
-              (unit, time) -> Rule.call(name + " " + TimeUnits.parse(Rule.word(unit)), time));
+          Rule.binary((unit, time) -> truncate(TimeUnits.parse(Rule.word(unit)), time));
+      case "+ fixed interval" -> new Rule(3, 3, TimeRules::addFixed);
+      case TimeSequence.NAME -> new Rule(4, 4, TimeRules::sequence);
+      case "year",
+          "quarter",
+          "month",
+          "week",
+          "isoyear",
+          "day",
+          "dow",
+          "isodow",
+          "doy",
+          "last_day" ->
+          Rule.unary(time -> Rule.call(name, ZonedRules.local(having(TimeUnits.DAY, time))));
+      case "hour", "minute", "second" ->
+          Rule.unary(time -> Rule.call(name, ZonedRules.local(time)));
+      case "epoch", "epoch_us" -> Rule.unary(time -> Rule.call(name, ZonedRules.inUtc(time)));
+      case "at time zone" -> Rule.binary(TimeRules::onClocksOf);
       case "date_diff" ->
           new Rule(
               3, 3, in -> difference(TimeUnits.parse(Rule.word(in.get(0))), in.get(1), in.get(2)));
@@ -41,8 +59,12 @@ final class TimeRules {
                           Coercion.constant(Exprs.literal("1970-01-01"), Type.TIMESTAMP),
                           value,
                           "millisecond")
-                      : Rule.call(name, value));
-      case "strftime" -> Objects.requireNonNull(Rule.ofEngine(name)).triedOn(SOME_TIME);
+                      : Rule.call(name, ZonedRules.inUtc(value)));
+      case "strftime" ->
+          Rule.binary(
+                  (time, format) ->
+                      Rule.call(name, ZonedRules.local(having(TimeUnits.DAY, time)), format))
+              .triedOn(SOME_TIME);
       case "try_strptime" -> Objects.requireNonNull(Rule.ofEngine(name)).triedOn(Exprs.literal(""));
       case "strptime" -> Rule.binary(TimeRules::read);
       case "date_add" ->
@@ -60,18 +82,68 @@ final class TimeRules {
           Rule.binary((count, unit) -> length(count, TimeUnits.parse(Rule.word(unit))));
       case "epoch of difference" -> Rule.binary(TimeRules::epochOfDifference);
       case "from_unixtime" -> Rule.ofEngine("to_timestamp");
-      case "dayofmonth" -> Rule.ofEngine("day");
-      case "dayofweek" -> Rule.ofEngine("dow");
-      case "dayofyear" -> Rule.ofEngine("doy");
-      default -> ClockRules.find(name);
+      case "dayofmonth" -> find("day");
+      case "dayofweek" -> find("dow");
+      case "dayofyear" -> find("doy");
+      default -> ZonedRules.find(name);
     };
   }
 
   /** A date stays a date if the unit is a day or more. */
   static Expr add(Expr time, Expr count, String unitName) {
     TimeUnits unit = TimeUnits.parse(unitName);
-    Expr sum = Rule.call("date_add " + unit, time, count);
+    Expr sum = moved("date_add", unit, time, count);
     return time.type().equals(Type.DATE) && unit.isWholeDays() ? Exprs.cast(sum, Type.DATE) : sum;
+  }
+
+  /** Adds an interval to a time, with 24 hours for each day. */
+  private static Expr addFixed(List<Expr> in) {
+    return add(in.get(0), length(in.get(1), TimeUnits.parse(Rule.word(in.get(2)))), "microsecond");
+  }
+
+  private static Expr truncate(TimeUnits unit, Expr time) {
+    return moved("date_trunc", unit, time);
+  }
+
+  /** Calls a function that gives a time of the kind that it takes, or a TIMESTAMP for a DATE. */
+  private static Expr moved(String function, TimeUnits unit, Expr time, Expr... others) {
+    boolean zoned = time.type().isZoned();
+    List<Expr> operands = new ArrayList<>(List.of(others));
+    operands.addFirst(zoned ? time : ZonedRules.local(having(unit, time)));
+    Expr result = Rule.call(function + " " + unit + (zoned ? " zoned" : ""), operands);
+    return time.type().kind() == Type.Kind.TIME ? Exprs.cast(result, Type.TIME) : result;
+  }
+
+  /** Refuses a TIME where a unit needs a date. */
+  static Expr having(TimeUnits unit, Expr time) {
+    if (unit.isWholeDays() && time.type().kind() == Type.Kind.TIME) {
+      throw new IllegalArgumentException("Expected a date or a timestamp but got " + time.type());
+    }
+    return time;
+  }
+
+  /** Of a plain timestamp, this converts from the zone in some engines and to it in others. */
+  private static Expr onClocksOf(Expr time, Expr zone) {
+    if (!time.type().isZoned()) {
+      throw new IllegalArgumentException(
+          "Say which zone the time is in: write t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Berlin',"
+              + " or convert_timezone('UTC', 'Europe/Berlin', t)");
+    }
+    return changeZone(List.of(zone, time));
+  }
+
+  private static Expr sequence(List<Expr> in) {
+    List<Expr> ends = Coercion.unify(in.subList(0, 2));
+    Type type = ends.getFirst().type();
+    if (type.kind() != Type.Kind.TIMESTAMP
+        && !(type.equals(Type.DATE) && TimeUnits.parse(Rule.word(in.get(3))).isWholeDays())) {
+      throw new IllegalArgumentException(
+          "A sequence of " + type + " by the " + Rule.word(in.get(3)) + " is not supported");
+    }
+    return new Expr.Call(
+        TimeSequence.NAME,
+        List.of(ends.get(0), ends.get(1), Rule.typed(in.get(2), Type.BIGINT), in.get(3)),
+        Type.array(type));
   }
 
   /**
@@ -82,7 +154,13 @@ final class TimeRules {
     return Objects.requireNonNull(Rule.ofEngine("change zone"))
         .triedOn(SOME_TIME)
         .build()
-        .apply(List.of(in.getLast(), from, in.get(in.size() - 2)));
+        .apply(
+            List.of(
+                in.size() == 2
+                    ? ZonedRules.inUtc(having(TimeUnits.DAY, in.getLast()))
+                    : in.getLast(),
+                from,
+                in.get(in.size() - 2)));
   }
 
   private static Expr read(Expr text, Expr format) {
@@ -109,13 +187,13 @@ final class TimeRules {
     if (!FIELDS.contains(field)) {
       throw new IllegalArgumentException("The field '" + field + "' is not supported");
     }
-    return Rule.call(field, time);
+    return Scalars.apply(field, time);
   }
 
   private static Expr difference(TimeUnits unit, Expr start, Expr end) {
     if (unit == TimeUnits.WEEK) {
       throw new IllegalArgumentException("Engines count weeks differently, so count days instead");
     }
-    return Rule.call("date_diff " + unit, start, end);
+    return Rule.call("date_diff " + unit, ZonedRules.onOneClock(unit, start, end));
   }
 }

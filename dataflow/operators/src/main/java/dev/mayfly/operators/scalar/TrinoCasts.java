@@ -11,6 +11,7 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.expression.TimeCasts;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,20 +26,10 @@ final class TrinoCasts {
           Rule.binary(
               (value, like) ->
                   Scalars.apply(name, prepared(value, like.type(), name.equals("try_cast")), like));
-      case "cast to milliseconds", "try_cast to milliseconds" ->
-          new Rule(
-              2,
-              2,
-              in -> inMilliseconds(TrinoRules.apply(name.substring(0, name.indexOf(' ')), in)));
       case "date" ->
           Rule.unary(value -> TrinoRules.apply("cast", value, new Expr.Literal(null, DATE)));
       default -> null;
     };
-  }
-
-  static Expr inMilliseconds(Expr time) {
-    return Rule.call(
-        "date_trunc MILLISECOND", TimeRules.add(time, Exprs.literal(500), "microsecond"));
   }
 
   private static Expr prepared(Expr value, Type to, boolean orNull) {
@@ -50,13 +41,25 @@ final class TrinoCasts {
         || (value instanceof Expr.Literal literal && List.of().equals(literal.value()))) {
       return value;
     } else if (from.equals(VARCHAR) && !to.isNested()) {
-      return Rule.call((orNull ? "trino castable_or_null " : "trino castable ") + to.kind(), value);
-    } else if (from.equals(DOUBLE) && to.equals(VARCHAR)) {
-      return Rule.call("trino text", value);
-    } else if (from.equals(DOUBLE) && to.isIntegral()) {
+      Expr text =
+          Rule.call((orNull ? "trino castable_or_null " : "trino castable ") + to.kind(), value);
+      return to.kind() == Type.Kind.TIMESTAMP
+          ? Scalars.apply(
+              orNull ? "try_cast" : "cast",
+              text,
+              new Expr.Literal(null, Type.TIMESTAMP_WITH_TIME_ZONE.withPrecision(to.precision())))
+          : text;
+    } else if (from.kind().hasSeconds() && to.equals(VARCHAR)) {
+      return TrinoTimes.text("text", value);
+    } else if (from.isFloating() && to.equals(VARCHAR)) {
+      // By way of its text, a REAL becomes the double that has the same digits.
+      return Rule.call(
+          "trino text",
+          from.equals(DOUBLE) ? value : Exprs.cast(Exprs.cast(value, VARCHAR), DOUBLE));
+    } else if (from.isFloating() && to.isIntegral()) {
       return Rule.call("trino round", value, Exprs.literal(0));
     }
-    // The text of a timestamp depends on its declared precision, which the engine does not keep.
+
     throw TrinoRules.unsupported("A cast from " + from + " to " + to);
   }
 
@@ -69,9 +72,10 @@ final class TrinoCasts {
     }
     return from.equals(to)
         || switch (from.kind()) {
-          case BOOLEAN, INTEGER, BIGINT, DECIMAL, DATE -> true;
-          case DOUBLE -> to.kind() == Type.Kind.DECIMAL;
-          case TIMESTAMP -> to.equals(DATE);
+          case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL, DATE, UUID, VARBINARY -> true;
+          case REAL, DOUBLE -> to.kind() == Type.Kind.DECIMAL || to.isFloating();
+          case TIME, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> TimeCasts.exists(from, to);
+          case VARCHAR -> to.equals(Type.VARBINARY);
           default -> false;
         };
   }

@@ -1,7 +1,5 @@
 package dev.mayfly.operators.scalar;
 
-import static dev.mayfly.api.data.Type.DOUBLE;
-
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -97,6 +95,10 @@ public final class TrinoRules {
    *     built
    */
   public static Expr apply(String name, List<Expr> operands) {
+    Expr converted = Overloads.apply(name, operands, TrinoRules::apply);
+    if (converted != null) {
+      return converted;
+    }
     if (ALIKE_WITHOUT_DOUBLES.contains(name)) {
       return TrinoNested.comparingElements(name, operands);
     } else if (!ALIKE.contains(name)) {
@@ -119,6 +121,7 @@ public final class TrinoRules {
     rule = rule != null ? rule : TrinoCasts.find(name);
     rule = rule != null ? rule : TrinoNested.find(name);
     rule = rule != null ? rule : TrinoTexts.find(name);
+    rule = rule != null ? rule : BinaryRules.find(name);
     return rule != null ? rule : TrinoTimes.find(name);
   }
 
@@ -130,8 +133,7 @@ public final class TrinoRules {
   }
 
   private static boolean holdsDouble(Type type) {
-    return type.equals(DOUBLE)
-        || type.fields().stream().anyMatch(field -> holdsDouble(field.type()));
+    return type.isFloating() || type.fields().stream().anyMatch(field -> holdsDouble(field.type()));
   }
 
   /** The refusal of something whose meaning in Trino is not built. */

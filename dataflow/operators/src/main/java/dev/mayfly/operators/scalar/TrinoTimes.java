@@ -1,145 +1,166 @@
 package dev.mayfly.operators.scalar;
 
 import static dev.mayfly.api.data.Type.DATE;
+import static dev.mayfly.api.data.Type.TIMESTAMP;
 import static dev.mayfly.api.data.Type.VARCHAR;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.SessionZone;
+import dev.mayfly.operators.function.TimeSequence;
 import dev.mayfly.operators.function.TimeUnits;
+import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The functions of dates and timestamps in Trino's dialect. */
+/** The functions of dates and times in Trino's dialect. */
 final class TrinoTimes {
-  private static final Pattern FIELD = Pattern.compile("(?s)%(.?)");
-
-  /** The engine's spelling of each field of a format. */
-  private static final Map<String, String> FIELDS =
-      Map.ofEntries(
-          Map.entry("Y", "%Y"),
-          Map.entry("y", "%y"),
-          Map.entry("x", "%G"),
-          Map.entry("m", "%m"),
-          Map.entry("c", "%-m"),
-          Map.entry("M", "%B"),
-          Map.entry("b", "%b"),
-          Map.entry("v", "%V"),
-          Map.entry("d", "%d"),
-          Map.entry("e", "%-d"),
-          Map.entry("j", "%j"),
-          Map.entry("W", "%A"),
-          Map.entry("a", "%a"),
-          Map.entry("H", "%H"),
-          Map.entry("k", "%-H"),
-          Map.entry("h", "%I"),
-          Map.entry("I", "%I"),
-          Map.entry("l", "%-I"),
-          Map.entry("p", "%p"),
-          Map.entry("i", "%M"),
-          Map.entry("s", "%S"),
-          Map.entry("S", "%S"),
-          Map.entry("T", "%H:%M:%S"),
-          Map.entry("r", "%I:%M:%S %p"),
-          Map.entry("%", "%%"));
+  private static final Expr UTC = Exprs.literal(0);
+  private static final Expr NO_PATTERN = Exprs.literal("");
 
   private TrinoTimes() {}
 
   static @Nullable Rule find(String name) {
     return switch (name) {
-      case "day_of_week", "dow" -> Rule.ofEngine("isodow");
-      case "day_of_year", "doy" -> Rule.ofEngine("doy");
-      case "day_of_month" -> Rule.ofEngine("day");
-      case "week_of_year" -> Rule.ofEngine("week");
-      case "year_of_week", "yow" -> Rule.ofEngine("isoyear");
-      case "last_day_of_month" -> Rule.ofEngine("last_day");
+      case "day_of_week", "dow" -> TimeRules.find("isodow");
+      case "day_of_year", "doy" -> TimeRules.find("doy");
+      case "day_of_month" -> TimeRules.find("day");
+      case "week_of_year" -> TimeRules.find("week");
+      case "year_of_week", "yow" -> TimeRules.find("isoyear");
+      case "last_day_of_month" -> TimeRules.find("last_day");
+      case "millisecond" ->
+          Rule.unary(time -> Rule.call("milli of second", ZonedRules.local(time)));
       case "extract" -> Rule.binary(TrinoTimes::extract);
       case "date_trunc" ->
-          Rule.binary((unit, time) -> keepingDates(unit, time, Scalars.apply(name, unit, time)));
+          Rule.binary((unit, time) -> inTypeOf(time, unit, Scalars.apply(name, unit, time)));
       case "+ interval" -> new Rule(3, 3, TrinoTimes::shift);
-      case "date_add" -> new Rule(3, 3, TrinoTimes::add);
+      case "date_add" ->
+          new Rule(3, 3, in -> inTypeOf(in.get(2), in.get(0), Scalars.apply(name, in)));
       case "date_diff" ->
           new Rule(
-              3, 3, in -> difference(TimeUnits.parse(Rule.word(in.get(0))), in.get(1), in.get(2)));
-      case "date_format" ->
+              3,
+              3,
+              in ->
+                  Rule.call(
+                      "whole " + unit(in.get(0)),
+                      ZonedRules.onOneClock(unit(in.get(0)), in.get(1), in.get(2))));
+      case "microseconds between" ->
           Rule.binary(
-              (time, format) ->
-                  Scalars.apply("strftime", TrinoCasts.inMilliseconds(time), format(format)));
-      case "date_parse" -> Rule.binary(TrinoTimes::parse);
-      default -> ClockRules.find(name);
+              (end, start) -> Scalars.apply("*", milliseconds(end, start), Exprs.literal(1000)));
+      case "milliseconds between" -> Rule.binary(TrinoTimes::milliseconds);
+      case "microseconds in", TimeSequence.NAME -> TimeRules.find(name);
+      case "at time zone" -> ZonedRules.find("at_timezone");
+      case "from_unixtime" -> new Rule(1, 3, TrinoTimes::fromSeconds);
+      case "to_iso8601" ->
+          Rule.unary(
+              time -> time.type().equals(DATE) ? Exprs.cast(time, VARCHAR) : text("iso", time));
+      case "date_format", "format_datetime" ->
+          Rule.binary((time, pattern) -> format(name, time, pattern));
+      case "date_parse" ->
+          Rule.binary(
+              (text, pattern) ->
+                  Exprs.cast(
+                      Rule.call(name + " zoned", text, pattern, UTC), TIMESTAMP.withPrecision(3)));
+      case "parse_datetime" ->
+          Rule.binary(
+              (text, pattern) -> Rule.call(name + " zoned", text, pattern, SessionZone.key()));
+      case "from_iso8601_timestamp" ->
+          Rule.unary(text -> Rule.call(name + " zoned", text, NO_PATTERN, SessionZone.key()));
+      case "from_iso8601_date" ->
+          Rule.unary(text -> Exprs.cast(Rule.call(name + " zoned", text, NO_PATTERN, UTC), DATE));
+      case "human_readable_seconds" -> Rule.ofEngine(name);
+      default -> ZonedRules.find(name);
     };
+  }
+
+  /** A time with all its type's digits, in the style {@code text} or {@code iso}. */
+  static Expr text(String style, Expr time) {
+    Expr typed = time.type().kind().hasSeconds() ? time : Rule.typed(time, TIMESTAMP);
+    return Rule.call(style + " " + typed.type().kind() + " zoned", typed);
+  }
+
+  private static TimeUnits unit(Expr name) {
+    TimeUnits unit = TimeUnits.parse(Rule.word(name));
+    if (unit == TimeUnits.MICROSECOND) {
+      throw TrinoRules.unsupported("The unit microsecond");
+    }
+    return unit;
   }
 
   private static Expr extract(Expr field, Expr time) {
     String name = Rule.word(field);
-    if (!name.matches("(year|week|day)\\w*|quarter|month|[dy]o[wy]|hour|minute|second")) {
+    if (!name.matches("(year|week|day|timezone_)\\w*|quarter|month|[dy]o[wy]|hour|minute|second")) {
       throw TrinoRules.unsupported("The field " + name);
     }
     return TrinoRules.apply(name, time);
   }
 
-  /** Trino rounds the sum to the timestamp's declared precision, which the engine does not keep. */
-  private static Expr add(List<Expr> in) {
-    if (TimeUnits.parse(Rule.word(in.get(0))).compareTo(TimeUnits.SECOND) > 0) {
-      throw TrinoRules.unsupported("A unit below a second");
-    }
-    return keepingDates(in.get(0), in.get(2), Scalars.apply("date_add", in));
-  }
-
+  /** An interval of days has 24 hours for each, and gives a time at least milliseconds. */
   private static Expr shift(List<Expr> in) {
-    if (in.get(0).type().equals(DATE) && !TimeUnits.parse(Rule.word(in.get(2))).isWholeDays()) {
+    Type type = in.get(0).type();
+    TimeUnits unit = TimeUnits.parse(Rule.word(in.get(2)));
+    if (type.equals(DATE) && !unit.isWholeDays()) {
       throw TrinoRules.unsupported("Adding a unit below a day to a DATE");
     }
-    return Scalars.apply("+ interval", in);
+    boolean fixed = unit.micros() > 0;
+    Expr sum =
+        Scalars.apply(fixed && type.kind().hasSeconds() ? "+ fixed interval" : "+ interval", in);
+    return type.kind().hasSeconds()
+        ? Exprs.cast(sum, type.withPrecision(Math.max(type.precision(), fixed ? 3 : 0)))
+        : sum;
   }
 
-  private static Expr keepingDates(Expr unit, Expr time, Expr result) {
-    if (!time.type().equals(DATE)) {
-      return result;
-    } else if (!TimeUnits.parse(Rule.word(unit)).isWholeDays()) {
+  private static Expr inTypeOf(Expr time, Expr unit, Expr result) {
+    if (!unit(unit).isWholeDays() && time.type().equals(DATE)) {
       throw new IllegalArgumentException("A DATE has no " + Rule.word(unit));
     }
-    return Exprs.cast(result, DATE);
+    return Coercion.isUntyped(time) ? result : Exprs.cast(result, time.type());
   }
 
-  /** Counts whole units, between times that are cut to milliseconds. */
-  private static Expr difference(TimeUnits unit, Expr start, Expr end) {
-    Expr from = Rule.call("epoch_ms", start);
-    Expr to = Rule.call("epoch_ms", end);
-    if (unit == TimeUnits.MICROSECOND) {
-      throw TrinoRules.unsupported("The unit microsecond");
-    } else if (unit.micros() > 0) {
-      return Scalars.apply("/", Scalars.apply("-", to, from), Exprs.literal(unit.micros() / 1000));
-    }
-    int months = unit == TimeUnits.YEAR ? 12 : unit == TimeUnits.QUARTER ? 3 : 1;
-    return Scalars.apply("/", Rule.call("trino months", from, to), Exprs.literal(months));
+  /**
+   * The interval between two times, which Trino rounds to milliseconds. Instants are rounded first.
+   */
+  private static Expr milliseconds(Expr end, Expr start) {
+    Expr since1970 =
+        TimeRules.add(
+            Exprs.literal(LocalDate.EPOCH),
+            Scalars.apply(
+                "microseconds between",
+                Coercion.unify(List.of(end, start)).stream().map(TrinoTimes::rounded).toList()),
+            "microsecond");
+    return Rule.call("epoch_ms", Exprs.cast(since1970, TIMESTAMP.withPrecision(3)));
   }
 
-  /** The engines fill in an absent or short year differently, and weigh a weekday differently. */
-  private static Expr parse(Expr text, Expr format) {
-    Expr.Literal spelled = format(format);
-    if (!String.valueOf(spelled.value()).matches("(?s)(?!.*%[yaA]).*%Y.*")) {
-      throw TrinoRules.unsupported("A format with no %Y, or with a weekday,");
-    }
-    return Scalars.apply("strptime", text, spelled);
+  private static Expr rounded(Expr time) {
+    return time.type().isZoned() ? Exprs.cast(time, time.type().withPrecision(3)) : time;
   }
 
-  private static Expr.Literal format(Expr given) {
-    if (!(given instanceof Expr.Literal literal && literal.value() instanceof String format)) {
-      throw TrinoRules.unsupported("A format that is not a constant");
+  /** The zone is the session's, or a name, or hours and minutes. */
+  private static Expr fromSeconds(List<Expr> in) {
+    Expr zone =
+        switch (in.size()) {
+          case 1 -> SessionZone.key();
+          case 2 -> ZonedRules.key(in.get(1));
+          default -> {
+            Expr minutes =
+                Scalars.apply("+", Scalars.apply("*", in.get(1), Exprs.literal(60L)), in.get(2));
+            yield TrinoRules.requiring(
+                Scalars.apply("<=", Scalars.apply("abs", minutes), Exprs.literal(14 * 60)),
+                "An offset must be within 14 hours",
+                Scalars.apply("*", minutes, Exprs.literal(60)));
+          }
+        };
+    return ZonedRules.at(Rule.call("instant of seconds", in.getFirst()), zone);
+  }
+
+  /** A time is first rounded to milliseconds. */
+  private static Expr format(String name, Expr time, Expr pattern) {
+    if (time.type().isZoned()) {
+      return Rule.call(name + " zoned", rounded(time), pattern);
     }
-    return new Expr.Literal(
-        FIELD
-            .matcher(format)
-            .replaceAll(
-                field -> {
-                  String spelled = FIELDS.get(field.group(1));
-                  if (spelled == null) {
-                    throw TrinoRules.unsupported("The field " + field.group());
-                  }
-                  return spelled;
-                }),
-        VARCHAR);
+    Expr inUtc =
+        new Expr.Cast(Rule.typed(time, TIMESTAMP), Type.TIMESTAMP_WITH_TIME_ZONE.withPrecision(3));
+    return Rule.call(name.replace("datetime", "local") + " zoned", inUtc, pattern);
   }
 }

@@ -1,7 +1,6 @@
 package dev.mayfly.operators.sort;
 
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.SortKey;
 import java.util.Arrays;
@@ -122,7 +121,7 @@ final class BatchSort {
         word |= (values.bytes()[start + at] & 0xFFL) << (Byte.SIZE * (WORD_BYTES - at));
       }
       return word ^ Long.MIN_VALUE;
-    } else if (values.type().kind() == Type.Kind.DOUBLE) {
+    } else if (values.type().isFloating()) {
       long bits = Double.doubleToLongBits(values.getDouble(row) + 0.0);
       return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
     }

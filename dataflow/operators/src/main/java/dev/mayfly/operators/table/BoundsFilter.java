@@ -93,9 +93,14 @@ public record BoundsFilter(Schema table, List<Expr> conditions) implements RowFi
     }
   }
 
-  /** Whether a conversion never turns a greater value into a lesser one. */
+  /**
+   * Whether a conversion never turns a greater value into a lesser one. That holds for instants
+   * only in UTC, as files have them.
+   */
   public static boolean keepsOrder(Type from, Type to) {
-    List<Type> times = List.of(Type.DATE, Type.TIMESTAMP);
-    return (from.isExact() && to.isNumeric()) || (times.contains(from) && times.contains(to));
+
+    return (from.isExact() && to.isNumeric())
+        || (from.hasDate() && to.hasDate())
+        || (from.equals(Type.REAL) && to.equals(Type.DOUBLE));
   }
 }

@@ -55,7 +55,7 @@ public final class Aggregates {
     if (arguments.size() < rule.fewest() || arguments.size() > rule.most()) {
       throw new IllegalArgumentException("It cannot take " + arguments.size() + " arguments");
     }
-    Call call = rule.build().apply(arguments, order);
+    Call call = RealAggregates.apply(name, arguments, wide -> rule.build().apply(wide, order));
     SqlAggregate measure = call.measure();
     if (measure instanceof SqlAggregate.Plain && !order.isEmpty()) {
       throw new IllegalArgumentException("It takes no ORDER BY");

@@ -50,11 +50,15 @@ public record Bound(Side side, Expr amount, Expr unit) {
           Scalars.apply("+", key.type().isIntegral() ? Exprs.cast(key, Type.BIGINT) : key, change));
     }
     // A month after January 30 at noon is later than a month after January 31 at dawn.
-    if (key.type().equals(Type.TIMESTAMP)
-        && TimeUnits.parse(name).compareTo(TimeUnits.MONTH) <= 0) {
+    if (key.type().kind().hasSeconds() && TimeUnits.parse(name).compareTo(TimeUnits.MONTH) <= 0) {
       throw new IllegalArgumentException("A RANGE of months or years needs a DATE; or count days");
     }
-    return Optional.of(Scalars.apply("+ interval", key, change, unit));
+    // The ends must rise with the key, but a time of day wraps around and clocks are set back.
+    if (key.type().kind() == Type.Kind.TIME) {
+      throw new IllegalArgumentException("A RANGE with an offset over a TIME is not supported");
+    }
+    return Optional.of(
+        Scalars.apply(key.type().isZoned() ? "+ fixed interval" : "+ interval", key, change, unit));
   }
 
   /** Its edge in a frame of ROWS, or in a RANGE if it has no amount. */

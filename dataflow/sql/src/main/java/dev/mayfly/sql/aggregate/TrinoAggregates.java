@@ -124,7 +124,7 @@ public final class TrinoAggregates {
 
   /** A null value counts too, so it goes in a row. */
   private static Call valueAt(boolean greatest, Expr value, Expr key) {
-    boolean negates = greatest && key.type().equals(Type.DOUBLE);
+    boolean negates = greatest && key.type().isFloating();
     Call call =
         call(
             greatest && !negates ? "max_by" : "min_by",

@@ -5,8 +5,10 @@ import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.function.TimeSequence;
 import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.operators.scalar.Scalars;
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.WindowFunctions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,9 +73,9 @@ final class ExpressionMask {
               case SqlIdentifier name when clocks.isClock(name) ->
                   apply(lower(name.getSimple()), name, List.of());
               case SqlIdentifier name -> nested.name(name);
-              case SqlLiteral literal -> constant(Literals.value(literal), node);
+              case SqlLiteral literal -> constant(Literals.value(literal, clocks.dialect()), node);
               case SqlDataTypeSpec type ->
-                  constant(new Expr.Literal(null, Literals.type(type)), node);
+                  constant(new Expr.Literal(null, Literals.type(type, clocks.dialect())), node);
               case SqlIntervalQualifier unit -> constant(Exprs.literal(Literals.unit(unit)), node);
               case SqlCall query when query.isA(SqlKind.QUERY) -> queries.apply(query);
               case SqlCall call -> call(call);
@@ -288,6 +290,14 @@ final class ExpressionMask {
       return atTimeZone(call);
     } else if (name.equals("date_add") && call.operandCount() == 2 && isInterval(call.operand(1))) {
       return shift(call, call.operand(0), call.operand(1));
+    } else if (name.equals("sequence") && call.operandCount() == 3 && isInterval(call.operand(2))) {
+      List<SqlNode> operands = mask(call.getOperandList().subList(0, 2));
+      operands.addAll(interval(call.operand(2), false));
+      return apply(TimeSequence.NAME, call, operands);
+    } else if (name.equals("to_milliseconds")
+        && call.operandCount() == 1
+        && isDifference(call.operand(0))) {
+      return apply("milliseconds between", call, mask(call.<SqlCall>operand(0).getOperandList()));
     } else if (isEpochOfDifference(name, call.getOperandList())) {
       return apply(
           "epoch of difference",
@@ -328,14 +338,13 @@ final class ExpressionMask {
   private SqlNode atTimeZone(SqlCall call) {
     List<SqlNode> operands = new ArrayList<>(zoneAndTime(call));
     List<SqlNode> inner = zoneAndTime(operands.getLast());
-    if (!inner.isEmpty()) {
+    if (clocks.dialect() == Dialect.TRINO) {
+      return apply("at time zone", call, mask(operands.reversed()));
+    } else if (!inner.isEmpty()) {
       operands = List.of(inner.getFirst(), operands.getFirst(), inner.getLast());
     } else if (!(operands.getLast() instanceof SqlCall time
         && lower(time.getOperator().getName()).equals("to_timestamp"))) {
-      throw Refusals.at(
-          call.getParserPosition(),
-          "Say which zone the time is in: write t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Berlin',"
-              + " or convert_timezone('UTC', 'Europe/Berlin', t)");
+      return apply("at time zone", call, mask(operands.reversed()));
     }
     return apply("convert_timezone", call, mask(operands));
   }

@@ -9,7 +9,6 @@ import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.SqlUnknownLiteral;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -29,11 +28,6 @@ final class TrinoLiterals {
       settleEach(list, list::set);
     } else if (node instanceof SqlCall call) {
       settleEach(call.getOperandList(), call::setOperand);
-    } else if (node instanceof SqlUnknownLiteral tagged && tagged.tag.equals("TIMESTAMP")) {
-      Refusals.refuseIf(
-          !tagged.getValue().strip().matches("[\\d-]+([ T]+[\\d:]+(\\.\\d{0,6}0*)?)?"),
-          node,
-          "In Trino's dialect, a TIMESTAMP with more than a date and a time in microseconds");
     }
   }
 

@@ -3,7 +3,6 @@ package dev.mayfly.sql.calcite;
 import dev.mayfly.sql.script.Respellings;
 import org.apache.calcite.sql.SqlBasicCall;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -21,25 +20,9 @@ final class TrinoSyntax {
   static void settle(@Nullable SqlNode node) {
     if (node instanceof SqlNodeList list) {
       list.forEach(TrinoSyntax::settle);
-    } else if (node instanceof SqlDataTypeSpec type) {
-      Refusals.refuseIf(
-          type.toString().matches("(?is).*\\b(REAL|FLOAT4?)\\b.*"),
-          type,
-          "REAL in Trino's dialect");
-      // Its precision, to which Trino would round, is already lost.
-      Refusals.refuseIf(
-          type.toString().matches("(?is).*\\bTIMESTAMP\\s*[,)>].*"),
-          type,
-          "In Trino's dialect, a cast to a nested type with a TIMESTAMP in it");
     } else if (node instanceof SqlCall call) {
       call.getOperandList().forEach(TrinoSyntax::settle);
-      if (call instanceof SqlBasicCall cast
-          && cast.operandCount() == 2
-          && cast.operand(1) instanceof SqlDataTypeSpec type
-          && type.toString().matches("(?i)\\W?TIMESTAMP\\W?")) {
-        // With no precision, it has milliseconds.
-        cast.setOperator(operator(cast.getOperator().getName() + " to milliseconds"));
-      } else if (call instanceof SqlBasicCall trim
+      if (call instanceof SqlBasicCall trim
           && trim.getKind() == SqlKind.TRIM
           && trim.operand(1).getParserPosition().equals(trim.getParserPosition())) {
         // No characters were named, and Calcite has filled in a space.

@@ -2,6 +2,7 @@ package dev.mayfly.sql.script;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.sql.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -12,31 +13,59 @@ final class ColumnTypes {
   private static final Set<String> TEXT_TYPES = Set.of("VARCHAR", "CHAR", "CHARACTER", "JSON");
 
   private final Tokens tokens;
+  private final Dialect dialect;
 
   /**
-   * A declared length only describes the files: text is never cut or padded. A cast's would cut.
+   * A declared length only describes the files: text is never cut or padded, and times keep their
+   * microseconds. A cast's would cut.
    */
   private final boolean ignoresLengths;
 
-  private ColumnTypes(Tokens tokens, boolean ignoresLengths) {
+  private ColumnTypes(Tokens tokens, Dialect dialect, boolean ignoresLengths) {
+    this.dialect = dialect;
     this.tokens = tokens;
     this.ignoresLengths = ignoresLengths;
   }
 
-  /** Reads the type of a column that is being declared. */
   static Type read(Tokens tokens) {
-    return new ColumnTypes(tokens, true).type(0);
+    return ofFiles(tokens, Dialect.MAYFLY);
+  }
+
+  /** Reads the type of an external table's column. */
+  static Type ofFiles(Tokens tokens, Dialect dialect) {
+    return new ColumnTypes(tokens, dialect, true).type(0);
+  }
+
+  /** Reads the type of a stored table's column, which is the same in both dialects. */
+  static Type ofTable(Tokens tokens) {
+    return ofFiles(tokens, Dialect.TRINO);
   }
 
   /** Reads the type of a cast. */
-  static Type readInCast(Tokens tokens) {
-    return new ColumnTypes(tokens, false).type(0);
+  static Type ofCast(Tokens tokens, Dialect dialect) {
+    return new ColumnTypes(tokens, dialect, false).type(0);
   }
 
-  /** Whether the next tokens, which are a type, are a nested one. */
+  /** Takes the type of a cast as text, since its meaning depends on the dialect. */
+  static String readInCast(Tokens tokens) {
+    int start = tokens.peek().offset();
+    var _ = ofCast(tokens, Dialect.MAYFLY);
+    List<String> words = new ArrayList<>();
+    for (int back = -1; !tokens.peek(back).is("") && tokens.peek(back).offset() >= start; back--) {
+      words.add(tokens.peek(back).text());
+    }
+    return String.join(" ", words.reversed());
+  }
+
+  /**
+   * Whether the next tokens, which are a type, are a nested one, or another that Calcite cannot
+   * read.
+   */
   static boolean isNested(Tokens tokens) {
     int after = tokens.peek(1).is("(") ? (tokens.peek(3).is(")") ? 4 : 6) : 1;
-    return opensFields(tokens) || (tokens.peek(after).is("[") && tokens.peek(after + 1).is("]"));
+    return opensFields(tokens)
+        || (tokens.peek(after + 1).is("TIME") && tokens.peek(after + 2).is("ZONE"))
+        || (tokens.peek(after).is("[") && tokens.peek(after + 1).is("]"));
   }
 
   private static boolean opensFields(Tokens tokens) {
@@ -80,7 +109,8 @@ final class ColumnTypes {
   private Schema.Column field(int depth) {
     boolean named =
         tokens.peek(1).is(":")
-            || (tokens.peek(1).isName() && !tokens.peek(1).text().matches("(?i)precision|varying"));
+            || (tokens.peek(1).isName()
+                && !tokens.peek(1).text().matches("(?i)precision|varying|with|without"));
     String name = named ? tokens.name("a field's name") : "";
     tokens.skip(":");
     return new Schema.Column(name, type(depth));
@@ -101,8 +131,16 @@ final class ColumnTypes {
       } while (tokens.skip(","));
       tokens.expect(")");
     }
+    boolean isTime = name.matches("TIME|TIMESTAMP(TZ)?|DATETIME");
+    if (isTime && !tokens.skip("WITHOUT", "TIME", "ZONE") && tokens.skip("WITH", "TIME", "ZONE")) {
+      if (name.equals("TIME")) {
+        throw new IllegalArgumentException("TIME WITH TIME ZONE is not supported");
+      }
+      name = "TIMESTAMPTZ";
+    }
     return ignoresLengths && TEXT_TYPES.contains(name)
         ? Type.VARCHAR
-        : TypeNames.resolve(name, sizes);
+        : TypeNames.resolve(
+            name, isTime && ignoresLengths ? List.of(Type.MAX_TIME_PRECISION) : sizes, dialect);
   }
 }

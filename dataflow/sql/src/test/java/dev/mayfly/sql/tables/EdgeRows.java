@@ -1,5 +1,6 @@
 package dev.mayfly.sql.tables;
 
+import dev.mayfly.api.data.Binary;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -7,12 +8,16 @@ import dev.mayfly.api.plan.Plan;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -21,7 +26,8 @@ final class EdgeRows {
   static final Schema COLUMNS =
       Schema.parse(
           "id INTEGER, flag BOOLEAN, i INTEGER, l BIGINT, x DOUBLE, small DECIMAL(7,2), medium"
-              + " DECIMAL(15,3), wide DECIMAL(25,4), s VARCHAR, d DATE, ts TIMESTAMP");
+              + " DECIMAL(15,3), wide DECIMAL(25,4), s VARCHAR, d DATE, ts TIMESTAMP, r REAL, b"
+              + " VARBINARY, u UUID, clock TIME, tz TIMESTAMP WITH TIME ZONE");
 
   /** Every transform, of every type that it takes. */
   static final List<List<String>> PARTITIONINGS =
@@ -38,7 +44,11 @@ final class EdgeRows {
           List.of("truncate(i, 8)", "bucket(l, 3)", "bucket(d, 3)"),
           List.of("truncate(l, 16)", "bucket(ts, 4)"),
           List.of("truncate(s, 2)", "bucket(wide, 4)"),
-          List.of("truncate(wide, 50)", "truncate(medium, 7)"));
+          List.of("truncate(wide, 50)", "truncate(medium, 7)"),
+          List.of("r", "day(tz)", "bucket(u, 4)"),
+          List.of("b", "hour(tz)", "bucket(clock, 3)"),
+          List.of("clock", "bucket(b, 3)"),
+          List.of("tz", "truncate(b, 2)"));
 
   private static final String LAST = Character.toString(Character.MAX_CODE_POINT);
 
@@ -75,7 +85,16 @@ final class EdgeRows {
               LocalDateTime::parse,
               "0001-01-01T00:00 1969-12-31T00:00 1969-12-31T23:59:59.999999 1970-01-01T00:00"
                   + " 1970-01-01T00:00:00.000001 2026-03-08T02:30 2026-12-31T23:59:59.999999"
-                  + " 2027-01-01T00:00"));
+                  + " 2027-01-01T00:00"),
+          List.of(Float.NEGATIVE_INFINITY, -1.5f, -0f, 0f, 0.1f, Float.MAX_VALUE, Float.NaN),
+          parsed(
+              hex -> Binary.of(HexFormat.of().parseHex(hex)),
+              " 00 7f80ff 80 c3 " + "01ff".repeat(9) + " " + "ff".repeat(300)),
+          List.of(new UUID(0, 0), new UUID(1, -1), new UUID(Long.MIN_VALUE, 1), new UUID(-1, 5)),
+          parsed(LocalTime::parse, "00:00 00:00:00.000001 12:30 23:59:59.999999"),
+          parsed(
+              ZonedDateTime::parse,
+              "1969-12-31T23:59:59.999999Z 1970-01-01T00:00Z 2026-12-31T23:30Z 2027-01-01T00:00Z"));
 
   private EdgeRows() {}
 

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -107,7 +108,9 @@ class PruningTest {
             .isTrue();
         if (trial % 25 == 0) {
           Plan ids =
-              Plans.select(new Plan.Filter(table.scanWithRowIds(), condition), List.of(11, 12));
+              Plans.select(
+                  new Plan.Filter(table.scanWithRowIds(), condition),
+                  List.of(EdgeRows.COLUMNS.size(), EdgeRows.COLUMNS.size() + 1));
           assertThat(lake.commit("t", lake.plan(TableWrite.delete(table), ids)))
               .as("%s in %s", condition, partitioning)
               .isEqualTo(wanted.size());
@@ -147,21 +150,22 @@ class PruningTest {
 
   /** Half of the constants are of another type that the column can be compared with. */
   private static Expr comparison(Random random, Expr column, int index) {
-    int other =
-        random.nextBoolean()
-            ? index
-            : column.type().isNumeric()
-                ? 2 + random.nextInt(6)
-                : index >= 9 ? 9 + random.nextInt(2) : index;
+    Predicate<Type> mixes =
+        column.type().isNumeric()
+            ? Type::isNumeric
+            : column.type().hasDate() ? Type::hasDate : column.type()::equals;
+    int[] others =
+        IntStream.range(1, EdgeRows.COLUMNS.size())
+            .filter(each -> mixes.test(EdgeRows.COLUMNS.type(each)))
+            .toArray();
+    int other = random.nextBoolean() ? index : others[random.nextInt(others.length)];
     List<?> choices = EdgeRows.VALUES.get(other - 1);
     Expr constant =
         new Expr.Literal(
             random.nextInt(20) == 0 ? null : choices.get(random.nextInt(choices.size())),
             EdgeRows.COLUMNS.type(other));
     Expr term =
-        column.type().equals(Type.TIMESTAMP) && random.nextBoolean()
-            ? Exprs.cast(column, Type.DATE)
-            : column;
+        column.type().hasDate() && random.nextBoolean() ? Exprs.cast(column, Type.DATE) : column;
     Expr.Comparison comparison =
         Expr.Comparison.values()[random.nextInt(Expr.Comparison.values().length)];
     return random.nextBoolean()

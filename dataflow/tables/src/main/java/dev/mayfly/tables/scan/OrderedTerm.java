@@ -100,8 +100,13 @@ record OrderedTerm(Expr expr, String name, boolean truncated) {
     if (Double.isNaN(value)) {
       return sides.below() ? notNull() : Expressions.isNaN(name);
     }
+    if (columnType().equals(Type.REAL) && (float) value != value) {
+      return aroundDouble((float) value, new Sides(sides.below(), true, sides.above()));
+    }
     Expression numbers =
-        value == 0 ? Expressions.or(around(0.0, sides), around(-0.0, sides)) : around(value, sides);
+        value == 0
+            ? Expressions.or(around(floating(0.0), sides), around(floating(-0.0), sides))
+            : around(floating(value), sides);
     return sides.above() ? Expressions.or(numbers, Expressions.isNaN(name)) : numbers;
   }
 
@@ -176,6 +181,11 @@ record OrderedTerm(Expr expr, String name, boolean truncated) {
       case INTEGER -> Integer.MAX_VALUE - 1;
       default -> Long.MAX_VALUE - 1;
     };
+  }
+
+  /** The library would take an infinite double for one beyond every float. */
+  private Object floating(double value) {
+    return columnType().equals(Type.REAL) ? (Object) (float) value : (Object) value;
   }
 
   private Object literal(long value) {
