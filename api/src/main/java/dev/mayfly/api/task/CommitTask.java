@@ -15,7 +15,7 @@ public final class CommitTask implements ResumableTask {
   private transient @Nullable List<TableCommit.Base> bases;
   private transient TableCommit.@Nullable Result result;
 
-  private transient boolean offers;
+  
 
   CommitTask(TableCommit code) {
     this.code = code;
@@ -26,10 +26,7 @@ public final class CommitTask implements ResumableTask {
     bases = List.copyOf(current);
   }
 
-  /** Call before the step, if it is only to make an offer. */
-  public void onlyOffer() {
-    offers = true;
-  }
+  
 
   /** Call after the step. */
   public TableCommit.Result result() {
@@ -44,7 +41,7 @@ public final class CommitTask implements ResumableTask {
   @Override
   public boolean step() throws Exception {
     TaskContext attempt = Objects.requireNonNull(context);
-    result = offers ? code.offer(attempt) : code.commit(attempt, Objects.requireNonNull(bases));
+    result = Objects.requireNonNull(bases).stream().allMatch(TableCommit.Base::hasTurn) ? code.commit(attempt, bases) : code.offer(attempt);
     return false;
   }
 

@@ -39,11 +39,12 @@ public interface TableCommit extends Serializable {
    *
    * @param version zero for a table that the job creates
    * @param head for such a table, what the client uploaded, if anything
+   * @param hasTurn if false, the stage only makes an offer
    * @param offers the contents of other jobs' offers for it
    */
-  record Base(String id, long version, @Nullable StoredObject head, List<ByteBuffer> offers) {
+  record Base(String id, long version, @Nullable StoredObject head, boolean hasTurn, List<ByteBuffer> offers) {
     public Base(String id, long version, @Nullable StoredObject head) {
-      this(id, version, head, List.of());
+      this(id, version, head, true, List.of());
     }
   }
 

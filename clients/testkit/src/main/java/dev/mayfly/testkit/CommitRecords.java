@@ -1,5 +1,7 @@
 package dev.mayfly.testkit;
 
+import dev.mayfly.proto.Rider;
+import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.proto.Checkpoint;
@@ -15,7 +17,9 @@ final class CommitRecords {
   private CommitRecords() {}
 
   static TableBase encode(TableCommit.Base base) {
-    TableBase.Builder record = TableBase.newBuilder().setId(base.id()).setVersion(base.version());
+    TableBase.Builder record = TableBase.newBuilder().setId(base.id()).setVersion(base.version()).setOfferOnly(!base.hasTurn());
+// Each rider is named after its place.
+base.offers().forEach(offer -> record.addRiders(Rider.newBuilder().setJob("" + record.getRidersCount()).setOffer(ByteString.copyFrom(offer.duplicate()))));
     return (base.head() == null ? record : record.setHead(ObjectRefs.toRef(base.head()))).build();
   }
 
@@ -24,7 +28,10 @@ final class CommitRecords {
     if (!staged.getConflict().isEmpty()) {
       return new TableCommit.Conflict(staged.getConflict());
     }
-    Map<String, StoredObject> segments = new HashMap<>();
+    if (staged.hasOffer()) {
+return new TableCommit.Offer(staged.getOffer().getContent().asReadOnlyByteBuffer(), staged.getOffer().getAddedList(), staged.getRows());
+}
+Map<String, StoredObject> segments = new HashMap<>();
     last.getSegmentsList().forEach(each -> segments.put(each.getKey(), ObjectRefs.toObject(each)));
     return new TableCommit.NewHeads(
         staged.getTablesList().stream()
@@ -35,7 +42,6 @@ final class CommitRecords {
                         table.getAddedList(),
                         table.getCachedList(),
                         table.getReleaseListsList()))
-            .toList(),
-        staged.getRows());
+            .toList(), staged.getRows(), staged.getRidersList().stream().map(rider -> Integer.valueOf(rider.getJob())).toList());
   }
 }

@@ -44,6 +44,12 @@ public record Commit(
   /** Those that are known to hold only these rows, which count as changed. */
   public record Deleted(Wanted rows) implements Removal {}
 
+  /** This needs no metadata, and so does not load the library. */
+  @Override
+  public Offer offer(TaskContext context) throws IOException {
+    return removal instanceof Nothing && reads.isEmpty() ? Append.offer(planned, context) : Offer.NONE;
+  }
+
   @Override
   public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {
     return new Committer(this, context, bases.getFirst()).run();

@@ -1,5 +1,8 @@
 package dev.mayfly.tables.commit;
 
+import java.nio.ByteBuffer;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
@@ -27,11 +30,13 @@ final class Committer {
   private final Commit commit;
   private final TaskContext context;
   private final NextHead next;
+private final List<ByteBuffer> offers;
 
   Committer(Commit commit, TaskContext context, TableCommit.Base base) {
     this.commit = commit;
     this.context = context;
     this.next = new NextHead(commit, context, base);
+this.offers = base.offers();
   }
 
   /** Commits what the stage's first input has written. */
@@ -74,11 +79,23 @@ final class Committer {
       appended.addAll(next.read(input).files());
     }
     List<DataFile> added = Stream.concat(own.files().stream(), appended.stream()).toList();
-    next.change(new Change(removed, added));
+    SortedMap<Integer, List<DataFile>> taken = takeOffers();
+next.change(new Change(removed, Stream.concat(added.stream(), taken.values().stream().flatMap(List::stream)).toList()));
     refuseStrayRows(own.files());
     return new TableCommit.NewHeads(
         List.of(Heads.store(context, next.storage(), next.table(), next.gains(added))),
-        count(own, unread) + NextHead.rowsOf(appended));
+        count(own, unread) + NextHead.rowsOf(appended), List.copyOf(taken.keySet())); }
+
+  /** An offer that no longer suits the table is left to its own job, which reports the conflict. */
+  private SortedMap<Integer, List<DataFile>> takeOffers() throws IOException {
+    SortedMap<Integer, List<DataFile>> taken = new TreeMap<>();
+    for (int place = 0; place < offers.size(); place++) {
+      Append append = Append.read(offers.get(place)).orElse(null);
+      if (append != null && Conflicts.ofDefinition(append.planned(), next.table()).isEmpty()) {
+        taken.put(place, append.files().stream().map(file -> next.entryOf(file.object(), file.note())).toList());
+      }
+    }
+    return taken;
   }
 
   private Removals removals() {

@@ -1,5 +1,6 @@
 package dev.mayfly.tables.commit;
 
+import java.nio.ByteBuffer;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Segment;
 import dev.mayfly.api.task.StoredObject;
@@ -95,14 +96,17 @@ final class NextHead {
       if (object.key().endsWith("." + Tally.EXTENSION)) {
         written.tallies().addAll(Tally.readAll(context, object));
       } else {
-        WrittenFile note = WrittenFile.decode(context.note(segment));
-        written.files().add(FileEntries.entryOf(object, note, table().spec(), commit.bucket()));
+        written.files().add(entryOf(object, context.note(segment)));
       }
     }
     return written;
   }
 
-  /** Adds a snapshot with other rows. */
+  DataFile entryOf(StoredObject object, ByteBuffer note) {
+return FileEntries.entryOf(object, WrittenFile.decode(note), table().spec(), commit.bucket());
+}
+
+/** Adds a snapshot with other rows. */
   void change(Change files) {
     if (files.removed().isEmpty()) {
       AppendFiles append = draft.table().newAppend();

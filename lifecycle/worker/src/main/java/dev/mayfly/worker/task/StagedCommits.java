@@ -16,22 +16,14 @@ import java.util.List;
 final class StagedCommits {
   private StagedCommits() {}
 
-  static void prepare(CommitTask task, Grant grant) {
-    task.baseOn(basesOf(grant));
-    if (grant.getBasesList().stream().anyMatch(TableBase::getOfferOnly)) {
-      task.onlyOffer();
-    }
-  }
-
-  private static List<TableCommit.Base> basesOf(Grant grant) {
+  static List<TableCommit.Base> basesOf(Grant grant) {
     return grant.getBasesList().stream()
         .map(
             base ->
                 new TableCommit.Base(
                     base.getId(),
                     base.getVersion(),
-                    base.hasHead() ? ObjectRefs.toObject(base.getHead()) : null,
-                    base.getRidersList().stream()
+                    base.hasHead() ? ObjectRefs.toObject(base.getHead()) : null, !base.getOfferOnly(), base.getRidersList().stream()
                         .map(rider -> rider.getOffer().asReadOnlyByteBuffer())
                         .toList()))
         .toList();

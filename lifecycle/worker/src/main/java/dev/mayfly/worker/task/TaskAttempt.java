@@ -99,7 +99,7 @@ public final class TaskAttempt implements AutoCloseable {
     Thread.currentThread().setContextClassLoader(loader);
     task = (ResumableTask) Objects.requireNonNull(Closures.deserialize(codeBytes, loader));
     if (task instanceof CommitTask commit) {
-      StagedCommits.prepare(commit, grant);
+      commit.baseOn(StagedCommits.basesOf(grant));
     }
     Optional<DataInputStream> saved =
         grant.hasHead()

@@ -1,0 +1,44 @@
+package dev.mayfly.sql.tables;
+
+import java.io.IOException;
+import java.util.List;
+import java.nio.ByteBuffer;
+import dev.mayfly.tables.TableChange;
+import org.junit.jupiter.api.Test;
+import dev.mayfly.api.task.TableCommit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** One append commits the files that others have offered. */
+class OffersTest {
+  private final Lake lake = new Lake();
+
+  @Test
+  void oneSnapshotTakesEveryOfferThatStillSuitsTheTable() throws IOException {
+    lake.create("t", "n INTEGER");
+    TableCommit.Offer outdated = offer("VALUES (9)");
+    lake.alter("t", new TableChange.SetPartitioning(List.of("n")));
+    TableCommit.Offer two = offer("VALUES (2), (3)");
+    List<ByteBuffer> offers = List.of(two.content(), outdated.content(), offer("VALUES (4)").content());
+
+    var heads =
+        (TableCommit.NewHeads)
+            run("VALUES (1)", new TableCommit.Base("t", 2, lake.head("t"), true, offers));
+    TableCommit.NewHead head = heads.tables().getFirst();
+    lake.store("t", lake.store.get(head.head().key()));
+
+    assertThat(heads.offersTaken()).containsExactly(0, 2);
+    assertThat(List.of(heads.rows(), two.rows())).containsExactly(1L, 2L);
+    assertThat(two.added()).hasSize(2).doesNotContainAnyElementsOf(head.added());
+    assertThat(lake.rows("SELECT n FROM t")).containsExactly("1", "2", "3", "4");
+    assertThat(lake.files("SELECT n FROM t WHERE n = 3")).hasSize(1).isSubsetOf(two.added());
+    assertThat(lake.described("t", "snapshots")).hasSize(1);
+  }
+
+  private TableCommit.Offer offer(String rows) throws IOException {
+    return (TableCommit.Offer) run(rows, new TableCommit.Base("t", 0, null, false, List.of()));
+  }
+
+  private TableCommit.Result run(String rows, TableCommit.Base base) throws IOException {
+    return lake.tester.commit(lake.inserting("t", rows), List.of(base)).result();
+  }
+}
