@@ -15,8 +15,6 @@ public final class CommitTask implements ResumableTask {
   private transient @Nullable List<TableCommit.Base> bases;
   private transient TableCommit.@Nullable Result result;
 
-  
-
   CommitTask(TableCommit code) {
     this.code = code;
   }
@@ -25,8 +23,6 @@ public final class CommitTask implements ResumableTask {
   public void baseOn(List<TableCommit.Base> current) {
     bases = List.copyOf(current);
   }
-
-  
 
   /** Call after the step. */
   public TableCommit.Result result() {
@@ -41,7 +37,10 @@ public final class CommitTask implements ResumableTask {
   @Override
   public boolean step() throws Exception {
     TaskContext attempt = Objects.requireNonNull(context);
-    result = Objects.requireNonNull(bases).stream().allMatch(TableCommit.Base::hasTurn) ? code.commit(attempt, bases) : code.offer(attempt);
+    result =
+        Objects.requireNonNull(bases).stream().allMatch(TableCommit.Base::hasTurn)
+            ? code.commit(attempt, bases)
+            : code.offer(attempt);
     return false;
   }
 

@@ -42,7 +42,12 @@ public interface TableCommit extends Serializable {
    * @param hasTurn if false, the stage only makes an offer
    * @param offers the contents of other jobs' offers for it
    */
-  record Base(String id, long version, @Nullable StoredObject head, boolean hasTurn, List<ByteBuffer> offers) {
+  record Base(
+      String id,
+      long version,
+      @Nullable StoredObject head,
+      boolean hasTurn,
+      List<ByteBuffer> offers) {
     public Base(String id, long version, @Nullable StoredObject head) {
       this(id, version, head, true, List.of());
     }

@@ -1,10 +1,10 @@
 package dev.mayfly.testkit;
 
-import dev.mayfly.proto.Rider;
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Rider;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.TableBase;
 import dev.mayfly.worker.task.ObjectRefs;
@@ -17,9 +17,19 @@ final class CommitRecords {
   private CommitRecords() {}
 
   static TableBase encode(TableCommit.Base base) {
-    TableBase.Builder record = TableBase.newBuilder().setId(base.id()).setVersion(base.version()).setOfferOnly(!base.hasTurn());
-// Each rider is named after its place.
-base.offers().forEach(offer -> record.addRiders(Rider.newBuilder().setJob("" + record.getRidersCount()).setOffer(ByteString.copyFrom(offer.duplicate()))));
+    TableBase.Builder record =
+        TableBase.newBuilder()
+            .setId(base.id())
+            .setVersion(base.version())
+            .setOfferOnly(!base.hasTurn());
+    // Each rider is named after its place.
+    base.offers()
+        .forEach(
+            offer ->
+                record.addRiders(
+                    Rider.newBuilder()
+                        .setJob("" + record.getRidersCount())
+                        .setOffer(ByteString.copyFrom(offer.duplicate()))));
     return (base.head() == null ? record : record.setHead(ObjectRefs.toRef(base.head()))).build();
   }
 
@@ -29,9 +39,12 @@ base.offers().forEach(offer -> record.addRiders(Rider.newBuilder().setJob("" + r
       return new TableCommit.Conflict(staged.getConflict());
     }
     if (staged.hasOffer()) {
-return new TableCommit.Offer(staged.getOffer().getContent().asReadOnlyByteBuffer(), staged.getOffer().getAddedList(), staged.getRows());
-}
-Map<String, StoredObject> segments = new HashMap<>();
+      return new TableCommit.Offer(
+          staged.getOffer().getContent().asReadOnlyByteBuffer(),
+          staged.getOffer().getAddedList(),
+          staged.getRows());
+    }
+    Map<String, StoredObject> segments = new HashMap<>();
     last.getSegmentsList().forEach(each -> segments.put(each.getKey(), ObjectRefs.toObject(each)));
     return new TableCommit.NewHeads(
         staged.getTablesList().stream()
@@ -42,6 +55,8 @@ Map<String, StoredObject> segments = new HashMap<>();
                         table.getAddedList(),
                         table.getCachedList(),
                         table.getReleaseListsList()))
-            .toList(), staged.getRows(), staged.getRidersList().stream().map(rider -> Integer.valueOf(rider.getJob())).toList());
+            .toList(),
+        staged.getRows(),
+        staged.getRidersList().stream().map(rider -> Integer.valueOf(rider.getJob())).toList());
   }
 }

@@ -1,12 +1,13 @@
 package dev.mayfly.sql.tables;
 
-import java.io.IOException;
-import java.util.List;
-import java.nio.ByteBuffer;
-import dev.mayfly.tables.TableChange;
-import org.junit.jupiter.api.Test;
-import dev.mayfly.api.task.TableCommit;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.tables.TableChange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** One append commits the files that others have offered. */
 class OffersTest {
@@ -18,7 +19,8 @@ class OffersTest {
     TableCommit.Offer outdated = offer("VALUES (9)");
     lake.alter("t", new TableChange.SetPartitioning(List.of("n")));
     TableCommit.Offer two = offer("VALUES (2), (3)");
-    List<ByteBuffer> offers = List.of(two.content(), outdated.content(), offer("VALUES (4)").content());
+    List<ByteBuffer> offers =
+        List.of(two.content(), outdated.content(), offer("VALUES (4)").content());
 
     var heads =
         (TableCommit.NewHeads)

@@ -1,19 +1,20 @@
 package dev.mayfly.tables.commit;
 
-import dev.mayfly.tables.write.Tally;
-import dev.mayfly.api.task.TableCommit;
-import java.io.ByteArrayInputStream;
-import java.util.List;
-import java.io.IOException;
-import java.util.Optional;
-import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.Segment;
 import dev.mayfly.api.task.StoredObject;
-import java.nio.ByteBuffer;
+import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.tables.write.Tally;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
 /** The files of a statement that only adds rows, as one commit stage offers them to another. */
 record Append(Commit.Planned planned, List<File> files) {
   /** A worker of another release leaves the offer to its own job. */
@@ -40,7 +41,8 @@ record Append(Commit.Planned planned, List<File> files) {
       out.writeLong(object.rows());
       out.writeInt(note.length);
       out.write(note);
-      if (bytes.size() > TableCommit.Offer.MOST_BYTES || object.key().endsWith("." + Tally.EXTENSION)) {
+      if (bytes.size() > TableCommit.Offer.MOST_BYTES
+          || object.key().endsWith("." + Tally.EXTENSION)) {
         return TableCommit.Offer.NONE;
       }
     }

@@ -47,7 +47,9 @@ public record Commit(
   /** This needs no metadata, and so does not load the library. */
   @Override
   public Offer offer(TaskContext context) throws IOException {
-    return removal instanceof Nothing && reads.isEmpty() ? Append.offer(planned, context) : Offer.NONE;
+    return removal instanceof Nothing && reads.isEmpty()
+        ? Append.offer(planned, context)
+        : Offer.NONE;
   }
 
   @Override

@@ -1,8 +1,5 @@
 package dev.mayfly.tables.commit;
 
-import java.nio.ByteBuffer;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
@@ -12,11 +9,14 @@ import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.Tally;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -30,13 +30,13 @@ final class Committer {
   private final Commit commit;
   private final TaskContext context;
   private final NextHead next;
-private final List<ByteBuffer> offers;
+  private final List<ByteBuffer> offers;
 
   Committer(Commit commit, TaskContext context, TableCommit.Base base) {
     this.commit = commit;
     this.context = context;
     this.next = new NextHead(commit, context, base);
-this.offers = base.offers();
+    this.offers = base.offers();
   }
 
   /** Commits what the stage's first input has written. */
@@ -80,11 +80,16 @@ this.offers = base.offers();
     }
     List<DataFile> added = Stream.concat(own.files().stream(), appended.stream()).toList();
     SortedMap<Integer, List<DataFile>> taken = takeOffers();
-next.change(new Change(removed, Stream.concat(added.stream(), taken.values().stream().flatMap(List::stream)).toList()));
+    next.change(
+        new Change(
+            removed,
+            Stream.concat(added.stream(), taken.values().stream().flatMap(List::stream)).toList()));
     refuseStrayRows(own.files());
     return new TableCommit.NewHeads(
         List.of(Heads.store(context, next.storage(), next.table(), next.gains(added))),
-        count(own, unread) + NextHead.rowsOf(appended), List.copyOf(taken.keySet())); }
+        count(own, unread) + NextHead.rowsOf(appended),
+        List.copyOf(taken.keySet()));
+  }
 
   /** An offer that no longer suits the table is left to its own job, which reports the conflict. */
   private SortedMap<Integer, List<DataFile>> takeOffers() throws IOException {
@@ -92,7 +97,9 @@ next.change(new Change(removed, Stream.concat(added.stream(), taken.values().str
     for (int place = 0; place < offers.size(); place++) {
       Append append = Append.read(offers.get(place)).orElse(null);
       if (append != null && Conflicts.ofDefinition(append.planned(), next.table()).isEmpty()) {
-        taken.put(place, append.files().stream().map(file -> next.entryOf(file.object(), file.note())).toList());
+        taken.put(
+            place,
+            append.files().stream().map(file -> next.entryOf(file.object(), file.note())).toList());
       }
     }
     return taken;

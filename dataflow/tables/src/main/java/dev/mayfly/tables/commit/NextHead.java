@@ -1,6 +1,5 @@
 package dev.mayfly.tables.commit;
 
-import java.nio.ByteBuffer;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Segment;
 import dev.mayfly.api.task.StoredObject;
@@ -15,6 +14,7 @@ import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.Tally;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -103,10 +103,10 @@ final class NextHead {
   }
 
   DataFile entryOf(StoredObject object, ByteBuffer note) {
-return FileEntries.entryOf(object, WrittenFile.decode(note), table().spec(), commit.bucket());
-}
+    return FileEntries.entryOf(object, WrittenFile.decode(note), table().spec(), commit.bucket());
+  }
 
-/** Adds a snapshot with other rows. */
+  /** Adds a snapshot with other rows. */
   void change(Change files) {
     if (files.removed().isEmpty()) {
       AppendFiles append = draft.table().newAppend();

@@ -2,13 +2,11 @@ package dev.mayfly.worker.task;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.api.task.CommitTask;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Offer;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
-import dev.mayfly.proto.TableBase;
 import dev.mayfly.protocol.Limits;
 import java.util.List;
 
@@ -23,7 +21,9 @@ final class StagedCommits {
                 new TableCommit.Base(
                     base.getId(),
                     base.getVersion(),
-                    base.hasHead() ? ObjectRefs.toObject(base.getHead()) : null, !base.getOfferOnly(), base.getRidersList().stream()
+                    base.hasHead() ? ObjectRefs.toObject(base.getHead()) : null,
+                    !base.getOfferOnly(),
+                    base.getRidersList().stream()
                         .map(rider -> rider.getOffer().asReadOnlyByteBuffer())
                         .toList()))
         .toList();
