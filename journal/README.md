@@ -164,6 +164,8 @@ The testers are models.
 | [checking-published-input](checking-published-input.md) | A manifest has a checksum for each block |
 | [checksums-of-tables](checksums-of-tables.md) | A data file's checksums are a bound in its manifest, and a manifest's is in its name |
 | [committing-with-icebergs-library](committing-with-icebergs-library.md) | Only the commit stage loads the library, which commits to memory |
+| [other-engines-tables](other-engines-tables.md) | Scans apply delete files, secrets live in the bucket, and the REST catalog gives no keys |
+| [one-day-of-a-million-files](one-day-of-a-million-files.md) | Manifests have 2 MiB, since a scan decodes a whole one |
 | [writing-partitions](writing-partitions.md) | Rows are exchanged and sorted by partition, and a change of rows is one plan |
 | [tables-and-outputs](tables-and-outputs.md) | An append names the version that it read, and files hide the outputs among them |
 | [owners-of-folders](owners-of-folders.md) | A folder of outputs has an owner, and a removal publishes a tombstone |
