@@ -48,6 +48,8 @@ final class Definitions {
     Map<String, String> properties = new HashMap<>();
     properties.put(TableProperties.FORMAT_VERSION, "2");
     properties.put(TableProperties.PARQUET_COMPRESSION, "snappy");
+    // A scan of one partition decodes a whole manifest, which by default may have 8 MiB.
+    properties.put(TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(2 << 20));
     if (definition.comment() != null) {
       properties.put(COMMENT, definition.comment());
     }

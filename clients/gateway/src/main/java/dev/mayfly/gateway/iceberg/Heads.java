@@ -2,6 +2,7 @@ package dev.mayfly.gateway.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.client.Parallel;
 import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.http.Response;
 import dev.mayfly.scheduler.api.catalog.Head;
@@ -29,7 +30,16 @@ final class Heads {
     this.bucket = bucket;
   }
 
-  Response load(Head head) throws IOException, InterruptedException {
+  /** No job pins the head, so it may expire or be dropped before it is read. */
+  Response loadCurrent(Parallel.Call<Head> current) throws IOException, InterruptedException {
+    try {
+      return load(current.run());
+    } catch (RestError perhapsExpired) {
+      return load(current.run());
+    }
+  }
+
+  private Response load(Head head) throws IOException, InterruptedException {
     if (head.size() > MOST_BYTES) {
       throw unusable(head, "has over " + (MOST_BYTES >> 20) + " MiB; expire some snapshots");
     }

@@ -160,9 +160,9 @@ public final class IcebergCatalog {
 
   /** A head tells of the rows, such as how many there are, so it takes the right to read them. */
   private Response load(User user, EntryName name) throws IOException, InterruptedException {
+    CatalogRequest request = CatalogRequest.selecting(List.of(name), List.of(name));
     try {
-      CatalogEntry table = find(user, CatalogRequest.selecting(List.of(name), List.of(name)));
-      return heads.load(Objects.requireNonNull(table.head()));
+      return heads.loadCurrent(() -> Objects.requireNonNull(find(user, request).head()));
     } catch (RefusedException e) {
       requireDenial(e);
       requireVisible(user, name);

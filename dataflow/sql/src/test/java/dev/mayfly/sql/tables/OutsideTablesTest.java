@@ -236,6 +236,14 @@ class OutsideTablesTest {
         .hasMessageContaining("has no field id");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"positions", "nested_key"})
+  void aMissingDeleteFileFailsTheJob(String name) throws IOException {
+    String key = deletesOf(name).getFirst().file().key();
+    spark.store.delete(List.of(key));
+    assertThatThrownBy(() -> spark.rows(spark.table(name).scan())).hasMessageContaining(key);
+  }
+
   @Test
   void aDamagedVectorFailsTheJob() throws IOException {
     for (Amendments.Deletes deletes : deletesOf("positions")) {
