@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.WholeObjects;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
@@ -25,6 +26,7 @@ import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
 import dev.mayfly.tables.MaterializedView;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,9 @@ public final class PreparedSql {
 
   /** A refresh looks through this many for one that found a stored part damaged. */
   private static final int RECENT_FAILURES = 200;
+
+  /** A mistake in a statement about a busy table is met this often too. */
+  private static final int MOST_PLANS = 3;
 
   private final MayflyClient client;
   private final SystemTables system;
@@ -136,17 +141,28 @@ public final class PreparedSql {
     T with(StatementPlanner planner) throws IOException;
   }
 
-  /** Plans under the statement's clock and zone. */
+  /** Plans under the statement's clock and zone, and again if it fails while a table changes. */
   private <T> T planning(StoreCatalog storage, Step<T> step) throws IOException {
-    return new SessionTime(now, session.sql().timeZone(), storage::willReadClock)
-        .during(() -> step.with(planner(storage)));
+    for (int plans = 1; ; plans++) {
+      WatchedEntries entries = new WatchedEntries(client.api().catalog()::read);
+      try {
+        return new SessionTime(now, session.sql().timeZone(), storage::willReadClock)
+            .during(() -> step.with(planner(storage, entries)));
+      } catch (UnavailableException | InterruptedIOException e) {
+        throw e;
+      } catch (IOException | RuntimeException e) {
+        if (plans == MOST_PLANS || !entries.haveMoved()) {
+          throw e;
+        }
+      }
+    }
   }
 
-  private StatementPlanner planner(StoreCatalog storage) {
+  private StatementPlanner planner(StoreCatalog storage, CatalogReader.Entries entries) {
     return new StatementPlanner(
         script,
         new CatalogReader(
-            client.api().catalog()::read,
+            entries,
             storage,
             client.bucket(),
             new WholeObjects(client)::open,

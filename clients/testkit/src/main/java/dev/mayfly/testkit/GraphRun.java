@@ -140,6 +140,8 @@ final class GraphRun {
           table.cached().forEach(dead::remove);
           table.releaseLists().forEach(dead::remove);
         }
+      } else if (staged instanceof TableCommit.Offer offer) {
+        offer.added().forEach(dead::remove);
       }
       sandbox.store().delete(List.copyOf(dead));
     }

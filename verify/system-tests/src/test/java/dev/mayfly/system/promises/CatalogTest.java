@@ -1,9 +1,13 @@
 package dev.mayfly.system.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.protocol.Layout;
@@ -18,7 +22,9 @@ import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,8 +104,7 @@ class CatalogTest {
             insert("gone", 1).job());
     statements.execute("CREATE OR REPLACE TABLE gone AS SELECT n + 1 AS n FROM gone", SESSION);
     for (String job : jobs) {
-      Eventually.until(
-          "the files are deleted", () -> cluster.keys(Layout.jobFolder(job)).isEmpty());
+      awaitDeletion(job);
     }
     loseTheLog();
     assertThat(sum("gone")).isEqualTo(2L);
@@ -129,6 +134,43 @@ class CatalogTest {
     assertThatThrownBy(() -> cluster.client().remove(Layout.jobFolder(job)))
         .hasMessageContaining("_mayfly");
     assertThat(sum("safe")).isEqualTo(5L);
+  }
+
+  @Test
+  void aPlanWhoseTableIsDeletedUnderItIsMadeAgain() throws IOException {
+    List<String> jobs =
+        new ArrayList<>(
+            List.of(statements.execute("CREATE TABLE slow AS SELECT 1 AS n", SESSION).job()));
+    Function<Plan, Output> slowly =
+        rows -> {
+          if (jobs.size() == 1) {
+            assertThatCode(
+                    () -> {
+                      jobs.add(
+                          statements
+                              .execute("CREATE OR REPLACE TABLE slow AS SELECT 2 AS n", SESSION)
+                              .job());
+                      awaitDeletion(jobs.getFirst());
+                    })
+                .doesNotThrowAnyException();
+          }
+          return new Output(rows, "csv");
+        };
+
+    PlannedTransaction planned =
+        cluster
+            .client()
+            .catalog()
+            .inOneState(
+                storage -> statements.prepare("SELECT n FROM slow", SESSION).plan(storage, slowly));
+
+    assertThat(planned.transaction().reads())
+        .singleElement()
+        .satisfies(read -> assertThat(read.id()).startsWith(jobs.get(1)));
+  }
+
+  private static void awaitDeletion(String job) throws Exception {
+    Eventually.until("the files are deleted", () -> cluster.keys(Layout.jobFolder(job)).isEmpty());
   }
 
   private static void loseTheLog() throws IOException {
