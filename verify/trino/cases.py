@@ -177,13 +177,15 @@ QUERIES = [
 ]
 
 
-def queries(seed: int, each: int) -> Iterator[str]:
+def filled(templates: list[str], seed: int, each: int) -> Iterator[str]:
     """Yields up to `each` queries of every template."""
-    for template in EXPRESSIONS:
+    for template in templates:
         choices = list(
             itertools.product(*(POOLS[name] for name in re.findall(r"{(\w+)}", template)))
         )
         for values in random.Random(f"{seed} {template}").sample(choices, min(each, len(choices))):
             yield "SELECT " + re.sub(r"{\w+}", "{}", template).format(*values)
-    yield from QUERIES
-    yield from clauses.QUERIES
+
+
+def queries(seed: int, each: int) -> list[str]:
+    return [*filled(EXPRESSIONS, seed, each), *QUERIES, *clauses.QUERIES]

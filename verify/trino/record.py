@@ -6,7 +6,7 @@ It needs trino-python-client.
 
 import json
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 import trino
@@ -24,10 +24,14 @@ def answer(port: int, query: str, zone: str = "UTC") -> list[object]:
         return [query, cursor.description[0].type_code, [row[0] for row in rows]]
 
 
-def main(port: int, seed: int = 1, each: int = 32) -> None:
-    with ThreadPoolExecutor(8) as threads:
-        for line in threads.map(partial(answer, port), queries(seed, each)):
+def record(port: int, cases: list[str]) -> None:
+    with ProcessPoolExecutor(4) as clients:
+        for line in clients.map(partial(answer, port), cases):
             print(json.dumps(line, separators=(",", ":")))
+
+
+def main(port: int, seed: int = 1, each: int = 32) -> None:
+    record(port, queries(seed, each))
 
 
 if __name__ == "__main__":

@@ -158,7 +158,7 @@ public final class NestedBuilder {
   private void reserve(int more) {
     if (more > bytes.length - size) {
       if (more > MAX_BYTES - size) {
-        throw new ArithmeticException("An array, a map or a row takes more than 16 MiB");
+        throw new UnsupportedValueException("An array, a map or a row takes more than 16 MiB");
       }
       bytes = Arrays.copyOf(bytes, Math.min(MAX_BYTES, 2 * (size + more)));
     }

@@ -28,7 +28,10 @@ public record Aggregation(Function function, Expr argument, Type type) implement
      * well, such counts add up to an exact distinct count, with far fewer groups if the values are
      * dense.
      */
-    COUNT_LOW_BITS;
+    COUNT_LOW_BITS,
+    /** The sum of doubles as text with all its digits, or NaN if it is not finite. */
+    UNROUNDED_SUM,
+    BITWISE_OR;
 
     /** Whether the result of no values is 0, and not null. */
     public boolean counts() {
@@ -44,6 +47,8 @@ public record Aggregation(Function function, Expr argument, Type type) implement
           case COUNT_LOW_BITS -> input.isIntegral() && type.equals(Type.BIGINT);
           case VAR_POP, VAR_SAMP -> input.isNumeric() && type.equals(Type.DOUBLE);
           case MIN, MAX -> type.equals(input);
+          case UNROUNDED_SUM -> input.equals(Type.DOUBLE) && type.equals(Type.VARCHAR);
+          case BITWISE_OR -> input.isIntegral() && type.equals(Type.BIGINT);
           case SUM, AVG ->
               input.isExact() ? type.isNumeric() : input.equals(Type.DOUBLE) && type.equals(input);
         };
@@ -59,7 +64,8 @@ public record Aggregation(Function function, Expr argument, Type type) implement
     boolean decimal = input.kind() == Type.Kind.DECIMAL;
     Type type =
         switch (function) {
-          case COUNT, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS -> Type.BIGINT;
+          case COUNT, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS, BITWISE_OR -> Type.BIGINT;
+          case UNROUNDED_SUM -> Type.VARCHAR;
           case MIN, MAX -> input;
           case SUM ->
               decimal

@@ -142,7 +142,7 @@ final class Reference {
       return null;
     }
     return switch (aggregation.function()) {
-      case VAR_POP, VAR_SAMP, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS ->
+      case VAR_POP, VAR_SAMP, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS, UNROUNDED_SUM, BITWISE_OR ->
           throw new IllegalArgumentException("Only SQL has " + aggregation.function());
       case COUNT -> (long) values.size();
       case MIN -> Collections.min(values, Reference::compare);

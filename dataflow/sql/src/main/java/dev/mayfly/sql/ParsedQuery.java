@@ -52,7 +52,16 @@ public final class ParsedQuery {
    * @throws SqlException if it is wrong or unsupported, also as a plan is taken
    */
   public Stream<Plan> plans(Map<String, Plan> declared, Map<TableReference, Plan> stored) {
-    Analyzer.Analysis query = refusing(() -> analyzer.analyze(declared, stored));
+    Analyzer.Analysis query =
+        refusing(
+            () ->
+                analyzer.analyze(
+                    declared,
+                    stored,
+                    part ->
+                        Translator.translate(part, Allowance.full(), _ -> List.of())
+                            .schema()
+                            .type(0)));
     return Stream.iterate(
             Optional.of(Allowance.full()),
             Optional::isPresent,

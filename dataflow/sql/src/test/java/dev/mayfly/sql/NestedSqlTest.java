@@ -117,7 +117,7 @@ final class NestedSqlTest {
           SELECT ARRAY[props->'l'] FROM t => give JSON, which an array, a map or a row cannot hold
           SELECT CAST(props AS JSON) FROM t => json_parse
           SELECT CAST(tags AS ARRAY(VARCHAR(2))) FROM t => with a size is not supported
-          SELECT 1 FROM t, UNNEST(tags) => Name the columns of UNNEST
+          SELECT tags.* FROM t => Only a table or a ROW can have .*
           SELECT 1 FROM t, UNNEST(attrs) u (k) => It has 2 columns, but 1 are named
           SELECT 1 FROM t, UNNEST(props) u (k) => for JSON text, use json_each
           SELECT 1 FROM t LEFT JOIN UNNEST(tags) u (k) ON k = 'a' => UNNEST other than after a comma

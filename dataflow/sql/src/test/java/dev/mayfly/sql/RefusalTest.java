@@ -54,7 +54,7 @@ final class RefusalTest {
     SELECT ^sum(n) OVER (ORDER BY day ROWS INTERVAL '1' DAY PRECEDING) FROM t => needs RANGE
     SELECT sum(n) OVER ^(ROWS BETWEEN CURRENT ROW AND 1 PRECEDING) FROM t => ends before it starts
     SELECT sum(n) OVER ^(ROWS 1 PRECEDING EXCLUDE TIES) FROM t => EXCLUDE
-    SELECT ^corr(n, k) FROM t => CORR is not supported
+    SELECT ^regr_r2(n, k) FROM t => REGR_R2 is not supported
     SELECT ^count(DISTINCT k, n) FROM t => cannot take 2 arguments
     SELECT ^percentile_cont(1.5) WITHIN GROUP (ORDER BY n) FROM t => from 0 to 1
     SELECT ^string_agg(s, s) FROM t => separator must be a constant
@@ -75,7 +75,7 @@ final class RefusalTest {
     WITH RECURSIVE ^r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE
     ^SELECT k FROM t EXCEPT ALL SELECT k FROM u => EXCEPT ALL
     SELECT 1 FROM t, LATERAL (^SELECT t.k) x => LATERAL
-    SELECT 1 FROM ^UNNEST(x) => Name the columns of UNNEST
+    SELECT 1 FROM UNNEST(^x) => Column 'x' not found
     SELECT ^s[1] FROM t => Expected an ARRAY or a MAP
     SELECT k::BIGINT, date_diff('day', day, day), ^nope FROM t => 'nope'
     SELECT 1 FROM ^t TABLESAMPLE SYSTEM (10) => TABLESAMPLE

@@ -131,6 +131,7 @@ class TrinoDialectTest {
       case DECIMAL -> new BigDecimal(theirs.asString()).compareTo(ours.decimalValue()) == 0;
       // Trino's logarithms and powers may differ in their last bit from one processor to another.
       case DOUBLE -> Math.abs(bits(theirs) - bits(ours)) <= 1;
+      case REAL -> Float.valueOf(theirs.asString()).equals(Float.valueOf(ours.asString()));
       case TIMESTAMP -> time(theirs).equals(time(ours));
       default -> theirs.asString().equals(ours.asString());
     };
@@ -147,7 +148,7 @@ class TrinoDialectTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "json_extract('{}', '$')",
+        "CAST(JSON '1' AS DATE)",
         "median(1)",
         "(1, 7) IN (SELECT 1, CAST(NULL AS INTEGER))",
         "1 FROM (VALUES 1) t(k) WHERE (k, 7) NOT IN (SELECT 1, CAST(NULL AS INTEGER))",
@@ -175,6 +176,10 @@ class TrinoDialectTest {
           date_format(from_unixtime(1799107200), '%Y-%m')  | 2027-01
           json_extract_scalar('{"plan":"pro"}', '$.plan')  | pro
           concat('a', NULL)                                | a
+          covar_samp(x, x) FROM (VALUES 1700000001, 1700000002, 1700000009) t(x) | 19.0
+          round(skewness(x + 1e15), 6) FROM (VALUES 1, 2, 9) t(x) | 0.665469
+          regexp_replace('a1', j -> 'n', '') FROM (VALUES '{"n":1}') t(j) | a
+          try(1 / 0) IS NULL                               | true
           U&'\\+01F600'                                    | 😀
           count(*) OVER (PARTITION BY m) FROM (VALUES MAP(ARRAY[1, 2], ARRAY[3, 4]), MAP(ARRAY[2, 1], ARRAY[4, 3])) t(m) | 2
           y FROM (VALUES ROW(1, 2), ROW(3, 4)) t(x, y) WHERE x > 1 | 4
@@ -183,6 +188,13 @@ class TrinoDialectTest {
       throws IOException {
     assertThat(values(plan("SELECT " + expression, Dialect.MAYFLY)).get(0).asString())
         .isEqualTo(value);
+  }
+
+  @Test
+  void tryDoesNotHideALimit() {
+    assertThatThrownBy(
+            () -> values(plan("SELECT try(repeat(lpad('', 900, 'x'), 20000))", Dialect.TRINO)))
+        .hasMessageContaining("more than 16 MiB");
   }
 
   @Test

@@ -57,6 +57,8 @@ interface Accumulator {
       case VAR_SAMP -> new Variance(input, 1);
       case APPROX_COUNT_DISTINCT -> new DistinctSketch();
       case COUNT_LOW_BITS -> new LowBitsCount();
+      case UNROUNDED_SUM -> new DoubleSum();
+      case BITWISE_OR -> new BitwiseOr();
       case MIN -> new Extreme(input, -1);
       case MAX -> new Extreme(input, 1);
     };

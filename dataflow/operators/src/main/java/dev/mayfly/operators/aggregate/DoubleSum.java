@@ -129,6 +129,8 @@ final class DoubleSum extends Sum {
   public void writeResult(int group, Vector result) {
     if (!seen[group]) {
       result.appendNull();
+    } else if (result.isText()) {
+      result.appendString(isFinite(group) ? exact(group).toString() : "NaN");
     } else if (isFinite(group) && hasRest(group)) {
       result.appendDouble(exact(group).doubleValue());
     } else {

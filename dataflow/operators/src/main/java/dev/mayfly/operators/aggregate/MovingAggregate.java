@@ -128,6 +128,8 @@ public final class MovingAggregate {
             Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(
                 "A window's aggregate overflowed: " + e.getMessage()));
       }
+    } else if (result.isText()) {
+      result.appendString("NaN");
     } else {
       result.appendDouble(accumulator instanceof Variance ? Double.NaN : beyond);
     }

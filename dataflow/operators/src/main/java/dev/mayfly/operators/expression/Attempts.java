@@ -138,6 +138,12 @@ public final class Attempts {
     return notes;
   }
 
+  /** A value over a batch of only these columns. */
+  static Expr narrowed(Expr value, List<Integer> read) {
+    return Exprs.mapColumns(
+        value, column -> new Expr.Column(read.indexOf(column.index()), column.type()));
+  }
+
   private static String label(long number) {
     return "\n" + number + ":";
   }
@@ -169,10 +175,7 @@ public final class Attempts {
       Expr value = arguments.getFirst();
       List<Integer> read = Exprs.columns(List.of(value)).stream().boxed().toList();
       columns = read.stream().mapToInt(Integer::intValue).toArray();
-      evaluator =
-          Evaluator.of(
-              Exprs.mapColumns(
-                  value, column -> new Expr.Column(read.indexOf(column.index()), column.type())));
+      evaluator = Evaluator.of(narrowed(value, read));
       number = (Integer) Objects.requireNonNull(((Expr.Literal) arguments.getLast()).value());
       byRow = new Vector(value.type());
       values = byRow;

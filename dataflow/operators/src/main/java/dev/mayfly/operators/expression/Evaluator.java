@@ -90,6 +90,9 @@ public interface Evaluator {
     if (AnyValue.isMark(call)) {
       return of(call.arguments().getFirst());
     }
+    if (Try.isCalledBy(call)) {
+      return new Try(call);
+    }
     if (Attempts.catches(call)) {
       return Attempts.catching(call);
     }

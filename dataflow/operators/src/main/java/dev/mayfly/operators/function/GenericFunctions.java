@@ -46,6 +46,9 @@ public final class GenericFunctions {
       case "concat_ws" -> TextFunctions::joinTexts;
       case Attempts.RESULT -> Attempts::takeResults;
       case Assignments.NAME -> Assignments.bind(call);
+      case Formats.FORMAT -> Formats::format;
+      case JsonCasts.TO_JSON -> ScalarFunction.strict(JsonCasts::toJson);
+      case JsonCasts.MEMBERS -> ScalarFunction.strict(JsonCasts.members(call.type()));
       case "high bits" -> GenericFunctions::highBits;
       case "only value" -> GenericFunctions::onlyValue;
       case "interpolate" -> ScalarFunction.strict(GenericFunctions::interpolate);

@@ -7,6 +7,7 @@ import static dev.mayfly.operators.function.CodePoints.end;
 import static dev.mayfly.operators.function.CodePoints.start;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.Vector;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -138,7 +139,7 @@ public final class TextFunctions {
 
   static void requireRoom(Vector out, double length) {
     if (length > MAX_LENGTH || out.usedBytes() > MAX_BATCH_BYTES) {
-      throw new ArithmeticException("A function makes more text than fits in a worker");
+      throw new UnsupportedValueException("A function makes more text than fits in a worker");
     }
   }
 

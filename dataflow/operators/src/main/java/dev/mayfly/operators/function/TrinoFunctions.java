@@ -1,6 +1,5 @@
 package dev.mayfly.operators.function;
 
-import static dev.mayfly.api.data.Type.BIGINT;
 import static dev.mayfly.api.data.Type.BOOLEAN;
 import static dev.mayfly.api.data.Type.DOUBLE;
 import static dev.mayfly.api.data.Type.VARCHAR;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions for which Trino's answer can't be spelled with the engine's others. */
 public final class TrinoFunctions {
-  private static final List<Type> TWO_TEXTS = List.of(VARCHAR, VARCHAR);
 
   private TrinoFunctions() {}
 
@@ -45,13 +43,6 @@ public final class TrinoFunctions {
               List.of(DOUBLE, DOUBLE),
               (in, row, out) ->
                   out.appendLong(in[0].getDouble(row) <= in[1].getDouble(row) ? 1 : 0));
-      case "months" ->
-          Definition.of(
-              BIGINT,
-              List.of(BIGINT, BIGINT),
-              (in, row, out) ->
-                  out.appendLong(
-                      wholeMonths(1000 * in[0].getLong(row), 1000 * in[1].getLong(row))));
       case "text" ->
           Definition.of(
               VARCHAR,
@@ -59,25 +50,28 @@ public final class TrinoFunctions {
               (in, row, out) -> out.appendString(text(in[0].getDouble(row))));
       case "castable" -> TrinoSpellings.of(Type.Kind.valueOf(words[2]), false);
       case "castable_or_null" -> TrinoSpellings.of(Type.Kind.valueOf(words[2]), true);
-      case "regexp_like" -> Definition.of(BOOLEAN, TWO_TEXTS, new JoniRegex()::matches).failing();
-      case "regexp_extract" ->
-          Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), new JoniRegex()::extract)
-              .lastIsOptional()
-              .failing();
-      case "regexp_replace" ->
-          Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, VARCHAR), new JoniRegex()::replace)
-              .lastIsOptional()
-              .failing();
+      case "sinh" -> MathFunctions.total(StrictMath::sinh);
+      case "cosh" -> MathFunctions.total(StrictMath::cosh);
+      case "tanh" -> MathFunctions.total(StrictMath::tanh);
+      case "atan2" -> ofDoubles(StrictMath::atan2);
       case "url" -> TrinoUrls.find(words[2]);
-      case "json_extract_scalar" ->
-          Definition.of(VARCHAR, TWO_TEXTS, new StrictJson()::scalar).failing();
+      case "json" -> StrictJson.find(words[2]);
+      case "json_scalar" -> JsonCasts.scalarFor(words[2]);
       case "require" ->
           Definition.of(BOOLEAN, List.of(BOOLEAN, VARCHAR), TrinoFunctions::require).failing();
-      default -> null;
+      default -> inFamilies(name.substring(name.indexOf(' ') + 1));
     };
   }
 
-  private static Definition ofDoubles(DoubleBinaryOperator function) {
+  private static @Nullable Definition inFamilies(String name) {
+    Definition found = JoniRegex.find(name);
+    found = found != null ? found : Characters.find(name);
+    found = found != null ? found : WholeNumbers.find(name);
+    found = found != null ? found : Statistics.find(name);
+    return found != null ? found : Formats.find(name);
+  }
+
+  static Definition ofDoubles(DoubleBinaryOperator function) {
     return Definition.of(
         DOUBLE,
         List.of(DOUBLE, DOUBLE),
@@ -96,17 +90,8 @@ public final class TrinoFunctions {
     return (value < 0 ? -whole : whole) / factor;
   }
 
-  /** A month from January 31 is complete on February's last day. */
-  private static long wholeMonths(long start, long end) {
-    if (end < start) {
-      return -wholeMonths(/* start= */ end, /* end= */ start);
-    }
-    long months = TimeUnits.MONTH.period(end) - TimeUnits.MONTH.period(start);
-    return TimeUnits.MONTH.add(start, months) > end ? months - 1 : months;
-  }
-
   /** The shortest digits that read back as the value, always with an exponent. */
-  private static String text(double value) {
+  static String text(double value) {
     if (!Double.isFinite(value) || value == 0) {
       return Double.toString(value).replace("0.0", "0E0");
     }

@@ -9,6 +9,7 @@ import static dev.mayfly.api.data.Type.TIMESTAMP;
 import static dev.mayfly.api.data.Type.VARCHAR;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.ValueException.Reason;
 import java.time.DateTimeException;
 import java.time.ZoneId;
@@ -78,8 +79,7 @@ final class TrinoSpellings {
     }
     int year = Integer.parseInt(text.group(1));
     if (year < 1 || year > 9999) {
-      throw Reason.INVALID_CAST_ARGUMENT.because(
-          "The year of '" + text.group() + "' is not supported");
+      throw new UnsupportedValueException("The year of '" + text.group() + "' is not supported");
     }
     return padded(Integer.toString(year), 4)
         + "-"

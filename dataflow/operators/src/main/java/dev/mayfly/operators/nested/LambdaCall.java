@@ -25,7 +25,8 @@ public final class LambdaCall implements Evaluator {
     ANY_MATCH,
     TRANSFORM_KEYS,
     TRANSFORM_VALUES,
-    REDUCE
+    REDUCE,
+    ARRAY_SORT
   }
 
   /** Starts the name of each such call, which goes on with its {@link Use}. */
@@ -79,6 +80,8 @@ public final class LambdaCall implements Evaluator {
     result.clear();
     if (use == Use.REDUCE) {
       reduce(input.size());
+    } else if (use == Use.ARRAY_SORT) {
+      IntStream.range(0, input.size()).forEach(this::sort);
     } else {
       callOnAll(input.size());
     }
@@ -103,6 +106,36 @@ public final class LambdaCall implements Evaluator {
         appendCollection(members.get(row), first);
       }
     }
+  }
+
+  private void sort(int row) {
+    if (values[0].isNull(row)) {
+      result.appendNull();
+      return;
+    }
+    Integer[] order = new Integer[members.get(row).size()];
+    Arrays.setAll(order, member -> member);
+    try {
+      Arrays.sort(order, (left, right) -> compare(row, left, right));
+    } catch (IllegalArgumentException e) {
+      throw new ArithmeticException("A comparator contradicts itself");
+    }
+    built.clear();
+    for (int member : order) {
+      built.add(members.get(row), member);
+    }
+    built.appendTo(result);
+  }
+
+  private int compare(int row, int left, int right) {
+    answers.clear();
+    members.get(row).appendTo(left, pending.column(0));
+    call(row, right);
+    flush();
+    if (answers.isNull(0) || answers.getLong(0) != Long.signum(answers.getLong(0))) {
+      throw new ArithmeticException("A comparator must give -1, 0 or 1");
+    }
+    return (int) answers.getLong(0);
   }
 
   /** Queues a call on an element or an entry, which are the last of its parameters. */

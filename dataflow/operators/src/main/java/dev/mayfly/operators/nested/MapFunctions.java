@@ -31,10 +31,7 @@ final class MapFunctions {
     members.open(in[0], row);
     built.clear();
     for (int entry = 0; entry < members.size(); entry++) {
-      if (members.isNull(entry)) {
-        throw new ArithmeticException("A map's entry cannot be null");
-      }
-      members.openMember(entry, others);
+      openEntry(members, entry, others);
       if (!keepsFirst || (!others.isNull(0) && keys.add(others.identity(0)))) {
         built.add(others, 0);
         built.add(others, 1);
@@ -42,6 +39,13 @@ final class MapFunctions {
     }
     built.orderEntries(0, out.type());
     built.appendTo(out);
+  }
+
+  static void openEntry(Members entries, int entry, Members pair) {
+    if (entries.isNull(entry)) {
+      throw new ArithmeticException("A map's entry cannot be null");
+    }
+    entries.openMember(entry, pair);
   }
 
   /** The keys for side 0, or the values for side 1. */

@@ -42,10 +42,16 @@ public enum NestedFunction {
   SEQUENCE(true),
   SPLIT(true),
   JOIN(true),
+  REPEAT(true),
+  NGRAMS(true),
+  COMBINATIONS(true),
+  CONTAINS_SEQUENCE(false),
+  MULTIMAP(true),
   MAP(true),
   MAP_OF_ENTRIES(true),
   /** The same, but it skips null keys, and of equal keys it keeps the first. */
   MAP_OF_FIRST_ENTRIES(false),
+  /** Gives a map, or an array of its entries, whose keys may then repeat. */
   SPLIT_TO_MAP(true),
   KEYS(false),
   VALUES(false),
@@ -80,7 +86,18 @@ public enum NestedFunction {
 
   private boolean comparesElements() {
     return switch (this) {
-      case CONTAINS, POSITION, OVERLAP, MIN, MAX, DISTINCT, INTERSECT, EXCEPT, REMOVE, SORT -> true;
+      case CONTAINS,
+          CONTAINS_SEQUENCE,
+          POSITION,
+          OVERLAP,
+          MIN,
+          MAX,
+          DISTINCT,
+          INTERSECT,
+          EXCEPT,
+          REMOVE,
+          SORT ->
+          true;
       default -> false;
     };
   }
@@ -122,6 +139,11 @@ public enum NestedFunction {
       case SLICE -> strict(arrays::slice);
       case CONCAT -> strict(arrays::concat);
       case FLATTEN -> strict(arrays::flatten);
+      case REPEAT -> new Regrouping()::repeat;
+      case NGRAMS -> strict(new Regrouping()::ngrams);
+      case COMBINATIONS -> strict(new Regrouping()::combinations);
+      case CONTAINS_SEQUENCE -> strict(new Regrouping()::containsSequence);
+      case MULTIMAP -> strict(new Regrouping()::multimap);
       case ZIP -> strict(arrays::zip);
       case SEQUENCE -> strict(arrays::sequence);
       case SPLIT -> strict(texts::split);

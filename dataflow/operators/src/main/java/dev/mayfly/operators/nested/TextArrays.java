@@ -3,6 +3,7 @@ package dev.mayfly.operators.nested;
 import dev.mayfly.api.data.Members;
 import dev.mayfly.api.data.NestedBuilder;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.file.ColumnNames;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ final class TextArrays {
 
   void splitToMap(Vector[] in, int row, Vector out) {
     cut(in[0], row, in[1], row, Long.MAX_VALUE, pieces);
+    boolean isMap = out.type().kind() == Type.Kind.MAP;
     int last = pieces.size() - 1;
     int entries = pieces.offsets()[last] == pieces.offsets()[last + 1] ? last : last + 1;
     built.clear();
@@ -38,10 +40,18 @@ final class TextArrays {
         throw new ArithmeticException(
             ColumnNames.quote(pieces.getString(entry)) + " is not one key and one value");
       }
+      if (!isMap) {
+        built.begin();
+      }
       built.add(pair, 0);
       built.add(pair, 1);
+      if (!isMap) {
+        built.end();
+      }
     }
-    built.orderEntries(0, out.type());
+    if (isMap) {
+      built.orderEntries(0, out.type());
+    }
     built.appendTo(out);
   }
 
@@ -86,7 +96,7 @@ final class TextArrays {
         members.appendTo(member, pieces);
       }
       if (pieces.offsets()[pieces.size()] > NestedBuilder.MAX_BYTES) {
-        throw new ArithmeticException("An ARRAY_JOIN makes a text of more than 16 MiB");
+        throw new UnsupportedValueException("An ARRAY_JOIN makes a text of more than 16 MiB");
       }
     }
     out.appendUtf8(pieces.bytes(), 0, pieces.offsets()[pieces.size()]);

@@ -159,10 +159,15 @@ public final class Coercion {
         || !operands.stream().allMatch(Expr.Literal.class::isInstance)) {
       return folded;
     }
+    return evaluateOrLeave(folded);
+  }
+
+  /** Computes an expression that reads no column, unless it fails. */
+  static Expr evaluateOrLeave(Expr expr) {
     try {
-      return evaluate(folded);
+      return evaluate(expr);
     } catch (ArithmeticException e) {
-      return folded;
+      return expr;
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,7 +43,10 @@ public final class Lambdas {
           "zip_with",
           "map_filter",
           "transform_keys",
-          "transform_values");
+          "transform_values",
+          "map_zip_with",
+          "array_sort",
+          "regexp_replace");
 
   private final int depth;
 
@@ -56,13 +60,27 @@ public final class Lambdas {
     return NAMES.contains(name);
   }
 
+  /** Calls a function with one lambda, whose body reads nothing but its parameters. */
+  public static Expr each(String name, Expr value, Function<List<Expr>, Expr> body) {
+    return new Lambdas(0)
+        .apply(name, List.of(value), List.of(new Written(value.type().fields().size(), body)));
+  }
+
+  /** Computes a value once, for a body that reads nothing else. */
+  static Expr let(Expr value, UnaryOperator<Expr> body) {
+    return Scalars.apply(
+        "[]",
+        each("transform", Scalars.apply("array of", value), in -> body.apply(in.getFirst())),
+        Exprs.literal(1));
+  }
+
   /**
    * Builds a call of values, and of the lambdas that follow them.
    *
    * @throws IllegalArgumentException if they do not suit it
    */
   public Expr apply(String name, List<Expr> values, List<Written> lambdas) {
-    int valueCount = name.equals("reduce") || name.equals("zip_with") ? 2 : 1;
+    int valueCount = name.matches("reduce|(map_)?zip_with|regexp_replace") ? 2 : 1;
     int lambdaCount = name.equals("reduce") ? 2 : 1;
     if (values.size() != valueCount || lambdas.size() != lambdaCount) {
       throw new IllegalArgumentException(
@@ -70,6 +88,21 @@ public final class Lambdas {
               .formatted(
                   valueCount == 1 ? "a value" : "two values",
                   lambdaCount == 1 ? "a lambda" : "two lambdas"));
+    }
+    if (name.equals("map_zip_with")) {
+      return zipMaps(
+          NestedRules.map(values.getFirst()),
+          NestedRules.map(values.getLast()),
+          lambdas.getFirst());
+    } else if (name.equals("regexp_replace")) {
+      return Rule.call(
+          "trino regexp splice",
+          values.getFirst(),
+          values.getLast(),
+          call(
+              Use.TRANSFORM,
+              List.of(Rule.call("trino regexp groups", values)),
+              lambdas.getFirst()::of));
     }
     Expr first =
         name.matches("map_filter|transform_.*")
@@ -83,6 +116,8 @@ public final class Lambdas {
       case "none_match" -> new Expr.Not(call(Use.ANY_MATCH, List.of(first), test));
       case "all_match" ->
           new Expr.Not(call(Use.ANY_MATCH, List.of(first), test.andThen(Expr.Not::new)));
+      case "array_sort" ->
+          call(Use.ARRAY_SORT, List.of(first), in -> NestedRules.whole(lambda.of(in)));
       case "zip_with" ->
           call(
               Use.TRANSFORM,
@@ -100,6 +135,21 @@ public final class Lambdas {
               lambdas.getLast().of(List.of(reduce(first, values.getLast(), lambda))));
       default -> call(Use.valueOf(name.toUpperCase(Locale.ROOT)), List.of(first), lambda::of);
     };
+  }
+
+  private Expr zipMaps(Expr left, Expr right, Written lambda) {
+    Expr keys =
+        Scalars.apply(
+            "array_union", Scalars.apply("map_keys", left), Scalars.apply("map_keys", right));
+    return call(
+        Use.TRANSFORM_VALUES,
+        List.of(Scalars.apply("map", keys, keys)),
+        in ->
+            lambda.of(
+                List.of(
+                    in.getFirst(),
+                    TrinoRules.apply("element_at", left, in.getFirst()),
+                    TrinoRules.apply("element_at", right, in.getFirst()))));
   }
 
   /** The state is widened to hold what the lambda gives, so that no step is rounded. */
@@ -132,7 +182,9 @@ public final class Lambdas {
     Type given = values.getFirst().type();
     List<Type> parameters =
         Stream.concat(
-                values.stream().skip(1).map(Expr::type),
+                use == Use.ARRAY_SORT
+                    ? Stream.of(given.field(0))
+                    : values.stream().skip(1).map(Expr::type),
                 new Schema(given.fields()).types().stream())
             .toList();
     List<Expr> variables =
@@ -149,7 +201,7 @@ public final class Lambdas {
         operands,
         switch (use) {
           case TRANSFORM -> Type.array(lambda.type());
-          case FILTER -> given;
+          case FILTER, ARRAY_SORT -> given;
           case ANY_MATCH, REDUCE -> lambda.type();
           case TRANSFORM_KEYS -> Type.map(lambda.type(), given.field(1));
           case TRANSFORM_VALUES -> Type.map(given.field(0), lambda.type());

@@ -163,11 +163,11 @@ final class NestedRules {
         value, TEXTS, "an ARRAY or a MAP", type -> type.isNested() && type.kind() != Type.Kind.ROW);
   }
 
-  private static Expr whole(Expr value) {
+  static Expr whole(Expr value) {
     return require(Coercion.numeric(value), Type.BIGINT, "a whole number", Type::isIntegral);
   }
 
-  private static Expr text(Expr value) {
+  static Expr text(Expr value) {
     return require(value, Type.VARCHAR, "VARCHAR", Type.VARCHAR::equals);
   }
 
@@ -177,7 +177,7 @@ final class NestedRules {
         .toList();
   }
 
-  private static List<Expr> arrays(List<Expr> in) {
+  static List<Expr> arrays(List<Expr> in) {
     return Coercion.unify(in.stream().map(NestedRules::array).toList());
   }
 

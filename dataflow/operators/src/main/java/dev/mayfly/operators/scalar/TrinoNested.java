@@ -32,7 +32,18 @@ final class TrinoNested {
 
   /** Calls a function that compares elements, and so would reorder the maps that it returns. */
   static Expr comparingElements(String name, List<Expr> operands) {
-    operands.forEach(TrinoRules::requireNoDouble);
+    Expr first = operands.getFirst();
+    if (operands.size() > 1
+        || first.type().kind() != Type.Kind.ARRAY
+        || !first.type().field(0).isFloating()) {
+      operands.forEach(TrinoRules::requireNoDouble);
+    } else if (name.equals("array_max")) {
+      // NaN is the result only if there is nothing else.
+      return Scalars.apply(
+          "-",
+          Scalars.apply(
+              "array_min", Lambdas.each("transform", first, in -> Scalars.apply("-", in))));
+    }
     Expr result = Scalars.apply(name, operands);
     if (Canonical.hasMap(result.type())) {
       throw TrinoRules.unsupported("Choosing among the maps in an array");
@@ -41,8 +52,8 @@ final class TrinoNested {
   }
 
   private static Expr element(String name, Expr value, Expr key) {
-    if (value.type().kind() == Type.Kind.MAP && value.type().field(0).equals(Type.DOUBLE)) {
-      throw TrinoRules.unsupported("Looking up a DOUBLE key");
+    if (value.type().kind() == Type.Kind.MAP && value.type().field(0).isFloating()) {
+      throw TrinoRules.unsupported("Looking up a DOUBLE or REAL key");
     }
     return Scalars.apply(name, value, key);
   }

@@ -45,7 +45,6 @@ public final class TrinoRules {
           "length",
           "reverse",
           "position",
-          "strpos",
           "starts_with",
           "year",
           "quarter",
@@ -115,12 +114,19 @@ public final class TrinoRules {
     return apply(name, List.of(operands));
   }
 
+  /** Whether the dialect has such an operator or function. */
+  public static boolean exists(String name) {
+    return ALIKE.contains(name) || ALIKE_WITHOUT_DOUBLES.contains(name) || find(name) != null;
+  }
+
   static @Nullable Rule find(String name) {
     Rule rule = TrinoComparisons.find(name);
     rule = rule != null ? rule : TrinoNumbers.find(name);
-    rule = rule != null ? rule : TrinoCasts.find(name);
+    rule = rule != null ? rule : TrinoNestedCasts.find(name);
     rule = rule != null ? rule : TrinoNested.find(name);
     rule = rule != null ? rule : TrinoTexts.find(name);
+    rule = rule != null ? rule : TrinoJson.find(name);
+    rule = rule != null ? rule : TrinoLibrary.find(name);
     rule = rule != null ? rule : BinaryRules.find(name);
     return rule != null ? rule : TrinoTimes.find(name);
   }

@@ -5,6 +5,7 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -26,7 +27,15 @@ final class TrinoTexts {
   static @Nullable Rule find(String name) {
     return switch (name) {
       case "||", "concat" -> new Rule(2, Rule.MANY, TrinoTexts::concatenate);
-      case "concat_ws" -> new Rule(2, Rule.MANY, in -> Scalars.apply(name, texts(in)));
+      case "concat_ws" ->
+          new Rule(
+              2,
+              Rule.MANY,
+              in ->
+                  in.size() == 2 && in.getLast().type().equals(Type.array(VARCHAR))
+                      ? join(in.reversed())
+                      : Scalars.apply(name, texts(in)));
+      case "cast to length" -> Rule.binary(TrinoTexts::limited);
       case "lower", "upper", "substr" -> Rule.ofEngine("trino " + name);
       case "substring" -> find("substr");
       case "trim", "ltrim", "rtrim" ->
@@ -45,31 +54,36 @@ final class TrinoTexts {
                       name,
                       in.get(0),
                       atLeast(0, in.get(1), "The length"),
-                      filled(in.get(2), "The padding")));
+                      TrinoRules.requiring(
+                          Scalars.apply("<>", in.get(2), EMPTY),
+                          "The padding must not be empty",
+                          in.get(2))));
       case "replace" ->
           new Rule(
               2,
               3,
               in ->
-                  Rule.call(
+                  byDelimiter(
                       name,
+                      "trino replace nothing",
                       in.get(0),
-                      filled(in.get(1), "The text to replace"),
+                      in.get(1),
                       in.size() == 3 ? in.get(2) : EMPTY));
       case "split_part" ->
           new Rule(
               3,
               3,
               in ->
-                  Rule.call(
+                  byDelimiter(
                       "split_part or null",
+                      "trino character at",
                       in.get(0),
-                      filled(in.get(1), "The delimiter"),
+                      in.get(1),
                       atLeast(1, in.get(2), "The index")));
       case "regexp_like", "regexp_extract", "regexp_replace" ->
           Objects.requireNonNull(Rule.ofEngine("trino " + name)).triedOn(EMPTY);
-      case "json_extract_scalar" ->
-          Rule.binary((json, path) -> Rule.call("trino " + name, json, path)).triedOn(EMPTY);
+      case "strpos" ->
+          new Rule(2, 3, in -> Rule.call(in.size() == 2 ? name : "trino strpos of instance", in));
       case "array_join" -> new Rule(2, 3, TrinoTexts::join);
       default -> Rule.ofEngine("trino url " + name);
     };
@@ -81,11 +95,32 @@ final class TrinoTexts {
         : Rule.byHalves(texts(in), (left, right) -> Scalars.apply("||", left, right));
   }
 
-  private static Expr join(List<Expr> in) {
-    if (!TrinoCasts.isAlike(in.getFirst().type(), Type.array(VARCHAR))) {
-      throw TrinoRules.unsupported("Joining " + in.getFirst().type());
+  /** Text is cut to the length, and any other value must fit. */
+  private static Expr limited(Expr value, Expr length) {
+    if (value.type().equals(VARCHAR)) {
+      return Rule.call("trino substr", value, Exprs.literal(1), length);
     }
-    return Scalars.apply("array_join", in);
+    Expr text = TrinoNestedCasts.cast(value, VARCHAR);
+    return TrinoRules.requiring(
+        Scalars.apply("<=", Scalars.apply("length", text), length),
+        "A value is too long for its VARCHAR",
+        text);
+  }
+
+  private static Expr join(List<Expr> in) {
+    List<Expr> operands = new ArrayList<>(in);
+    operands.set(0, TrinoNestedCasts.cast(NestedRules.array(in.getFirst()), Type.array(VARCHAR)));
+    return Scalars.apply("array_join", operands);
+  }
+
+  /** In Trino, an empty delimiter lies between any two characters, which takes another function. */
+  private static Expr byDelimiter(
+      String usual, String ofEmpty, Expr text, Expr delimiter, Expr last) {
+    Expr filled = Rule.call(usual, text, delimiter, last);
+    return delimiter instanceof Expr.Literal && !delimiter.equals(EMPTY)
+        ? filled
+        : Scalars.apply(
+            "if", Scalars.apply("=", delimiter, EMPTY), Rule.call(ofEmpty, text, last), filled);
   }
 
   private static List<Expr> texts(List<Expr> in) {
@@ -95,11 +130,6 @@ final class TrinoTexts {
       }
     }
     return in;
-  }
-
-  private static Expr filled(Expr text, String what) {
-    return TrinoRules.requiring(
-        Scalars.apply("<>", text, EMPTY), what + " must not be empty", text);
   }
 
   private static Expr atLeast(int least, Expr count, String what) {

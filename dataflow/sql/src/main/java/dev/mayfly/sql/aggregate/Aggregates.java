@@ -21,13 +21,40 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregate functions, by their lower-case names. */
 public final class Aggregates {
-  /** A measure, and how the function's value follows from its result. */
-  public record Call(SqlAggregate measure, UnaryOperator<Expr> finish) {}
+  /** Some measures, and how the function's value follows from their results. */
+  public record Call(List<SqlAggregate> measures, Function<List<Expr>, Expr> finish) {
+    Call(SqlAggregate measure, UnaryOperator<Expr> finish) {
+      this(List.of(measure), results -> finish.apply(results.getFirst()));
+    }
+
+    /** A function of the values of several calls. */
+    static Call combine(List<Call> calls, Function<List<Expr>, Expr> finish) {
+      List<SqlAggregate> all =
+          calls.stream().flatMap(call -> call.measures.stream()).distinct().toList();
+      return new Call(
+          all,
+          results ->
+              finish.apply(
+                  calls.stream()
+                      .map(call -> call.result(measure -> results.get(all.indexOf(measure))))
+                      .toList()));
+    }
+
+    Call then(UnaryOperator<Expr> step) {
+      return new Call(measures, finish.andThen(step));
+    }
+
+    /** The function's value, given the result of each measure. */
+    public Expr result(Function<SqlAggregate, Expr> results) {
+      return finish.apply(measures.stream().map(results).toList());
+    }
+  }
 
   record Rule(int fewest, int most, BiFunction<List<Expr>, List<Ordering>, Call> build) {}
 
@@ -51,20 +78,38 @@ public final class Aggregates {
    */
   public static Call apply(
       String name, List<Expr> arguments, List<Ordering> order, boolean distinct) {
-    Rule rule = Objects.requireNonNull(find(name), name);
+    // With a count, these are Trino's in both dialects.
+    boolean keepsSeveral =
+        name.matches(
+            arguments.size() == 2 ? "min|max" : arguments.size() == 3 ? "(min|max)_by" : "");
+    Rule rule = Objects.requireNonNull(find(keepsSeveral ? "trino " + name : name), name);
     if (arguments.size() < rule.fewest() || arguments.size() > rule.most()) {
       throw new IllegalArgumentException("It cannot take " + arguments.size() + " arguments");
     }
     Call call = RealAggregates.apply(name, arguments, wide -> rule.build().apply(wide, order));
-    SqlAggregate measure = call.measure();
+    call.measures().forEach(measure -> check(measure, order, distinct));
+    if (distinct && call.measures().stream().map(SqlAggregate::value).distinct().count() > 1) {
+      throw new IllegalArgumentException("It takes no DISTINCT");
+    }
+    return distinct
+        ? new Call(
+            call.measures().stream().<SqlAggregate>map(SqlAggregate.Distinct::new).toList(),
+            call.finish())
+        : call;
+  }
+
+  static Call call(String name, Expr... arguments) {
+    return apply(name, List.of(arguments), List.of(), false);
+  }
+
+  private static void check(SqlAggregate measure, List<Ordering> order, boolean distinct) {
     if (measure instanceof SqlAggregate.Plain && !order.isEmpty()) {
       throw new IllegalArgumentException("It takes no ORDER BY");
-    } else if (distinct && measure instanceof SqlAggregate.Percentile) {
+    } else if (distinct && GroupingPlan.isByValue(measure)) {
       throw new IllegalArgumentException("It takes no DISTINCT");
     } else if (distinct && !order.stream().allMatch(each -> each.key().equals(measure.value()))) {
       throw new IllegalArgumentException("With DISTINCT, it can be ordered only by its value");
     }
-    return distinct ? new Call(new SqlAggregate.Distinct(measure), call.finish()) : call;
   }
 
   static @Nullable Rule find(String name) {
@@ -72,8 +117,7 @@ public final class Aggregates {
       case "count" -> plain(COUNT, value -> value);
       case "count_if", "countif" ->
           plain(COUNT, value -> Scalars.apply("if", value, Exprs.TRUE, Coercion.NULL));
-      case "approx_count_distinct", "approx_distinct" ->
-          plain(APPROX_COUNT_DISTINCT, value -> value);
+      case "approx_count_distinct" -> plain(APPROX_COUNT_DISTINCT, value -> value);
       case "sum" -> plain(SUM, Coercion::numeric);
       case "avg" -> plain(AVG, Coercion::numeric);
       case "any_value" ->
@@ -104,7 +148,7 @@ public final class Aggregates {
     };
   }
 
-  private static SqlAggregate of(Aggregation.Function function, Expr value) {
+  static SqlAggregate of(Aggregation.Function function, Expr value) {
     return new SqlAggregate.Plain(Aggregation.of(function, value));
   }
 
@@ -158,7 +202,7 @@ public final class Aggregates {
   /**
    * Its argument is already an array of one element or entry, so that a null one is not skipped.
    */
-  private static Rule collection(UnaryOperator<Expr> finish) {
+  static Rule collection(UnaryOperator<Expr> finish) {
     return new Rule(
         1,
         1,

@@ -34,8 +34,10 @@ public final class GroupingPlan {
     return pass.yielding(measures.stream().map(pass::add).toList());
   }
 
-  private static boolean isByValue(SqlAggregate measure) {
-    return measure instanceof SqlAggregate.Distinct || measure instanceof SqlAggregate.Percentile;
+  static boolean isByValue(SqlAggregate measure) {
+    return measure instanceof SqlAggregate.Distinct
+        || measure instanceof SqlAggregate.Percentile
+        || measure instanceof SqlAggregate.Frequencies;
   }
 
   private static boolean isOnlyCounted(Expr value, List<SqlAggregate> measures) {
@@ -85,7 +87,7 @@ public final class GroupingPlan {
             case SqlAggregate.Distinct _ when counted.contains(measure.value()) ->
                 first.add(Aggregation.of(COUNT_LOW_BITS, inOwnCopy.apply(measure.value())));
             case SqlAggregate.Distinct _ -> Coercion.NULL;
-            case SqlAggregate.Percentile _ ->
+            case SqlAggregate.Percentile _, SqlAggregate.Frequencies _ ->
                 first.add(Aggregation.of(COUNT, inOwnCopy.apply(measure.value())));
             default ->
                 halved
@@ -106,6 +108,7 @@ public final class GroupingPlan {
             case SqlAggregate.Distinct _ when counted.contains(measure.value()) ->
                 orZero(second.add(Aggregation.of(SUM, partial)));
             case SqlAggregate.Distinct(SqlAggregate inner) -> second.add(inner);
+            case SqlAggregate.Frequencies frequencies -> second.add(frequencies.counted(partial));
             case SqlAggregate.Percentile percentile -> second.add(percentile, partial);
             default -> {
               Expr result =

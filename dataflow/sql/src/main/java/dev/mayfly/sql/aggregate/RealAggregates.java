@@ -33,7 +33,7 @@ final class RealAggregates {
       return build.apply(arguments);
     }
     Call wide = build.apply(arguments.stream().map(Coercion::withoutReal).toList());
-    return new Call(wide.measure(), result -> narrowed(wide.finish().apply(result)));
+    return wide.then(RealAggregates::narrowed);
   }
 
   private static Expr narrowed(Expr value) {

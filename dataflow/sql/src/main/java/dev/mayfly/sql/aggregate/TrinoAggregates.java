@@ -1,5 +1,7 @@
 package dev.mayfly.sql.aggregate;
 
+import static dev.mayfly.sql.aggregate.Aggregates.call;
+
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
@@ -9,8 +11,10 @@ import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.operators.scalar.TrinoRules;
 import dev.mayfly.sql.aggregate.Aggregates.Call;
 import dev.mayfly.sql.aggregate.Aggregates.Rule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +33,6 @@ public final class TrinoAggregates {
           "bool_or",
           "every",
           "approx_distinct",
-          "approx_percentile",
           "variance",
           "var_samp",
           "var_pop",
@@ -42,14 +45,21 @@ public final class TrinoAggregates {
 
   private TrinoAggregates() {}
 
+  /** Whether the dialect has such an aggregate or window function. */
+  public static boolean exists(String name) {
+    return isAlike(name) || find("trino " + name) != null;
+  }
+
+  private static boolean isAlike(String name) {
+    return ALIKE.contains(name) || shared(name) != null || WindowFunctions.exists(name);
+  }
+
   /** The name in {@link Aggregates} or {@link WindowFunctions} of what Trino means by a name. */
   public static String meaningOf(String name) {
-    if (ALIKE.contains(name) || WindowFunctions.exists(name)) {
-      return name;
-    } else if (find("trino " + name) == null) {
+    if (!exists(name)) {
       throw TrinoRules.unsupported("It");
     }
-    return "trino " + name;
+    return find("trino " + name) == null ? name : "trino " + name;
   }
 
   /**
@@ -61,15 +71,8 @@ public final class TrinoAggregates {
       case "arbitrary" -> Aggregates.find("any_value");
       case "every" -> Aggregates.find("bool_and");
       case "approx_percentile" ->
-          new Rule(
-              2,
-              2,
-              (in, order) ->
-                  Aggregates.apply(
-                      "quantile_disc",
-                      List.of(widened(in.getFirst()), in.getLast()),
-                      order,
-                      false));
+          new Rule(2, 2, (in, _) -> percentiles(widened(in.getFirst()), in.getLast()));
+      case "approx_distinct" -> new Rule(1, 2, (in, _) -> distinctCount(in));
       case "listagg" ->
           new Rule(
               1,
@@ -80,18 +83,87 @@ public final class TrinoAggregates {
                       in.size() == 2 ? in : List.of(in.getFirst(), Exprs.literal("")),
                       order,
                       false));
+      case "trino corr",
+          "trino covar_pop",
+          "trino covar_samp",
+          "trino regr_slope",
+          "trino regr_intercept" ->
+          ofReals(name, 2, Type::isExact);
+      case "trino approx_percentile", "trino geometric_mean" ->
+          ofReals(name, 1, type -> type.kind() == Type.Kind.DECIMAL);
       case "trino avg" -> new Rule(1, 1, (in, _) -> average(Coercion.numeric(in.getFirst())));
-      case "trino min" -> new Rule(1, 1, (in, _) -> call("min", ordered(in.getFirst())));
-      case "trino max" -> new Rule(1, 1, (in, _) -> greatest(ordered(in.getFirst())));
+      case "trino min", "trino max" ->
+          new Rule(
+              1,
+              2,
+              (in, _) -> {
+                Expr value = ordered(in.getFirst());
+                boolean greatest = name.contains("max");
+                return in.size() == 2
+                    ? valuesAt(greatest, value, value, in.getLast())
+                    : greatest ? greatest(value) : call("min", value);
+              });
       case "trino min_by", "trino max_by" ->
           new Rule(
-              2, 2, (in, _) -> valueAt(name.contains("max"), in.getFirst(), ordered(in.getLast())));
-      default -> null;
+              2,
+              3,
+              (in, _) ->
+                  in.size() == 2
+                      ? valueAt(name.contains("max"), in.get(0), ordered(in.get(1)))
+                      : valuesAt(name.contains("max"), in.get(0), ordered(in.get(1)), in.get(2)));
+      default -> shared(name);
     };
   }
 
-  private static Call call(String name, Expr... arguments) {
-    return Aggregates.apply(name, List.of(arguments), List.of(), false);
+  private static @Nullable Rule shared(String name) {
+    Rule rule = Moments.find(name);
+    return rule != null ? rule : Gatherings.find(name);
+  }
+
+  /** Where Trino has no form for the types of its first values, it takes that for REAL. */
+  private static Rule ofReals(String name, int values, Predicate<Type> lacksForm) {
+    return new Rule(
+        values,
+        2,
+        (given, order) -> {
+          List<Expr> in = new ArrayList<>(given);
+          if (in.stream().limit(values).map(Expr::type).allMatch(lacksForm)) {
+            in.subList(0, values).replaceAll(value -> Exprs.cast(value, Type.REAL));
+          }
+          return Aggregates.apply(name.substring("trino ".length()), in, order, false);
+        });
+  }
+
+  private static Call percentiles(Expr value, Expr fractions) {
+    if (fractions instanceof Expr.Literal(List<?> listed, Type type) && !listed.isEmpty()) {
+      return Call.combine(
+          listed.stream()
+              .map(each -> call("quantile_disc", value, new Expr.Literal(each, type.field(0))))
+              .toList(),
+          results ->
+              Copies.onlyIf(
+                  Scalars.apply("is not null", results.getFirst()),
+                  Scalars.apply("array of", results)));
+    }
+    return call("quantile_disc", value, fractions);
+  }
+
+  /** The sketch has one size, so a stated error is met by counting exactly. */
+  private static Call distinctCount(List<Expr> in) {
+    if (in.size() == 1) {
+      return call("approx_count_distinct", in.getFirst());
+    } else if (!(in.getLast() instanceof Expr.Literal(Number error, Type _)
+        && error.doubleValue() > 0
+        && error.doubleValue() < 1)) {
+      throw new IllegalArgumentException("The error must be a constant between 0 and 1");
+    }
+    return Aggregates.apply("count", in.subList(0, 1), List.of(), true);
+  }
+
+  private static Call valuesAt(boolean greatest, Expr value, Expr key, Expr count) {
+    boolean negates = greatest && key.type().isNumeric() && !key.type().isExact();
+    return Gatherings.extremes(
+        greatest && !negates, value, negates ? Scalars.apply("-", key) : key, count);
   }
 
   private static Expr widened(Expr value) {
@@ -117,8 +189,7 @@ public final class TrinoAggregates {
   /** NaN is the result only if there is no other value, as it is of the engine's minimum. */
   private static Call greatest(Expr value) {
     return value.type().equals(Type.DOUBLE)
-        ? new Call(
-            call("min", Scalars.apply("-", value)).measure(), result -> Scalars.apply("-", result))
+        ? call("min", Scalars.apply("-", value)).then(result -> Scalars.apply("-", result))
         : call("max", value);
   }
 
@@ -130,8 +201,6 @@ public final class TrinoAggregates {
             greatest && !negates ? "max_by" : "min_by",
             Scalars.apply("row", value),
             negates ? Scalars.apply("-", key) : key);
-    return new Call(
-        call.measure(),
-        result -> Scalars.apply("[]", call.finish().apply(result), Exprs.literal(1)));
+    return call.then(row -> Scalars.apply("[]", row, Exprs.literal(1)));
   }
 }

@@ -107,7 +107,7 @@ public final class WindowFunctions {
     List<Integer> counts = ARGUMENT_COUNTS.get(name);
     if (counts == null) {
       Aggregates.Call call = Aggregates.apply(name, in, List.of(), distinct);
-      return call.finish().apply(measure(call.measure()));
+      return call.result(this::measure);
     } else if (!counts.contains(in.size())) {
       throw new IllegalArgumentException("It cannot take " + in.size() + " arguments");
     }
@@ -148,7 +148,7 @@ public final class WindowFunctions {
               new WindowCall.Concatenation(
                   frame, windows.column(Exprs.cast(value, type)).index(), type, separator, false));
       case SqlAggregate.Distinct(SqlAggregate ofAll) -> distinct(ofAll);
-      case SqlAggregate.Percentile _ ->
+      case SqlAggregate.Percentile _, SqlAggregate.Frequencies _, SqlAggregate.Extremes _ ->
           throw new IllegalArgumentException(
               "It is not supported with OVER; use GROUP BY, and join the result");
     };

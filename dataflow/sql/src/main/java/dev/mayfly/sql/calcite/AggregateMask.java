@@ -142,8 +142,9 @@ final class AggregateMask {
             "Write " + parts.shown() + "(fraction) WITHIN GROUP (ORDER BY value)");
       }
       arguments.addAll(0, keys(parts.order()));
-    } else if (parts.name().equals("map_agg")) {
-      refuseIf(arguments.size() != 2, call, "MAP_AGG of " + arguments.size() + " arguments");
+    } else if (parts.name().matches("(multi)?map_agg")) {
+      refuseIf(
+          arguments.size() != 2, call, parts.shown() + " of " + arguments.size() + " arguments");
       arguments = new ArrayList<>(List.of(entry(arguments, call)));
     }
     int count = arguments.size();

@@ -1,5 +1,6 @@
 package dev.mayfly.sql.calcite;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.Place;
@@ -7,11 +8,13 @@ import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.TableReference;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
@@ -108,6 +111,8 @@ public final class Analyzer {
   }
 
   private final SqlSettings settings;
+  private final QueryText text;
+  private final Set<String> declared;
   private final SqlNode parsed;
 
   /** The catalog's tables, by the names that they have in {@link #parsed}. */
@@ -119,12 +124,19 @@ public final class Analyzer {
   /** Parses a query, in which the declared names are not the catalog's. */
   public Analyzer(QueryText text, Set<String> declared, SqlSettings settings) {
     this.settings = settings;
-    this.parsed = parse(text.text());
-    if (settings.dialect() == Dialect.TRINO) {
-      TrinoSyntax.settle(parsed);
-      new TrinoLiterals(text.text()).settle(parsed);
-    }
+    this.text = text;
+    this.declared = declared;
+    this.parsed = parseInDialect();
     this.references = StoredNames.rename(parsed, text, declared, settings);
+  }
+
+  private SqlNode parseInDialect() {
+    SqlNode query = parse(text.text());
+    if (settings.dialect() == Dialect.TRINO) {
+      TrinoSyntax.settle(query);
+      new TrinoLiterals(text.text()).settle(query);
+    }
+    return query;
   }
 
   public List<TableReference> tables() {
@@ -134,14 +146,31 @@ public final class Analyzer {
   /**
    * Analyzes the query, which uses it up.
    *
+   * @param typeOf gives the type of the first column of another query
    * @throws SqlException if it is wrong or unsupported
    */
-  public Analysis analyze(Map<String, Plan> declared, Map<TableReference, Plan> stored) {
+  public Analysis analyze(
+      Map<String, Plan> declared,
+      Map<TableReference, Plan> stored,
+      Function<Analysis, Type> typeOf) {
     Map<String, Plan> tables = new HashMap<>(declared);
     references.forEach(
         (name, table) -> tables.put(name, Objects.requireNonNull(stored.get(table))));
     RealNames names = new RealNames(tables.values(), parsed);
-    SqlNode query = new QueryMask(names, new ClockWords(names, settings.dialect())).query(parsed);
+    List<Type> answers = new ArrayList<>();
+    for (SqlNode whole = parsed; ; ) {
+      SqlNode question = TypedColumns.spellOut(whole, names, answers);
+      if (question == null) {
+        return analyze(whole, tables, names);
+      }
+      answers.add(typeOf.apply(analyze(question, tables, names)));
+      whole = parseInDialect();
+      var _ = StoredNames.rename(whole, text, this.declared, settings);
+    }
+  }
+
+  private Analysis analyze(SqlNode written, Map<String, Plan> tables, RealNames names) {
+    SqlNode query = new QueryMask(names, new ClockWords(names, settings.dialect())).query(written);
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     tables.forEach((name, rows) -> schema.add(name, new Table(rows)));

@@ -2,8 +2,11 @@ package dev.mayfly.sql.calcite;
 
 import dev.mayfly.sql.script.Respellings;
 import org.apache.calcite.sql.SqlBasicCall;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperator;
@@ -30,6 +33,18 @@ final class TrinoSyntax {
       } else if (call instanceof SqlBasicCall kept
           && kept.getOperator().getName().equals(Respellings.AS_WRITTEN)) {
         kept.setOperator(operator(Respellings.AS_WRITTEN));
+      } else if (call instanceof SqlBasicCall cast
+          && cast.getKind() == SqlKind.CAST
+          && !SqlUtil.isNullLiteral(cast.operand(0), false)
+          && cast.operand(1) instanceof SqlDataTypeSpec type
+          && type.getTypeName().toString().equals("VARCHAR")
+          && type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec sized
+          && sized.getPrecision() >= 0) {
+        cast.setOperator(operator("cast to length"));
+        cast.setOperand(
+            1,
+            SqlLiteral.createExactNumeric(
+                Integer.toString(sized.getPrecision()), type.getParserPosition()));
       } else if (call.getKind() == SqlKind.VALUES) {
         for (int row = 0; row < call.operandCount(); row++) {
           call.setOperand(row, spread(call.operand(row)));

@@ -118,12 +118,9 @@ final class UnnestMask {
     return join;
   }
 
-  /** The columns depend on types, which are not known yet. */
+  /** {@link TypedColumns} has listed them if the query does not. */
   private static List<String> listedColumns(SqlCall as) {
-    if (as.operandCount() == 2) {
-      throw Refusals.at(
-          as.getParserPosition(), "Name the columns of UNNEST, as in UNNEST(tags) AS t (tag)");
-    }
+
     return as.getOperandList().stream().skip(2).map(SqlNode::toString).toList();
   }
 

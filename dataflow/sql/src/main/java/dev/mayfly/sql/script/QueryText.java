@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * A query, or a part of one, as Calcite is given it. Comments are blanked, or it would take some
@@ -17,6 +18,9 @@ import java.util.regex.Pattern;
 public final class QueryText {
   /** The one key of a GROUP BY ALL, which Calcite's grammar lacks. */
   public static final String ALL_KEYS = "GROUP BY ALL";
+
+  /** The field that stands for the star in {@code (row).*}. */
+  public static final String ALL_FIELDS = "all fields of a row";
 
   /** A text after one of these is cast to it. */
   private static final Pattern TYPE_OF_CONSTANT =
@@ -130,6 +134,20 @@ public final class QueryText {
     } else if (tokens.peek().isString() && TYPE_OF_CONSTANT.matcher(token.text()).matches()) {
       String type = spelling(token, previous);
       write(token, "CAST(" + tokens.take().text() + " AS " + type + ")");
+    } else if (token.is("JSON") && tokens.peek().isString()) {
+      write(token, "json_parse(" + tokens.take().text() + ")");
+    } else if (previous.equals(",")
+        && token.text().matches("(?i)NFK?[CD]")
+        && openCall().equals("normalize")) {
+      write(token, Tokens.quoteText(token.text().toUpperCase(Locale.ROOT)));
+    } else if (token.is("translate") && tokens.peek().is("(")) {
+      write(token, Tokens.quoteName(token.text()));
+    } else if (token.is("*") && previous.equals(".") && !tokens.peek(-3).isName()) {
+      write(token, Tokens.quoteName(ALL_FIELDS));
+    } else if (token.is("ON") && tokens.skip("OVERFLOW", "ERROR")) {
+      write(token, "");
+    } else if (token.is("(") && previous.equalsIgnoreCase("count") && tokens.peek().is(")")) {
+      write(token, "(*");
     } else if (UnicodeEscapes.startAt(tokens)) {
       write(token, UnicodeEscapes.read(tokens));
     } else if (token.is("->") || token.is("->>")) {
@@ -219,7 +237,21 @@ public final class QueryText {
         arrow += 2;
       }
     }
-    return tokens.peek(arrow).is("->") && Lambdas.areTakenBy(openCall());
+    if (!tokens.peek(arrow).is("->")) {
+      return false;
+    }
+    // A pattern or a replacement may also be a part of some JSON, as in props -> 'key'.
+    boolean mayBeJson =
+        !tokens.peek(arrow + 1).is("CASE")
+            && !tokens.peek(arrow + 2).is("(")
+            && !mentions(tokens.peek(), arrow);
+    return Lambdas.areTakenBy(openCall()) && !(mayBeJson && openCall().equals("regexp_replace"));
+  }
+
+  /** Whether a name has a subscript in the rest of this argument, from a distance on. */
+  private boolean mentions(Tokens.Token name, int from) {
+    return IntStream.range(from, tokens.distanceTo(distance -> tokens.peek(distance).is(",")))
+        .anyMatch(at -> tokens.peek(at).is(name.text()) && tokens.peek(at + 1).is("["));
   }
 
   private void lambda(Tokens.Token comma) {

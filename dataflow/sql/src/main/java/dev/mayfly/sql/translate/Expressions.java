@@ -257,7 +257,9 @@ final class Expressions {
 
   private Expr apply(String name, RexCall call) {
     List<RexNode> nodes = call.getOperands();
-    if (Lambdas.areTakenBy(name)) {
+    if (Lambdas.areTakenBy(name)
+        && (!Scalars.exists(name)
+            || nodes.stream().anyMatch(node -> meaning(node) instanceof Meaning.Lambda))) {
       return withLambdas(name, nodes);
     }
     List<Expr> operands =

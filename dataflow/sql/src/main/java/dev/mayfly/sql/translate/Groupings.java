@@ -41,7 +41,8 @@ final class Groupings {
             .filter(call -> !isGrouping(call))
             .map(call -> aggregate(call, columns, dialect))
             .toList();
-    List<SqlAggregate> measures = calls.stream().map(Aggregates.Call::measure).toList();
+    List<SqlAggregate> measures =
+        calls.stream().flatMap(call -> call.measures().stream()).distinct().toList();
     List<Set<Integer>> sets =
         (node instanceof Grouped grouped ? grouped.sets() : node.getGroupSets())
             .stream()
@@ -59,9 +60,11 @@ final class Groupings {
           isGrouping(call)
               ? grouping(call, keyColumns, several, dialect)
               : calls
-                  .get(next)
-                  .finish()
-                  .apply(results.get(results.size() - calls.size() + next++)));
+                  .get(next++)
+                  .result(
+                      measure ->
+                          results.get(
+                              results.size() - measures.size() + measures.indexOf(measure))));
     }
     return Relations.project(plan, outputs);
   }

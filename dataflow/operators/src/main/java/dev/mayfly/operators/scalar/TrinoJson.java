@@ -1,0 +1,91 @@
+package dev.mayfly.operators.scalar;
+
+import static dev.mayfly.api.data.Type.BOOLEAN;
+import static dev.mayfly.api.data.Type.JSON;
+import static dev.mayfly.api.data.Type.VARCHAR;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.function.JsonCasts;
+import dev.mayfly.operators.nested.Canonical;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Trino's functions of JSON, and its casts to and from that type. */
+final class TrinoJson {
+  private static final Expr SAMPLE = Exprs.literal("0");
+
+  private TrinoJson() {}
+
+  static @Nullable Rule find(String name) {
+    return switch (name) {
+      case "json_extract", "json_extract_scalar", "json_size" ->
+          new Rule(2, 2, in -> call(name, in)).triedOn(SAMPLE);
+      case "json_parse", "json_array_length", "is_json_scalar" ->
+          new Rule(1, 1, in -> call(name, in));
+      case "json_array_get" -> new Rule(2, 2, in -> call(name, in));
+      case "json_array_contains" -> new Rule(2, 2, TrinoJson::contains);
+      case "json_format" -> Rule.unary(TrinoJson::format);
+      case "cast as json" -> Rule.unary(TrinoJson::toJson);
+      default -> null;
+    };
+  }
+
+  private static Expr call(String name, List<Expr> in) {
+    List<Expr> operands = new ArrayList<>(in);
+    if (in.getFirst().type().equals(JSON)) {
+      operands.set(0, format(in.getFirst()));
+    }
+    return Rule.call("trino json " + name, operands);
+  }
+
+  private static Expr format(Expr json) {
+    if (!json.type().equals(JSON) && !json.equals(Coercion.NULL)) {
+      throw new IllegalArgumentException("Expected JSON but got " + json.type());
+    }
+    return Rule.call("trino json json_format", json);
+  }
+
+  private static Expr contains(List<Expr> in) {
+    Type type = in.getLast().type();
+    return call(
+        "has "
+            + (type.isIntegral()
+                ? "whole"
+                : type.isNumeric() ? "double" : type.equals(BOOLEAN) ? "flag" : "text"),
+        in);
+  }
+
+  static Expr toJson(Expr value) {
+    if (Canonical.holds(
+        value.type(),
+        type ->
+            !type.isNested()
+                && !type.isNumeric()
+                && !List.of(BOOLEAN, VARCHAR, JSON, Type.DATE).contains(type))) {
+      throw TrinoRules.unsupported("A cast from " + value.type() + " to JSON");
+    }
+    return new Expr.Call(JsonCasts.TO_JSON, List.of(value), JSON);
+  }
+
+  /** Takes JSON apart by one level, into something that an ordinary cast makes the type of. */
+  static Expr opened(Expr json, Type to) {
+    if (to.isNested()) {
+      Type shape =
+          to.kind() == Type.Kind.MAP
+              ? Type.map(VARCHAR, JSON)
+              : to.withFieldTypes(Collections.nCopies(to.fields().size(), JSON));
+      return new Expr.Call(JsonCasts.MEMBERS, List.of(json), shape);
+    } else if (!to.isNumeric() && !to.equals(VARCHAR) && !to.equals(BOOLEAN)) {
+      throw TrinoRules.unsupported("A cast from JSON to " + to);
+    }
+    String target =
+        to.equals(VARCHAR)
+            ? "text"
+            : to.equals(BOOLEAN) ? "flag" : to.isIntegral() ? "whole" : "fraction";
+    return Rule.call("trino json_scalar " + target, json);
+  }
+}

@@ -1,0 +1,63 @@
+"""Usage: families.py TRINO_PORT GATEWAY_PORT CLUSTER
+
+Times a query for each family of functions on 1.5 million rows of Parquet, on a Trino and on Mayfly.
+Give the two the same cores. It needs what benchmarks.py does, with the catalog `tpch`.
+"""
+
+import sys
+import time
+
+import trino
+from benchmarks import Rows, connect, load, run, same
+
+EVENTS = """SELECT orderkey AS id, CAST(totalprice AS DOUBLE) AS price, comment AS note,
+if(custkey % 10 = 0, 'n/a', CAST(custkey AS VARCHAR)) AS digits, split(comment, ' ') AS words,
+format('https://shop.example/p/%d?c=%d&s=%s', orderkey, custkey, orderstatus) AS url,
+format('{"note":"%s","user":{"id":%d},"items":[%d,7,8]}', comment, custkey, orderkey) AS props
+FROM tpch.sf1.orders"""
+
+FAMILIES = {
+    "nothing": "sum(id)",
+    "text": "sum(length(replace(upper(note), 'E', '')))",
+    "characters": "sum(levenshtein_distance(note, 'quick requests'))",
+    "format": "max(format('%,.2f for %d', price, id))",
+    "patterns": r"sum(cardinality(regexp_extract_all(note, '\w+ly')))",
+    "URLs": "max(url_extract_parameter(url, 'c'))",
+    "JSON scalars": "max(json_extract_scalar(props, '$.user.id'))",
+    "JSON parsing": "max(json_format(json_parse(props)))",
+    "JSON casts": "sum(CAST(json_extract(props, '$.items') AS ARRAY(BIGINT))[1])",
+    "casts": "sum(TRY_CAST(digits AS BIGINT))",
+    "try": "sum(try(CAST(digits AS BIGINT)))",
+    "maths": "sum(width_bucket(ln(price), 0, 20, 99) + bitwise_and(id, 255))",
+    "arrays": "sum(cardinality(filter(array_distinct(words), w -> length(w) > 4)))",
+    "statistics": "round(corr(price, id), 9)",
+    "histogram": "histogram(id % 100)",
+    "extremes": "max(price, 5)",
+}
+
+
+def best(engine: trino.dbapi.Connection, query: str) -> tuple[float, Rows]:
+    """The least seconds of three runs, and the rows."""
+    seconds = []
+    for _ in range(3):
+        start = time.monotonic()
+        rows = run(engine, query)[1]
+        seconds.append(time.monotonic() - start)
+    return min(seconds), rows
+
+
+def main(port: str, gateway: str, cluster: str) -> None:
+    theirs, ours = connect(port, gateway)
+    run(theirs, "CREATE SCHEMA IF NOT EXISTS logs")
+    run(theirs, f"CREATE OR REPLACE VIEW logs.events AS {EVENTS}")
+    schema = load(theirs, ours, "lake.logs", cluster)
+    for family, value in FAMILIES.items():
+        (their_time, rows), (our_time, our_rows) = (
+            best(engine, f"SELECT {value} FROM {schema}.events") for engine in (theirs, ours)
+        )
+        warning = "" if same(rows, our_rows) else " DIFFERS"
+        print(f"| {family} | {their_time:.2f} | {our_time:.2f} |{warning}", flush=True)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
