@@ -73,8 +73,7 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
                 .unsplittable(),
             0);
     stages.keepMeasuring(kept.stages());
-    int dealers = Math.max(sizes.sharers(bytes), sizes.partitions(bytes));
-    Flow dealt = exchanges.readBuckets(kept, Buckets.ALL, dealers).project(columns);
+    Flow dealt = exchanges.readBuckets(kept, Buckets.ALL, sizes.sharers(bytes)).project(columns);
     dealt
         .then(new Ranges(types, sort.keys(), Exchanges.inletAsItIs(sample, dealt, true)), routed)
         .named("deal into ranges");

@@ -116,7 +116,7 @@ public final class Sort implements Operator {
         runs.getLast().add(codec.encode(merged, 0));
       }
       if (merge.isIdle()) {
-        shelve(runs.getLast());
+        shelveLast();
       }
     } else if (runs.size() > (phase == Phase.CONSUMING ? 2 * fanIn() : fanIn())) {
       writeRun();
@@ -141,9 +141,11 @@ public final class Sort implements Operator {
     return new Spool(setup.context(), setup.memory() / 2);
   }
 
-  /** Small runs stay in memory, so a small sort makes no storage request. */
-  private void shelve(Spool run) throws IOException {
-    run.flushOver(setup.memory() / 4 / fanIn());
+  /** Runs stay in memory while they all fit in half of it. */
+  private void shelveLast() throws IOException {
+    if (runs.stream().mapToLong(Spool::heldBytes).sum() > setup.memory() / 2) {
+      runs.getLast().flushOver(0);
+    }
   }
 
   private void consume(@Nullable Batch batch) throws IOException {
@@ -180,8 +182,8 @@ public final class Sort implements Operator {
         largestBlock = Math.max(largestBlock, output.usedBytes());
         run.add(codec.encode(output, 0));
       }
-      shelve(run);
       runs.add(run);
+      shelveLast();
       if (count == spec.end()) {
         cutoff.clear();
         cutoff.appendRows(unsorted, sorted, count - 1, count);

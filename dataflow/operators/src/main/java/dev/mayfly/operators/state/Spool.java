@@ -110,6 +110,11 @@ public final class Spool implements Closeable {
     return tailBytes + pieces.stream().mapToLong(StoredObject::size).sum();
   }
 
+  /** Those of its bytes that are in memory. */
+  public long heldBytes() {
+    return tailBytes;
+  }
+
   /** The number of state objects that it holds. */
   public int pieces() {
     return pieces.size();

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.sort;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Batch;
@@ -38,6 +39,25 @@ final class SortTest {
             });
 
     assertThat(merging).isLessThan(32L * Batch.BYTES);
+  }
+
+  /** The task has no context, so any request would fail. */
+  @Test
+  void runsThatFitInMemoryTogetherAreNotStored() throws Exception {
+    Random random = new Random(1);
+    Uneven input = new Uneven();
+    Operator sort =
+        new Sort.Spec(TYPES, List.of(new SortKey(0, true, false)), 0, Plan.Sort.NO_LIMIT)
+            .open(input, new Setup(null, null, 16 << 20));
+
+    long rows = 0;
+    for (Batch next = Operator.NOTHING; next != null; next = sort.next(Batch.ROWS)) {
+    input.batch.clear();
+    random.longs(2000).forEach(n -> input.batch.append(Row.of(Long.toString(n))));
+      rows += next.size();
+    }
+
+    assertThat(rows).isEqualTo(200_000);
   }
 
   /** Several runs, in which one row in 50 is long. */
