@@ -1,6 +1,5 @@
 package dev.mayfly.operators.sort;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Batch;
@@ -12,6 +11,7 @@ import dev.mayfly.operators.Allocations;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class SortTest {
@@ -52,8 +52,8 @@ final class SortTest {
 
     long rows = 0;
     for (Batch next = Operator.NOTHING; next != null; next = sort.next(Batch.ROWS)) {
-    input.batch.clear();
-    random.longs(2000).forEach(n -> input.batch.append(Row.of(Long.toString(n))));
+      input.batch.clear();
+      random.longs(2000).forEach(n -> input.batch.append(Row.of(Long.toString(n))));
       rows += next.size();
     }
 
