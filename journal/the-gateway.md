@@ -28,7 +28,11 @@ after the history has forgotten the job is refused.
 round-robin balancer they do whenever planning takes over a second. One can reach its time limit while the other submits, and the client is told
 that an INSERT failed which then commits. So before it reports that a write has failed, a gateway reserves the submit key and cancels that
 reservation, or finds the job that got there first and follows it. Cancelling uses the same step, and so works from any gateway. The price is a
-cancelled job in the history for each refused write.
+cancelled job among the history's small queries for each refused write.
+
+**So does a success that did nothing.** `DROP TABLE IF EXISTS` of a missing table was answered with no job. A test repeated its first GET after the table had been
+created, and the table was dropped. An empty commit would have fenced it, but leaves a copy in the bucket for good. The same cancelled reservation is used instead. Its request's
+hash says that there was nothing to do, so that a repeat succeeds too.
 
 ## Limits on planning
 
@@ -44,19 +48,23 @@ scheduler's look at its neighbours, which would have listed every unexpired resu
 The rows are JSON Lines. Parquet is smaller, but a page must start at any row with no state, and in lines that is one byte offset, checked by the
 manifest's checksum of each MiB. The columns are stored as `0:name`, so names may repeat and the manifest alone describes the result.
 
-## Figures
+## Queries that nobody waits for
 
-Through trino-jdbc 484 over plain HTTP. The client and the whole cluster, with three schedulers and four workers, had four cores of a busy machine.
-Each is one run, and Trino was not measured beside it.
+No gateway can know that nobody polls another, but every poll ends at the leader. So the leader counts silent rounds for each running query, and cancels it through the log.
+A new leader starts from zero. A lease in the log would have cost a record for each renewal. Writes are left to run.
 
-| | |
-|---|---|
-| A filtered aggregate on a stored table of 100,000 rows, with new constants: the first 100 | Median 213 ms, p95 386 ms |
-| The next 100 | **Median 139 ms**, p95 204 ms |
-| 10 million rows of three columns | 1.9 s to the first, 11.3 s to the last |
-| `up` with no gateway, and with one, twice each | 9.4 and 8.8 s; 9.3 and 10.9 s |
+Small queries have a count of their own in the history. Forgetting each at its end was simpler, but a job must stay until its last zombie has been swept.
 
-0.4.0's command took 0.67 s for a smaller query.
+## Python
+
+The package follows the protocol itself, in about 100 lines on `http.client`. Building on trino-python-client 0.333 was the first plan. Its source showed that it
+repeats no request whose body was cut off, as by a killed gateway, and that it keeps only the first response's warnings, so bad records would go unreported.
+
+`$name` parameters travel as session properties. Otherwise Python would need a lexer of SQL, as the command had for this.
+
+SQLAlchemy failed at its first reflection, for want of `system.metadata.table_comments`. It also warns about an index that it makes from the columns of `$partitions`.
+
+[The figures](the-gateways-figures.md) have an entry of their own.
 
 ## Wrong guesses
 
@@ -66,8 +74,3 @@ Each is one run, and Trino was not measured beside it.
   by tokens and in brackets, because `1-?` with `-2` would otherwise start a comment.
 - That the fence could reserve with no id for its try. The scheduler then returned the abandoned job for ever, and a denied `CREATE SCHEMA` gave two minutes of 503.
 - That bounding the pages being made bounds their memory. A page that its client does not read stays until the connection times out, so those have a budget too.
-
-## Still open
-
-- A query whose client has gone runs to its end. No gateway can know that nobody polls another.
-- Each small query takes a place in the history of jobs.

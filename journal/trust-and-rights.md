@@ -49,3 +49,23 @@ A model that had not written the code attacked it as an untrusted user.
 | One query over 500 views and 3,000 grants held the scheduler for 11.5 s | Each read walked the views anew, and each step converted every grant | Each view and each grant is looked at once |
 
 Whether a query fails, and its counts of rows and bytes, still tell a patient reader something about hidden rows.
+
+## Two gaps that were closed later
+
+- **A revocation in another letter case did nothing** if it came over HTTP. A grant counted for its name in any case, and a revocation compared exactly. Folding or
+  refusing capitals at the API was the first idea, but `ſam` is in lower case and still matches `sam`. Both now use one comparison.
+- **A spent key confirmed guesses of its statement.** A stranger's repeat was already sent on to have its rights judged, but a wrong guess was refused at once as
+  "another statement". So a user with no rights could try constants until the error changed. Now both answers are kept from all but the key's spender, and anyone else
+  learns only from a job whose rights have passed.
+
+## The log of access
+
+| Option | |
+|---|---|
+| Each gateway logs its statements | It misses the command and Java programs. A gateway may die before it learns an outcome, and twins log twice |
+| The leader logs | A leader that dies just after a commit loses that line for good |
+| Objects in the bucket | A write for each small query, and more for the markers to vouch for |
+| `--audit` | It has a line for each lease, no tables' names, and no bound |
+| **Every member, as it applies the log** | Chosen. It costs no request, there are three copies, and a replay makes up for a crash |
+
+A replay must not repeat lines, so a member skips those up to the index and time of its file's last.
