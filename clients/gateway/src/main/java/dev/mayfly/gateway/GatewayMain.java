@@ -1,6 +1,7 @@
 package dev.mayfly.gateway;
 
 import dev.mayfly.gateway.flow.Cursors;
+import dev.mayfly.gateway.flow.PagesAhead;
 import dev.mayfly.gateway.flow.ResultPages;
 import dev.mayfly.gateway.flow.StatementFlow;
 import dev.mayfly.gateway.iceberg.IcebergCatalog;
@@ -98,7 +99,7 @@ public final class GatewayMain {
         new StatementFlow(
             cursors,
             new Planners(PlannerMain.command(planningMemoryMb, schedulers), planners, planningTime),
-            new ResultPages(cluster.own().store()));
+            new PagesAhead(new ResultPages(cluster.own().store())));
     var iceberg =
         new IcebergCatalog(cluster.own().store(), StorageSettings.fromEnvironment(environment));
     HttpServer server =

@@ -7,6 +7,7 @@ import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.gateway.protocol.StatementError;
 import dev.mayfly.gateway.session.Interpreter;
+import dev.mayfly.statements.Statements;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -66,6 +67,7 @@ public final class PlannerMain {
         Cluster.connect(Stream.of(schedulers).map(URI::create).toList(), System.getenv());
     ExecutorService thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().stackSize(STACK_BYTES).factory());
+    Statements.cacheMetadata(Runtime.getRuntime().maxMemory() / 16);
     Interpreter.warmUp();
     try {
       pipe.send(Json.MAPPER.writeValueAsBytes(true));

@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.catalog.SystemTable;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
+import dev.mayfly.tables.metadata.MetadataCache;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +41,11 @@ public final class Statements {
   public Statements(MayflyClient client, List<SystemTable> more) {
     this.client = client;
     this.system = new SystemTables(more);
+  }
+
+  /** Lets a process that plans many statements keep so many bytes of tables' metadata. */
+  public static void cacheMetadata(long bytes) {
+    MetadataCache.keep(bytes);
   }
 
   /** Reads a statement's text, and asks the cluster nothing. */

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Takes a statement one step on from its cursor. Any step may be repeated, at any gateway and at
  * several at once. An {@link IOException} leaves the outcome open, and the client asks again.
  */
-public record StatementFlow(Cursors cursors, Planners planners, ResultPages pages) {
+public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages) {
   private static final Logger LOG = LoggerFactory.getLogger(StatementFlow.class);
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final int MOST_ROUNDS = 10;

@@ -71,8 +71,9 @@ class ResultPagesTest {
                 files)
             .toBytes());
     List<String> read = new ArrayList<>();
+    var pages = new PagesAhead(new ResultPages(store));
     for (var at = new Cursor.Reading("id", "manifest", 0, 0); at != null; ) {
-      ResultPages.Page page = new ResultPages(store).read("ana", at);
+      ResultPages.Page page = pages.read("ana", at);
       Json.MAPPER.readTree(page.content().rows()).forEach(row -> read.add(row.get(0).asString()));
       at = page.next();
     }

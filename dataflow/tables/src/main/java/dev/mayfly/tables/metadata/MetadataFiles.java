@@ -116,6 +116,10 @@ public final class MetadataFiles implements FileIO {
   }
 
   private byte[] read(String key, long size, int checksum) {
+    return MetadataCache.get(key, size, checksum, () -> fetch(key, size, checksum));
+  }
+
+  private byte[] fetch(String key, long size, int checksum) {
     var file = new dev.mayfly.api.task.InputFile(key, size, "");
     for (int reads = 0; reads < MOST_READS; reads++) {
       try (InputStream in = source.read(file, 0, size)) {

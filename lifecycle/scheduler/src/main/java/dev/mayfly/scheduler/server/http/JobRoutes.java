@@ -97,8 +97,10 @@ final class JobRoutes {
     }
     String analyst = call.caller().analyst();
     AtomicReference<KeyMarks> marks = new AtomicReference<>(KeyMarks.NONE);
+    // A gateway draws a new path for each query, so the look before the seal is enough.
+    boolean fresh = call.access().throughGateway() && body.output().startsWith(GatewayKeys.RESULTS);
     PublishedVersion seen =
-        body.output().isEmpty()
+        body.output().isEmpty() || fresh
             ? PublishedVersion.getDefaultInstance()
             : look(
                 () -> {
