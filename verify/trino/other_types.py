@@ -94,6 +94,7 @@ OWN_POOLS = POOLS | {
     ),
     "coding": [
         "to_hex",
+        "to_base32",
         "to_base64",
         "to_base64url",
         "from_utf8",
@@ -107,7 +108,7 @@ OWN_POOLS = POOLS | {
         "length",
         "reverse",
     ],
-    "coded": texts("|00fF|YQ==|YQ|+/8=|-_8=|abc|é|Y Q"),
+    "coded": texts("|00fF|YQ==|YQ|+/8=|-_8=|abc|é|Y Q|ME======|MFRGG|mfrgg==="),
     "id": pool(
         "UUID",
         "00000000-0000-0000-0000-000000000000|F79C3E09-677C-4BBD-A479-3F349CB785E7|12151fd2-7586-11e9-8f9e-2a86e4085a59",
@@ -130,7 +131,13 @@ EXPRESSIONS = [
         for source in ("recent", "zoned", "clock", "written")
     ),
     *(f"CAST({{{source}}} AS VARCHAR)" for source in ("local", "zoned", "clock", "id")),
-    *("date({zoned})", "TRY_CAST({written} AS TIMESTAMP WITH TIME ZONE)", "current_timezone()"),
+    *(
+        "date({zoned})",
+        "TRY_CAST({written} AS TIMESTAMP WITH TIME ZONE)",
+        "current_timezone()",
+        "{local} - {small} * INTERVAL '7' MINUTE",
+        "{date} + INTERVAL '1' MONTH * {small}",
+    ),
     *(
         "{field}({zoned})",
         "{field}({local})",
@@ -218,7 +225,7 @@ EXPRESSIONS = [
         "coalesce({tiny}, {real})",
     ),
     *(f"{coding}({{bytes}})" for coding in OWN_POOLS["coding"]),
-    *(f"from_{coding}({{coded}})" for coding in ("hex", "base64", "base64url")),
+    *(f"from_{coding}({{coded}})" for coding in ("hex", "base32", "base64", "base64url")),
     *(
         f"from_{coding}_{bits}({{bytes}})"
         for coding in ("big_endian", "ieee754")

@@ -13,7 +13,11 @@ EVERY_TYPE = """
 SELECT true AS b, 1 AS i, -9223372036854775807 AS l, 1e300 AS d, 12.50 AS m, 'é"' AS s,
     DATE '2027-01-05' AS day, CAST('2027-01-05 01:02:03' AS timestamp(6)) AS t,
     ARRAY[1, NULL] AS a, MAP(ARRAY[1], ARRAY[ARRAY['x']]) AS p, CAST(NULL AS bigint) AS nothing,
-    ARRAY[CAST(ROW(1, 'y') AS ROW(n bigint, "s t" varchar)), NULL] AS r"""
+    ARRAY[CAST(ROW(1, 'y') AS ROW(n bigint, "s t" varchar)), NULL] AS r,
+    TINYINT '-1' AS i8, REAL '0.1' AS f32, X'00ff' AS raw, TIME '01:02:03.5' AS clock,
+    UUID 'f79c3e09-677c-4bbd-a479-3f349cb785e7' AS id, TIMESTAMP '2027-01-05 01:02' AS t0,
+    ARRAY[TIMESTAMP '2047-07-05 01:02 Europe/Oslo', TIMESTAMP '2027-07-05 01:02:03.5 -03:30', NULL,
+        TIMESTAMP '2027-07-05 01:02 UTC'] AS instants"""
 
 
 @pytest.fixture(scope="module")
@@ -52,6 +56,11 @@ def test_names_may_repeat_and_numbers_need_not_be_finite(gateway: mayfly.Gateway
 
     assert table.column_names == ["x", "x"]
     assert table[1].to_pylist() == pytest.approx([1, math.inf, math.nan], nan_ok=True)
+
+
+def test_an_instant_that_the_protocol_leaves_open_is_refused(gateway: mayfly.Gateway) -> None:
+    with pytest.raises(mayfly.MayflyError, match="twice"):
+        gateway.query("SELECT TIMESTAMP '2027-10-31 01:30 UTC' AT TIME ZONE 'Europe/Oslo'")
 
 
 def test_a_keyed_write_is_applied_once_and_its_values_stay_values(gateway: mayfly.Gateway) -> None:

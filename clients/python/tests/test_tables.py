@@ -89,7 +89,8 @@ def test_a_folder_is_one_table_with_a_column_for_its_days(cluster: mayfly.Cluste
 def test_years_need_not_have_four_digits(cluster: mayfly.Cluster, format: Any) -> None:
     query = """SELECT DATE '9999-12-31' + INTERVAL 60 DAY a, DATE '0001-01-01' - INTERVAL 800 DAY b,
         TIMESTAMP '9999-12-31 23:00:00.5' + INTERVAL 2 HOUR c, CAST(NULL AS DATE) d,
-        with_timezone(TIMESTAMP '1800-01-01 00:00:00', 'Asia/Tokyo') e, ROW(TIME '01:02', uuid '00000000-0000-0000-0000-000000000001',
+        with_timezone(TIMESTAMP '1800-01-01 00:00:00', 'Asia/Tokyo') e,
+        ROW(TIME '01:02', uuid '00000000-0000-0000-0000-000000000001',
         CAST('2027-07-01 12:00 Europe/Oslo' AS TIMESTAMP(3) WITH TIME ZONE)) f"""
     stored = cluster.sql(query, f"years-parquet-{format}").read()
     assert cluster.sql(query, f"years-{format}", format=format).read().equals(stored)

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import Any
 from urllib.parse import unquote
+from zoneinfo import ZoneInfo
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -60,7 +61,7 @@ def _read(output: Mapping[str, Any]) -> pa.Table:
     if read_file is None or not output["columns"]:
         raise MayflyError(f"'{output['path']}' is not a table; download it with 'mayfly get'")
     schema = pa.schema([(each["name"], arrow_type(each["type"])) for each in output["columns"]])
-    tables = [schema.empty_table()]
+    tables = [pa.Table.from_batches([], schema)]
     for part in output["files"]:
         table = read_file(part["file"], schema.names, part["rows"])
         if table.num_rows != part["rows"]:
@@ -98,13 +99,24 @@ def _cast(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
 
 def _instants(texts: pa.ChunkedArray) -> pa.ChunkedArray:
     """Takes each time's offset off it. Arrow reads no offset with seconds, as old times have."""
-    parts = pc.extract_regex(texts, r"^(?P<local>.*)(?P<offset>[+-][\d:]+)$")
-    offsets = pc.struct_field(parts, "offset").combine_chunks().dictionary_encode()
-    lengths = [
-        datetime.time.fromisoformat(f"00:00{each}").utcoffset() for each in offsets.dictionary
-    ]
+    parts = pc.extract_regex(texts, r"^(?P<local>\S+ [\d:.]+)")
+    # A region's offset depends on the time, which therefore stays.
+    zones = pc.replace_substring_regex(texts, r"^\S+ [\d:.]+ ?([+-].*|UTC)$", r"\1")
+    offsets = zones.combine_chunks().dictionary_encode()
+    lengths = [_offset(each) for each in offsets.dictionary.to_pylist()]
     local = _cast(pc.struct_field(parts, "local"), pa.timestamp("us"))
     return pc.subtract(local, pa.array(lengths, pa.duration("us")).take(offsets.indices))
+
+
+def _offset(text: str) -> datetime.timedelta | None:
+    """Reads an offset, or finds that of a time in a region, as a gateway sends it."""
+    shown, _, zone = text.rpartition(" ")
+    if not shown:
+        return datetime.time.fromisoformat("00:00" + zone.replace("UTC", "+00:00")).utcoffset()
+    time = datetime.datetime.fromisoformat(shown).replace(tzinfo=ZoneInfo(zone))
+    if time.utcoffset() != time.replace(fold=1).utcoffset():
+        raise MayflyError(f"clocks show '{text}' twice, so select it AT TIME ZONE 'UTC'")
+    return time.utcoffset()
 
 
 def _from_json(values: list[Any], kind: pa.DataType) -> pa.Array:

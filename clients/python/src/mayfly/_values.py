@@ -1,10 +1,11 @@
 """Spells parameters, arguments and options."""
 
 import datetime
+import uuid
 from decimal import Decimal
 from enum import Enum
 
-Value = str | bool | int | float | Decimal | datetime.date
+Value = str | bool | int | float | Decimal | datetime.date | datetime.time | uuid.UUID
 """What a parameter or an argument may be. A `datetime` is a `date` too."""
 
 
@@ -21,7 +22,7 @@ def spell(given: Value) -> str:
         return f"{value:f}"
     if isinstance(value, Value):
         return str(value)
-    raise TypeError(f"{value!r} is not text, a number, a truth value, a date or a time")
+    raise TypeError(f"{value!r} is not text, a number, a truth value, a date, a time or a UUID")
 
 
 def spell_option(value: object) -> str:

@@ -2,8 +2,10 @@
 
 import os
 import sys
-from datetime import date, datetime
+from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
+from uuid import UUID
+from zoneinfo import ZoneInfo
 
 import pytest
 import trino
@@ -39,6 +41,14 @@ assert ana.rowcount == 1
 assert ana.execute("SELECT * FROM py WHERE 0-? = 1", [-1]).fetchall() == [row]
 assert ana.execute("SELECT n FROM py WHERE n > 0").fetchall() == []
 assert ana.execute("SELECT ?, ?", [["a", "b"], {1: "x"}]).fetchall() == [[["a", "b"], {1: "x"}]]
+others = [
+    b"\0\xff",
+    UUID(int=2**127),
+    time(5, 6, 7, 8),
+    datetime(2027, 7, 4, 1, 2, 3, 4, ZoneInfo("Europe/Oslo")),
+    datetime(2027, 7, 4, tzinfo=timezone(timedelta(hours=-3.5))),
+]
+assert str(ana.execute("SELECT ?, ?, ?, ?, ?", others).fetchall()) == str([others])
 with pytest.raises(trino.exceptions.TrinoUserError) as denied:
     bo.execute("SELECT * FROM py")
 assert denied.value.error_name == "PERMISSION_DENIED"

@@ -125,7 +125,7 @@ class OddParquetTest {
   @ValueSource(strings = {"$.plan", "$.trace.id", "$.list[0].plan"})
   void aFieldThatTheFileLacksIsNullWhateverElseItsStructHolds(String path) throws Exception {
     String query =
-        "SELECT {'list': [{'t': TIME '09:00:00'}], 'trace': '\\xff'::BLOB} AS c FROM range(2)";
+        "SELECT {'list': [{'t': INTERVAL 1 DAY}], 'trace': '\\xff'::BLOB} AS c FROM range(2)";
     assertThat(at(path, table("c VARCHAR", query, "").reading("c", path).rows()))
         .containsExactly(null, null);
   }

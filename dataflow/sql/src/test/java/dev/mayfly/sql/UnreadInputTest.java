@@ -43,7 +43,7 @@ final class UnreadInputTest {
     try (Connection duck = DriverManager.getConnection("jdbc:duckdb:", settings);
         Statement sql = duck.createStatement()) {
       sql.execute(
-          "COPY (SELECT i AS id, {'a': {'b': 'x' || i}, 'unreadable': TIME '09:00:00', 'c': [i]} AS p FROM range(1, 3) r(i)) TO '%s'"
+          "COPY (SELECT i AS id, {'a': {'b': 'x' || i}, 'unreadable': INTERVAL 1 DAY, 'c': [i]} AS p FROM range(1, 3) r(i)) TO '%s'"
               .formatted(file));
     }
     TESTER.put("e/a.parquet", Files.readAllBytes(file));

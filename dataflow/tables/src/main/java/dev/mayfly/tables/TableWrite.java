@@ -12,8 +12,10 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Destination;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.Removals;
+import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.DataFileSink;
@@ -102,7 +104,8 @@ public final class TableWrite {
     return input == Input.ROWS && replaced instanceof Commit.Nothing;
   }
 
-  Planner.Delivery delivery(Plan given, Tuning tuning) {
+  Planner.Delivery delivery(Plan query, Tuning tuning) {
+    Plan given = inStoredTypes(query);
     requireTypes(given);
     List<Wanted> reads = readsOf(given);
     Commit.Removal removal = input == Input.ROW_IDS ? RowChanges.wholeFilesOf(given) : replaced;
@@ -117,6 +120,16 @@ public final class TableWrite {
     DataFileSink.Spec files = new DataFileSink.Spec(table.layout(), rows.schema().types());
     Destination destination = new IntoTable(files, input != Input.ROWS, commit(reads, removal));
     return new Planner.Delivery(new Output(rows, WrittenFile.EXTENSION).tuned(tuning), destination);
+  }
+
+  /** Widens the columns whose types Iceberg lacks, as the table that is made from them does. */
+  private static Plan inStoredTypes(Plan rows) {
+    List<Expr> columns = Plans.identity(rows.schema().types());
+    List<Expr> stored =
+        columns.stream().map(each -> Exprs.cast(each, IcebergTypes.asStored(each.type()))).toList();
+    return stored.equals(columns)
+        ? rows
+        : new Plan.Project(rows, stored, Plans.names(rows.schema()));
   }
 
   private void requireTypes(Plan given) {

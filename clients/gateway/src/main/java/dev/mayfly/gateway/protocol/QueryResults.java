@@ -3,6 +3,7 @@ package dev.mayfly.gateway.protocol;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.http.Response;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.catalog.TrinoTypeNames;
 import java.net.URI;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -88,7 +89,7 @@ public final class QueryResults {
           columns
               .addObject()
               .put("name", column.name())
-              .put("type", TrinoTypes.name(type))
+              .put("type", TrinoTypeNames.name(type))
               .putObject("typeSignature"));
     }
     if (content.rows() != null) {

@@ -3,12 +3,12 @@ package dev.mayfly.gateway.session;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.gateway.protocol.TrinoTypes;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.statements.catalog.CatalogContents;
 import dev.mayfly.statements.catalog.Description;
 import dev.mayfly.statements.catalog.SystemTable;
+import dev.mayfly.statements.catalog.TrinoTypeNames;
 import java.io.IOException;
 import java.sql.DatabaseMetaData;
 import java.sql.Types;
@@ -180,7 +180,7 @@ final class JdbcTables {
         table.name().table(),
         column.name(),
         code(type.kind()),
-        TrinoTypes.name(type),
+        TrinoTypeNames.name(type),
         size(type.kind(), type.precision()),
         0L,
         digits,

@@ -14,12 +14,12 @@ import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.QueryResults;
 import dev.mayfly.gateway.protocol.ResultColumn;
 import dev.mayfly.gateway.protocol.TrinoRows;
-import dev.mayfly.gateway.protocol.TrinoTypes;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.statements.Session;
+import dev.mayfly.statements.catalog.TrinoTypeNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -186,7 +186,8 @@ record SessionStatements(
         columns.columns().stream()
             .map(
                 column ->
-                    Row.of(column.name(), "", "", "", TrinoTypes.name(column.type()), null, null))
+                    Row.of(
+                        column.name(), "", "", "", TrinoTypeNames.name(column.type()), null, null))
             .toList());
   }
 

@@ -9,10 +9,10 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.gateway.protocol.ResultColumn;
 import dev.mayfly.gateway.protocol.TrinoRows;
-import dev.mayfly.gateway.protocol.TrinoTypes;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.statements.catalog.TrinoTypeNames;
 import dev.mayfly.testkit.JobTester;
 import dev.mayfly.testkit.TaskFailedException;
 import java.io.IOException;
@@ -62,7 +62,7 @@ class TrinoTypesTest {
           Sql.plans(recorded.get(1).asString(), settings, (_, _) -> Optional.empty())
               .findFirst()
               .orElseThrow();
-      String ours = spelled(TrinoTypes.name(plan.schema().type(0)), values(plan));
+      String ours = spelled(TrinoTypeNames.name(plan.schema().type(0)), values(plan));
       boolean same =
           recorded.size() > 2 && ours.equals(spelled(recorded.get(2).asString(), recorded.get(3)));
       return same ? Optional.empty() : Optional.of(ours);

@@ -4,7 +4,6 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.sql.script.TableName;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +24,7 @@ public record Description(
 
     /** As Trino spells it. */
     public String typeName() {
-      return type.equals(Type.TIMESTAMP)
-          ? "timestamp(6)"
-          : type.toString().toLowerCase(Locale.ROOT);
+      return TrinoTypeNames.name(type);
     }
   }
 }

@@ -72,7 +72,9 @@ final class Conversion {
     this.kind = column.type().isZoned() ? Kind.TIMESTAMP : column.type().kind();
     this.raw =
         column.type().isBinary()
-            && (kind == Kind.VARBINARY || element.getType_length() == 2 * Long.BYTES);
+            && (kind == Kind.VARBINARY
+                || (element.getType() == Type.FIXED_LEN_BYTE_ARRAY
+                    && element.getType_length() == 2 * Long.BYTES));
     this.stored = stored;
     this.narrow = element.getType() == Type.INT32 || element.getType() == Type.FLOAT;
     this.int96 = element.getType() == Type.INT96;

@@ -1,7 +1,6 @@
 package dev.mayfly.operators.aggregate;
 
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Aggregation;
@@ -41,7 +40,7 @@ public final class MovingAggregate {
     this.single = new Vector(aggregation.argument().type());
     this.result = new Vector(aggregation.type());
     this.sumsDoubles =
-        single.type().equals(Type.DOUBLE)
+        single.type().isFloating()
             && accumulator instanceof Reversible
             && !aggregation.function().counts();
     accumulator.grow(1);

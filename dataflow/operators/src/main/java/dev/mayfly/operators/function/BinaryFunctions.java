@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
+import org.apache.commons.codec.binary.Base32;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.codec.digest.HmacUtils;
 import org.apache.commons.codec.digest.MurmurHash3;
@@ -47,6 +48,11 @@ public final class BinaryFunctions {
       case "from_base64" -> decoding("Base64", Base64.getDecoder()::decode);
       case "to_base64url" -> changing(VARCHAR, Base64.getUrlEncoder()::encode);
       case "from_base64url" -> decoding("Base64", Base64.getUrlDecoder()::decode);
+      case "to_base32" -> changing(VARCHAR, new Base32()::encode);
+      case "from_base32" -> decoding("Base32", BinaryFunctions::fromBase32);
+      case "substr" ->
+          Definition.of(VARBINARY, List.of(VARBINARY, BIGINT, BIGINT), BinaryFunctions::part)
+              .lastIsOptional();
       case "from_utf8" ->
           Definition.of(VARCHAR, List.of(VARBINARY, VARCHAR), BinaryFunctions::fromUtf8).failing();
       case "md5", "sha1", "sha256", "sha512" ->
@@ -111,6 +117,29 @@ public final class BinaryFunctions {
                   new HmacUtils(algorithm, in[1].getBytes(row)).hmac(in[0].getBytes(row)));
             })
         .failing();
+  }
+
+  /** The library skips what it cannot read, so the bytes must give the text again. */
+  private static byte[] fromBase32(byte[] text) {
+    byte[] bytes = new Base32().decode(text);
+    if (!new Base32()
+        .encodeToString(bytes)
+        .replace("=", "")
+        .equals(new String(text, US_ASCII).replaceFirst("=+$", ""))) {
+      throw new IllegalArgumentException();
+    }
+    return bytes;
+  }
+
+  /** A negative start counts from the end, and one outside the value gives no bytes. */
+  private static void part(Vector[] in, int row, Vector out) {
+    int size = CodePoints.size(in[0], row);
+    long start = in[1].getLong(row) > 0 ? in[1].getLong(row) - 1 : size + in[1].getLong(row);
+    int from = start < 0 ? size : (int) Math.min(start, size);
+    out.appendUtf8(
+        in[0].bytes(),
+        CodePoints.start(in[0], row) + from,
+        Math.clamp(in.length > 2 ? in[2].getLong(row) : size, 0, size - from));
   }
 
   private static void checksum(Vector[] in, int row, Vector out) {

@@ -2,6 +2,8 @@ package dev.mayfly.operators.function;
 
 import static dev.mayfly.api.data.Type.DOUBLE;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,12 @@ public final class MathFunctions {
               List.of(DOUBLE, DOUBLE),
               (in, row, out) ->
                   out.appendDouble(StrictMath.pow(in[0].getDouble(row), in[1].getDouble(row))));
+      case "seven digits" ->
+          total(
+              value ->
+                  value == 0 || !Double.isFinite(value)
+                      ? value
+                      : new BigDecimal(value, MathContext.DECIMAL32).doubleValue());
       default -> null;
     };
   }

@@ -11,8 +11,6 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.ValueException.Reason;
-import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -69,9 +67,8 @@ final class TrinoSpellings {
 
   private static String respell(Type.Kind kind, Matcher text) {
     if (kind == Type.Kind.TIMESTAMP) {
-      // Trino drops a zone. What is no zone stays, so that the cast refuses it.
-      String zone = text.group("zone");
-      return text.group(1) + (zone == null || isZone(zone) ? " UTC" : " in " + zone);
+      // It is read as an instant, and then loses its zone. In UTC, no time is skipped.
+      return text.group(1) + " " + Objects.requireNonNullElse(text.group("zone"), "UTC");
     } else if (kind == Type.Kind.TIMESTAMP_WITH_TIME_ZONE) {
       return text.group(1) + " " + Objects.requireNonNullElse(text.group("zone"), "");
     } else if (kind != Type.Kind.DATE) {
@@ -86,15 +83,6 @@ final class TrinoSpellings {
         + padded(text.group(2), 2)
         + "-"
         + padded(text.group(3), 2);
-  }
-
-  private static boolean isZone(String name) {
-    try {
-      var _ = ZoneId.of(name);
-      return true;
-    } catch (DateTimeException e) {
-      return false;
-    }
   }
 
   private static String padded(String digits, int width) {

@@ -7,6 +7,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of VARBINARY. They mean the same in both dialects, except for hashes of text. */
@@ -25,7 +26,7 @@ final class BinaryRules {
                       "binary " + name,
                       in.getFirst(),
                       in.size() == 2 ? in.getLast() : Exprs.literal("\ufffd")));
-      case "from_hex", "from_base64", "from_base64url" ->
+      case "from_hex", "from_base32", "from_base64", "from_base64url" ->
           Rule.unary(
               text ->
                   Rule.call(
@@ -36,6 +37,7 @@ final class BinaryRules {
       case "to_ieee754_32" ->
           Rule.unary(value -> Rule.call("binary " + name, Rule.typed(value, Type.REAL)));
       case "to_hex",
+          "to_base32",
           "to_base64",
           "to_base64url",
           "md5",
@@ -80,7 +82,9 @@ final class BinaryRules {
   static @Nullable Expr overload(String name, List<Expr> in) {
     return switch (name) {
       case "length" -> in.size() == 1 ? Rule.call("binary length", in) : null;
-      case "||", "concat", "substr", "substring", "reverse", "lpad", "rpad" ->
+      case "substr", "substring" ->
+          Scalars.build(Objects.requireNonNull(Rule.ofEngine("binary substr")), in);
+      case "||", "concat", "reverse", "lpad", "rpad" ->
           Rule.call(
               "binary of characters",
               TrinoRules.apply(

@@ -52,10 +52,9 @@ final class TrinoCasts {
     } else if (from.kind().hasSeconds() && to.equals(VARCHAR)) {
       return TrinoTimes.text("text", value);
     } else if (from.isFloating() && to.equals(VARCHAR)) {
-      // By way of its text, a REAL becomes the double that has the same digits.
+
       return Rule.call(
-          "trino text",
-          from.equals(DOUBLE) ? value : Exprs.cast(Exprs.cast(value, VARCHAR), DOUBLE));
+          "trino text", from.equals(DOUBLE) ? value : Rule.call("seven digits", value));
     } else if (from.isFloating() && to.isIntegral()) {
       return Rule.call("trino round", value, Exprs.literal(0));
     }

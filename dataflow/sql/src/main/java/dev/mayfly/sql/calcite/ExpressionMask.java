@@ -5,10 +5,8 @@ import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
-import dev.mayfly.operators.function.TimeSequence;
 import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.operators.scalar.Scalars;
-import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.WindowFunctions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,6 +37,7 @@ final class ExpressionMask {
 
   private final UnaryOperator<SqlNode> queries;
   private final ClockWords clocks;
+  private final TimeMask times;
   private final TableNames tables = new TableNames();
   private final AggregateMask aggregates = new AggregateMask(this);
   private final NestedMask nested = new NestedMask(this);
@@ -49,6 +48,7 @@ final class ExpressionMask {
   ExpressionMask(UnaryOperator<SqlNode> queries, ClockWords clocks) {
     this.queries = queries;
     this.clocks = clocks;
+    this.times = new TimeMask(this, clocks.dialect());
   }
 
   AggregateMask aggregates() {
@@ -122,7 +122,7 @@ final class ExpressionMask {
         || Names.isWindow(masked);
   }
 
-  private static String lower(String name) {
+  static String lower(String name) {
     return name.toLowerCase(Locale.ROOT);
   }
 
@@ -137,6 +137,10 @@ final class ExpressionMask {
   }
 
   private SqlNode call(SqlCall call) {
+    SqlNode ofTimes = times.call(call);
+    if (ofTimes != null) {
+      return ofTimes;
+    }
     List<SqlNode> operands = call.getOperandList();
     return switch (call.getKind()) {
       case OVER -> aggregates.window(call);
@@ -160,18 +164,6 @@ final class ExpressionMask {
         parts.add(Objects.requireNonNull(choice.getElseOperand()));
         yield apply("case", call, mask(parts));
       }
-      case PLUS, MINUS -> {
-        if (isInterval(operands.getLast())) {
-          yield shift(call, operands.getFirst(), operands.getLast());
-        }
-        yield call.getKind() == SqlKind.PLUS && isInterval(operands.getFirst())
-            ? shift(call, operands.getLast(), operands.getFirst())
-            : function(call);
-      }
-      case EQUALS, NOT_EQUALS, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
-          isDifference(operands.getFirst()) && isInterval(operands.getLast())
-              ? gap(call)
-              : function(call);
       default -> function(call);
     };
   }
@@ -228,9 +220,6 @@ final class ExpressionMask {
 
   /** The script writes as subscripts the operators that must bind tightly. */
   private SqlNode subscript(SqlCall call) {
-    if (!zoneAndTime(call).isEmpty()) {
-      return atTimeZone(call);
-    }
     SqlCall inside = call.operand(1);
     if (isCastAsJson(inside)) {
       return castAsJson(call);
@@ -254,55 +243,12 @@ final class ExpressionMask {
     return apply("cast as json", call, mask(call.getOperandList().subList(0, 1)));
   }
 
-  private static boolean isDifference(SqlNode node) {
-    return node.getKind() == SqlKind.MINUS && !isInterval(((SqlCall) node).operand(1));
-  }
-
-  /** Compares the time between two timestamps with an interval. */
-  private SqlNode gap(SqlCall comparison) {
-    SqlCall difference = comparison.operand(0);
-    return apply(
-        comparison.getOperator().getName(),
-        comparison,
-        List.of(
-            apply("microseconds between", difference, mask(difference.getOperandList())),
-            apply(
-                "microseconds in", comparison.operand(1), interval(comparison.operand(1), false))));
-  }
-
-  /** Whether this is {@code epoch(a - b)} or {@code EXTRACT(EPOCH FROM a - b)}. */
-  private static boolean isEpochOfDifference(String name, List<SqlNode> operands) {
-    boolean epoch =
-        operands.size() == 2
-            ? name.matches("extract|date_part")
-                && operands.getFirst().toString().matches("(?i)\\W?epoch\\W?")
-            : operands.size() == 1 && name.equals("epoch");
-    return epoch && isDifference(operands.getLast());
-  }
-
   private SqlNode function(SqlCall call) {
     String name = lower(call.getOperator().getName());
     if (AggregateMask.isAggregate(name) || WindowFunctions.exists(name)) {
       return aggregates.aggregate(call);
     } else if (name.equals(Lambdas.AS_CALL) && call.operandCount() > 1) {
       return nested.lambda(call);
-    } else if (!zoneAndTime(call).isEmpty()) {
-      return atTimeZone(call);
-    } else if (name.equals("date_add") && call.operandCount() == 2 && isInterval(call.operand(1))) {
-      return shift(call, call.operand(0), call.operand(1));
-    } else if (name.equals("sequence") && call.operandCount() == 3 && isInterval(call.operand(2))) {
-      List<SqlNode> operands = mask(call.getOperandList().subList(0, 2));
-      operands.addAll(interval(call.operand(2), false));
-      return apply(TimeSequence.NAME, call, operands);
-    } else if (name.equals("to_milliseconds")
-        && call.operandCount() == 1
-        && isDifference(call.operand(0))) {
-      return apply("milliseconds between", call, mask(call.<SqlCall>operand(0).getOperandList()));
-    } else if (isEpochOfDifference(name, call.getOperandList())) {
-      return apply(
-          "epoch of difference",
-          call,
-          mask(((SqlCall) call.getOperandList().getLast()).getOperandList()));
     }
     boolean named = call.getOperator() instanceof SqlFunction;
     // Some internal names have spaces, and a quoted name could spell one.
@@ -317,36 +263,6 @@ final class ExpressionMask {
     }
     refuseIf(call.getFunctionQuantifier() != null, call, "DISTINCT or ALL in a scalar function");
     return apply(name, call, mask(call.getOperandList()));
-  }
-
-  /** The operands of {@code timezone(zone, t)} or of {@code t AT TIME ZONE zone}; else none. */
-  private static List<SqlNode> zoneAndTime(SqlNode node) {
-    if (!(node instanceof SqlCall call) || call.operandCount() != 2) {
-      return List.of();
-    } else if (call.getKind() == SqlKind.ITEM) {
-      return call.operand(1) instanceof SqlCall ? List.of() : call.getOperandList().reversed();
-    }
-    return lower(call.getOperator().getName()).equals("timezone")
-        ? call.getOperandList()
-        : List.of();
-  }
-
-  /**
-   * Of a plain timestamp, this converts from the zone in some engines and to it in others. So it is
-   * taken only where the time is known to be an instant.
-   */
-  private SqlNode atTimeZone(SqlCall call) {
-    List<SqlNode> operands = new ArrayList<>(zoneAndTime(call));
-    List<SqlNode> inner = zoneAndTime(operands.getLast());
-    if (clocks.dialect() == Dialect.TRINO) {
-      return apply("at time zone", call, mask(operands.reversed()));
-    } else if (!inner.isEmpty()) {
-      operands = List.of(inner.getFirst(), operands.getFirst(), inner.getLast());
-    } else if (!(operands.getLast() instanceof SqlCall time
-        && lower(time.getOperator().getName()).equals("to_timestamp"))) {
-      return apply("at time zone", call, mask(operands.reversed()));
-    }
-    return apply("convert_timezone", call, mask(operands));
   }
 
   private SqlNode membership(SqlCall call) {
@@ -382,18 +298,23 @@ final class ExpressionMask {
   }
 
   static boolean isInterval(SqlNode node) {
-    return node instanceof SqlIntervalLiteral || node.getKind() == SqlKind.INTERVAL;
-  }
-
-  /** Adds an interval to a time, or subtracts it. */
-  private SqlNode shift(SqlCall call, SqlNode time, SqlNode interval) {
-    List<SqlNode> operands = new ArrayList<>(List.of(mask(time)));
-    operands.addAll(interval(interval, call.getKind() == SqlKind.MINUS));
-    return apply("+ interval", call, operands);
+    return node instanceof SqlIntervalLiteral
+        || node.getKind() == SqlKind.INTERVAL
+        || (node.getKind() == SqlKind.TIMES
+            && ((SqlCall) node)
+                .getOperandList().stream().anyMatch(SqlIntervalLiteral.class::isInstance));
   }
 
   /** An interval's count and unit. */
   List<SqlNode> interval(SqlNode interval, boolean negated) {
+    if (interval.getKind() == SqlKind.TIMES) {
+      List<SqlNode> sides = ((SqlCall) interval).getOperandList();
+      List<SqlNode> factors =
+          sides.getFirst() instanceof SqlIntervalLiteral ? sides : sides.reversed();
+      List<SqlNode> one = interval(factors.getFirst(), negated);
+      return List.of(
+          apply("*", interval, List.of(one.getFirst(), mask(factors.getLast()))), one.getLast());
+    }
     boolean negative = negated;
     SqlNode count;
     SqlNode unit;

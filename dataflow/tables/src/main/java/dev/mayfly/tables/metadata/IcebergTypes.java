@@ -49,6 +49,11 @@ public final class IcebergTypes {
     };
   }
 
+  /** The type in which a table holds values of this one. Iceberg has fewer. */
+  public static Type asStored(Type type) {
+    return toMayfly(toIceberg(type, new AtomicInteger()));
+  }
+
   private static Types.StructType structOf(Type row, AtomicInteger ids) {
     List<NestedField> fields = new ArrayList<>();
     for (Schema.Column field : row.fields()) {

@@ -1,0 +1,37 @@
+package dev.mayfly.statements.catalog;
+
+import dev.mayfly.api.data.Type;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Mayfly's types as Trino spells them. */
+public final class TrinoTypeNames {
+  private TrinoTypeNames() {}
+
+  public static String name(Type type) {
+    return switch (type.kind()) {
+      case DECIMAL -> "decimal(" + type.precision() + "," + type.scale() + ")";
+      case TIME, TIMESTAMP -> rawName(type) + "(" + type.precision() + ")";
+      case TIMESTAMP_WITH_TIME_ZONE -> "timestamp(" + type.precision() + ") with time zone";
+      case ARRAY, MAP, ROW ->
+          type.fields().stream()
+              .map(
+                  field ->
+                      (type.kind() == Type.Kind.ROW ? fieldName(field.name()) : "")
+                          + name(field.type()))
+              .collect(Collectors.joining(", ", rawName(type) + "(", ")"));
+      default -> rawName(type);
+    };
+  }
+
+  private static String fieldName(String name) {
+    if (name.isEmpty()) {
+      return "";
+    }
+    return (name.matches("[a-zA-Z_]\\w*") ? name : '"' + name.replace("\"", "\"\"") + '"') + " ";
+  }
+
+  public static String rawName(Type type) {
+    return type.kind().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}
