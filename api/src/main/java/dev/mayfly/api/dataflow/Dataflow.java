@@ -170,6 +170,13 @@ public final class Dataflow {
     return new Output(plan, format, options, Tuning.AUTOMATIC);
   }
 
+  /**
+   * Ends a {@link TableJob} by adding the rows to a table. Columns go by name, and others are null.
+   */
+  public Output appendTo(String table) {
+    return write(Output.TABLE, Map.of(Output.TABLE, table));
+  }
+
   private static Term[] terms(String... columns) {
     return Arrays.stream(columns).map(Term::column).toArray(Term[]::new);
   }

@@ -3,38 +3,28 @@ package dev.mayfly.statements;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
-import dev.mayfly.client.UnavailableException;
-import dev.mayfly.client.WholeObjects;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.operators.scalar.SessionTime;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
-import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.sql.script.ExternalTable;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
-import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
 import dev.mayfly.tables.MaterializedView;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -51,40 +41,30 @@ public final class PreparedSql {
   /** A refresh looks through this many for one that found a stored part damaged. */
   private static final int RECENT_FAILURES = 200;
 
-  /** A mistake in a statement about a busy table is met this often too. */
-  private static final int MOST_PLANS = 3;
-
   private final MayflyClient client;
   private final SystemTables system;
   private final String sql;
   private final Session session;
   private final Script script;
-  private final Instant now;
+  private final Planning planning;
 
-  /** Stays with a job until it has ended. */
-  @FunctionalInterface
-  public interface Follower {
-    JobStatus follow(JobStatus job) throws IOException;
-  }
-
-  /** Stops the submit of a statement that turns out to have nothing to commit. */
-  private static final class NothingToCommit extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
-  PreparedSql(MayflyClient client, SystemTables system, String sql, Session session) {
+  PreparedSql(
+      MayflyClient client, SystemTables system, String sql, Script script, Session session) {
     this.client = client;
     this.system = system;
     this.sql = sql;
     this.session = session;
-    this.now = session.clock().instant();
-    this.script = Script.read(sql, session.sql());
+    this.planning = new Planning(client, system, session);
+    this.script = script;
     if (!session.trusted()) {
-      refuseLocations();
+      refuseLocations(script);
     }
   }
 
-  private void refuseLocations() {
+  private static void refuseLocations(Script script) {
+    if (script.statement() instanceof Statement.Transaction(List<Script> steps)) {
+      steps.forEach(PreparedSql::refuseLocations);
+    }
     List<ExternalTable> named = new ArrayList<>(script.tables().values());
     if (script.statement() instanceof Statement.CreateExternalTable create) {
       named.add(create.table());
@@ -137,39 +117,13 @@ public final class PreparedSql {
         : planning(storage, planner -> planner.query(write));
   }
 
-  private interface Step<T> {
-    T with(StatementPlanner planner) throws IOException;
-  }
-
-  /** Plans under the statement's clock and zone, and again if it fails while a table changes. */
-  private <T> T planning(StoreCatalog storage, Step<T> step) throws IOException {
-    for (int plans = 1; ; plans++) {
-      WatchedEntries entries = new WatchedEntries(client.api().catalog()::read);
-      try {
-        return new SessionTime(now, session.sql().timeZone(), storage::willReadClock)
-            .during(() -> step.with(planner(storage, entries)));
-      } catch (UnavailableException | InterruptedIOException e) {
-        throw e;
-      } catch (IOException | RuntimeException e) {
-        if (plans == MOST_PLANS || !entries.haveMoved()) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  private StatementPlanner planner(StoreCatalog storage, CatalogReader.Entries entries) {
-    return new StatementPlanner(
-        script,
-        new CatalogReader(
-            entries,
-            storage,
-            client.bucket(),
-            new WholeObjects(client)::open,
-            system,
-            client.api()::me),
-        storage::columns,
-        this::recentFailures);
+  private <T> T planning(StoreCatalog storage, Planning.Step<StatementPlanner, T> step)
+      throws IOException {
+    return planning.run(
+        storage,
+        catalog ->
+            step.with(
+                new StatementPlanner(script, catalog, storage::columns, this::recentFailures)));
   }
 
   private List<String> recentFailures() throws IOException {
@@ -184,9 +138,7 @@ public final class PreparedSql {
     UnaryOperator<Submission> keyed =
         plain -> plain.withKey(launch.submitKey()).firstTriedAt(launch.firstTriedAt());
     if (changeType().isPresent()) {
-      return hasStarted(launch.submitKey())
-          ? submitChange(launch.name(), keyed, launch.reserved())
-          : startChange(launch.name(), keyed, launch.reserved());
+      return asChange().start(plain -> keyed.apply(plain).named(launch.name()), launch.reserved());
     }
     Optional<Outcome.Rows> answer = answer();
     if (answer.isPresent()) {
@@ -200,90 +152,34 @@ public final class PreparedSql {
         };
     Submission query =
         launch.output().submission(launch.name(), List.of(hash()), storage -> plan(storage, write));
-    JobStatus job = submit(keyed.apply(query), launch.reserved());
+    JobStatus job = client.submit(inSession(keyed.apply(query)), launch.reserved());
     return new Outcome.Query(job, columns.get());
-  }
-
-  /** A try that has spent the statement's key is no repeat of itself. */
-  private boolean hasStarted(@Nullable String submitKey) throws IOException {
-    return session.key() != null && submitKey != null && client.api().key(submitKey).job() != null;
   }
 
   /** Makes one try of a change. */
   public Outcome startChange(String name) throws IOException {
-    return startChange(name, UnaryOperator.identity(), _ -> {});
+    return asChange().start(plain -> plain.named(name), _ -> {});
   }
 
-  private Outcome startChange(
-      String name, UnaryOperator<Submission> keyed, Consumer<String> reserved) throws IOException {
-    Optional<Outcome> earlier = earlierSend();
-    try {
-      return earlier.isPresent() ? earlier.get() : submitChange(name, keyed, reserved);
-    } catch (SqlException | BadInputException e) {
-      // Another send may have committed meanwhile, and taken the name that this one wants.
-      return earlierSend().orElseThrow(() -> e);
-    }
-  }
-
-  /** What has become of an earlier send of its key. */
-  private Optional<Outcome> earlierSend() throws IOException {
-    CommitKey key = commitKey();
-    if (key == null) {
-      return Optional.empty();
-    }
-    CommitKeyStatus known = client.api().catalog().key(key);
-    if (known.repeat() != null) {
-      return Optional.of(finished(known.repeat(), true));
-    }
-    return known.running() == null
-        ? Optional.empty()
-        : Optional.of(
-            new Outcome.Change(change().type(), client.api().status(known.running()).asRepeat()));
-  }
-
-  private Outcome submitChange(
-      String name, UnaryOperator<Submission> keyed, Consumer<String> reserved) throws IOException {
-    Submission.Transacting planning =
+  /** Only for a statement that has a {@link #changeType}. */
+  public PreparedChange asChange() {
+    Statement.Change change = (Statement.Change) script.statement();
+    Submission.Transacting work =
         storage -> {
           PlannedTransaction planned =
-              planning(storage, planner -> planner.change(change(), commitKey()));
+              planning(storage, planner -> planner.change(change, commitKey()));
           if (planned.transaction().writes().isEmpty() && session.key() == null) {
-            throw new NothingToCommit();
+            throw new PreparedChange.NothingToCommit();
           }
           return planned;
         };
-    Submission plain =
-        Submission.transacting(name, List.of(hash()), planning, Submission.NO_OUTPUT);
-    try {
-      return new Outcome.Change(change().type(), submit(keyed.apply(plain), reserved));
-    } catch (NothingToCommit e) {
-      return new Outcome.Finished(change().type(), null, null, false);
-    }
+    String name = change.type().toLowerCase(Locale.ROOT);
+    Submission plain = Submission.transacting(name, List.of(hash()), work, Submission.NO_OUTPUT);
+    return new PreparedChange(client, change.type(), commitKey(), inSession(plain));
   }
 
-  private JobStatus submit(Submission plain, Consumer<String> reserved) throws IOException {
-    return client.submit(plain.limitedTo(session.limits()).describedAs(description()), reserved);
-  }
-
-  /**
-   * Runs a change to its end. After a conflict it is planned again, on the tables as they are then.
-   *
-   * @throws StatementFailedException if its last try has failed
-   */
-  public Outcome.Finished commit(String name, Follower follower) throws IOException {
-    for (int tries = 1; ; tries++) {
-      Outcome outcome = startChange(name);
-      if (!(outcome instanceof Outcome.Change started)) {
-        return (Outcome.Finished) outcome;
-      }
-      JobStatus job = follower.follow(started.job());
-      CommitStatus commit = job.commit();
-      if (job.state() == JobState.SUCCEEDED) {
-        return finished(Objects.requireNonNull(commit), started.job().repeat());
-      } else if (!isTriedAgain(job, tries)) {
-        throw new StatementFailedException(job);
-      }
-    }
+  private Submission inSession(Submission plain) {
+    return plain.limitedTo(session.limits()).describedAs(description());
   }
 
   /**
@@ -297,18 +193,6 @@ public final class PreparedSql {
         && (commit != null
             ? commit.outcome() == CommitStatus.Outcome.CONFLICT
             : failure != null && MaterializedView.blamesAPart(failure.message()));
-  }
-
-  private Outcome.Finished finished(CommitStatus commit, boolean sentBefore) {
-    return new Outcome.Finished(
-        change().type(),
-        commit.rows(),
-        commit.job(),
-        sentBefore || commit.outcome() == CommitStatus.Outcome.REPEAT);
-  }
-
-  private Statement.Change change() {
-    return (Statement.Change) script.statement();
   }
 
   private @Nullable CommitKey commitKey() {

@@ -6,6 +6,7 @@ import dev.mayfly.sql.script.SqlSettings;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -20,14 +21,17 @@ final class StatementHash {
    * Covers the dialect, time zone and schema, and the tokens with the parameters' values in them.
    */
   static String of(Script script) {
-    SqlSettings settings = script.settings();
+    return of(script.settings(), script.words());
+  }
+
+  static String of(SqlSettings settings, List<String> words) {
     MessageDigest digest = Hashes.sha256();
     Stream.concat(
             Stream.of(
                 settings.dialect().name(),
                 settings.timeZone().getId(),
                 Objects.requireNonNullElse(settings.schema(), "")),
-            script.words().stream())
+            words.stream())
         .forEach(
             word -> digest.update((word.length() + ":" + word).getBytes(StandardCharsets.UTF_8)));
     return HexFormat.of().formatHex(digest.digest());

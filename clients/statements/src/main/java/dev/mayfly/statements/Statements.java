@@ -7,13 +7,14 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.sql.script.Script;
 import dev.mayfly.statements.catalog.SystemTable;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.tables.metadata.MetadataCache;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -50,7 +51,23 @@ public final class Statements {
 
   /** Reads a statement's text, and asks the cluster nothing. */
   public PreparedSql prepare(String sql, Session session) {
-    return new PreparedSql(client, system, sql, session);
+    return new PreparedSql(client, system, sql, Script.read(sql, session.sql()), session);
+  }
+
+  /**
+   * The same for a file of statements, each of which commits by itself. The first has the session's
+   * key, so that a file which grows does not run it again. The second has that key and {@code #2}.
+   */
+  public List<PreparedSql> prepareAll(String sql, Session session) {
+    List<PreparedSql> all = new ArrayList<>();
+    for (Script script : Script.readAll(sql, session.sql())) {
+      Session own =
+          session.key() == null || all.isEmpty()
+              ? session
+              : session.withKey(session.key() + "#" + (all.size() + 1));
+      all.add(new PreparedSql(client, system, sql, script, own));
+    }
+    return all;
   }
 
   /** Makes {@linkplain PreparedSql#start one try} of a statement. */
@@ -64,18 +81,20 @@ public final class Statements {
   }
 
   /**
-   * Runs a change to its end, and plans it again if it meets a conflict.
+   * Runs changes in turn, and returns what the last did. One that meets a conflict is planned
+   * again.
    *
-   * @throws StatementFailedException if its job fails. After another IOException it may still
-   *     commit
+   * @throws StatementFailedException if a job fails. After another IOException it may still commit
    */
   public Outcome.Finished execute(String sql, Session session) throws IOException {
-    PreparedSql change = prepare(sql, session);
-    String type =
-        change
-            .changeType()
-            .orElseThrow(() -> new IllegalArgumentException("this is a query, so call query"));
-    return change.commit(type.toLowerCase(Locale.ROOT), job -> client.await(job.id()));
+    List<PreparedSql> all = prepareAll(sql, session);
+    if (all.getLast().changeType().isEmpty()) {
+      throw new IllegalArgumentException("this is a query, so call query");
+    }
+    for (PreparedSql earlier : all.subList(0, all.size() - 1)) {
+      var _ = earlier.asChange().commit();
+    }
+    return all.getLast().asChange().commit();
   }
 
   /** Runs a query whose result fits in memory: up to a million rows, and 64 MB of Parquet. */

@@ -39,7 +39,12 @@ class StatementsTest {
     CREATE ^TEMPORARY TABLE t (a INT) => CREATE TEMPORARY TABLE is not supported
     CREATE VIEW v SECURITY ^INVOKER AS SELECT 1 => INVOKER is not supported
     DROP TABLE t; ^DROP TABLE u => one query or other statement
-    ^BEGIN; DROP TABLE t; COMMIT => BEGIN is not supported
+    ^BEGIN; DROP TABLE t => has no COMMIT
+    ^BEGIN; COMMIT => is empty
+    BEGIN; ^SELECT 1; COMMIT => A query inside a transaction
+    START TRANSACTION; DROP TABLE t; ^ROLLBACK => ROLLBACK is not supported
+    BEGIN; ^BEGIN; DROP TABLE t; COMMIT => BEGIN at this place
+    ^COMMIT => has no BEGIN
     CREATE MATERIALIZED VIEW v ^GRACE PERIOD INTERVAL '1' DAY AS SELECT 1 => GRACE PERIOD is not
     REFRESH ^VIEW v => Expected MATERIALIZED
     SHOW ^STATS FOR t => SHOW STATS is not supported

@@ -30,7 +30,9 @@ public final class CancelCommand extends ReportingCommand {
   /** It waits out an outage as long as a submit does, or the job would outlast its cancel. */
   private JobStatus cancel() throws IOException {
     try (MayflyClient client = connectPatiently()) {
-      return client.api().cancel(id);
+      JobStatus job = client.api().cancel(id);
+      JobStatus last = DetachedSql.lastTry(client.api(), job);
+      return last.id().equals(job.id()) ? job : client.api().cancel(last.id());
     } catch (UnavailableException e) {
       throw new IOException(
           "job %s may still run and publish, so cancel it again: %s".formatted(id, e.getMessage()),

@@ -12,11 +12,6 @@ import java.util.List;
 
 /** A command that may stay with a job until it ends. */
 public abstract class FollowingCommand extends ReportingCommand {
-  /** Shows progress and then the outcome, and returns whether the job succeeded. */
-  protected final boolean follow(MayflyClient client, String id) throws IOException {
-    return conclude(await(client, id));
-  }
-
   /** Shows progress until the job has ended. */
   protected final JobStatus await(MayflyClient client, String id) throws IOException {
     return client.await(id, new ProgressDisplay(terminal()));

@@ -12,6 +12,7 @@ import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
@@ -20,6 +21,7 @@ import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -29,15 +31,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code mayfly sql}. */
 @Command(
     description = {
-      "Run SQL: any declarations of tables, and then one query or other statement.",
+      "Run SQL: statements, which commit one after another, and perhaps a query.",
       "With no --output, print a query's result if it is small."
     })
 public final class SqlCommand extends SubmittingCommand {
@@ -84,6 +90,10 @@ public final class SqlCommand extends SubmittingCommand {
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
 
+  @Spec private CommandSpec command;
+
+  private @Nullable DetachedSql thisTry;
+
   /** A query, and how its job writes the rows. */
   private record Request(QueryText text, PreparedSql sql, String format, boolean headerless) {}
 
@@ -93,15 +103,93 @@ public final class SqlCommand extends SubmittingCommand {
   @Override
   protected boolean run() throws IOException {
     QueryText text = QueryText.of(argument);
-    Session session = Session.DEFAULT.withSql(settings()).withKey(key()).limitedTo(limits());
+    Session session = session();
     if (!profile().hasStorage()) {
       return runOnGateway(text, session);
     }
     try (MayflyClient client = explain ? connect() : connectPatiently()) {
-      return run(client, text, new Statements(client).prepare(text.sql(), session));
+      long now = System.currentTimeMillis();
+      thisTry = new DetachedSql(1, givenOptions(), text.sql().length(), now);
+      List<PreparedSql> all =
+          new Statements(client).prepareAll(text.sql(), session.at(Instant.ofEpochMilli(now)));
+      return (all.size() == 1 || runAllButLast(client, text, all))
+          && run(client, text, all.getLast());
     } catch (SqlException e) {
       throw new IllegalArgumentException(text.origin() + ", " + e.getMessage(), e);
     }
+  }
+
+  private Session session() {
+    return Session.DEFAULT.withSql(settings()).withKey(key()).limitedTo(limits());
+  }
+
+  /** Options that don't suit the last statement are refused before the first runs. */
+  private boolean runAllButLast(MayflyClient client, QueryText text, List<PreparedSql> all)
+      throws IOException {
+    if (explain) {
+      throw new IllegalArgumentException("--explain takes one statement or transaction");
+    }
+    Optional<String> lastChange = all.getLast().changeType();
+    lastChange.ifPresent(this::requireNoOutput);
+    if (lastChange.isEmpty()) {
+      Object _ = publishes() ? output() : style();
+    }
+    for (PreparedSql earlier : all.subList(0, all.size() - 1)) {
+      if (!changeFirst(client, earlier.asChange(), text.name())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<String> givenOptions() {
+    return command.commandLine().getParseResult().matchedOptionsSet().stream()
+        .filter(option -> !option.inherited())
+        .flatMap(
+            option ->
+                option.typeInfo().isBoolean()
+                    ? Stream.of(option.longestName())
+                    : option.originalStringValues().stream()
+                        .map(value -> option.longestName() + "=" + value))
+        .toList();
+  }
+
+  @Override
+  protected Submission detached(Submission submission) {
+    return Objects.requireNonNull(thisTry)
+        .before(submission.description())
+        .map(submission::describedAs)
+        .orElse(submission);
+  }
+
+  /** Starts the try that follows a detached job's conflict, or finds it. */
+  Outcome startAfter(JobStatus ended, DetachedSql last, String file, MayflyClient client)
+      throws IOException {
+    thisTry = new DetachedSql(last.tries() + 1, last.options(), last.characters(), last.clockMs());
+    PreparedSql sql =
+        new Statements(client)
+            .prepareAll(file, session().at(Instant.ofEpochMilli(last.clockMs())))
+            .getLast();
+    UnaryOperator<Submission> following =
+        plain -> plain.withKey(DetachedSql.keyAfter(ended)).firstTriedAt(ended.endedAt());
+    if (sql.changeType().isPresent()) {
+      return sql.asChange()
+          .start(plain -> following.apply(detached(plain).named(ended.name())), _ -> {});
+    }
+    var text = new QueryText(ended.name(), "the query", file);
+    Submission query = withOptions(detached(submission(request(text, sql), output())));
+    String key = key();
+    if (key == null) {
+      return new Outcome.Query(client.submit(following.apply(query)), null);
+    }
+    JobStatus latest = client.api().key(key).job();
+    boolean isFollowed = latest != null && !latest.id().equals(ended.id());
+    return new Outcome.Query(
+        isFollowed ? Objects.requireNonNull(latest) : client.submit(query.retrying(true)), null);
+  }
+
+  private Request request(QueryText text, PreparedSql sql) {
+    return new Request(text, sql, Objects.requireNonNullElse(format, "csv"), headerless);
   }
 
   private boolean runOnGateway(QueryText text, Session session) throws IOException {
@@ -130,14 +218,14 @@ public final class SqlCommand extends SubmittingCommand {
   }
 
   private boolean run(MayflyClient client, QueryText text, PreparedSql sql) throws IOException {
-    var request = new Request(text, sql, Objects.requireNonNullElse(format, "csv"), headerless);
+    Request request = request(text, sql);
     if (explain) {
       Explanation explanation =
           Explanation.of(client.catalog().inOneState(catalog -> plan(request, catalog)).graph());
       report(explanation, explanation.lines());
       return true;
     } else if (sql.changeType().isPresent()) {
-      return change(client, sql, text.name());
+      return change(client, sql.asChange(), text.name());
     } else if (publishes()) {
       return submit(client, submission(request, output()));
     }
@@ -195,7 +283,8 @@ public final class SqlCommand extends SubmittingCommand {
   private PlannedTransaction plan(Request request, StoreCatalog catalog) throws IOException {
     try {
       PlannedTransaction planned = request.sql().plan(catalog, plan -> output(plan, request));
-      if (key() != null && publishes() && !catalog.clockReadings().isEmpty()) {
+      boolean isFirstTry = Objects.requireNonNull(thisTry).tries() == 1;
+      if (isFirstTry && key() != null && publishes() && !catalog.clockReadings().isEmpty()) {
         terminal()
             .note(
                 "the clock is one of this query's inputs (%s), so a later try of its key finds it changed; pass the time with --param to keep it"

@@ -15,7 +15,7 @@ public final class StatusCommand extends ReportingCommand {
 
   @Override
   protected boolean run() throws IOException {
-    JobStatus job = api().status(id);
+    JobStatus job = DetachedSql.lastTry(api(), api().status(id));
     report(job, JobText.full(job));
     return true;
   }

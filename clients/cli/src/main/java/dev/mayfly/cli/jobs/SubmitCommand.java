@@ -1,6 +1,9 @@
 package dev.mayfly.cli.jobs;
 
+import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.statements.PreparedJob;
+import dev.mayfly.statements.Session;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,7 +17,10 @@ public final class SubmitCommand extends SubmittingCommand {
   @Parameters(index = "0", paramLabel = "JAR", description = "The job's classes and libraries.")
   private Path jar;
 
-  @Parameters(index = "1", paramLabel = "CLASS", description = "A Job or a TaskJob in the JAR.")
+  @Parameters(
+      index = "1",
+      paramLabel = "CLASS",
+      description = "A Job, TableJob or TaskJob in the JAR.")
   private String className;
 
   @Parameters(index = "2..*", paramLabel = "ARGS", description = "For the job, after '--'.")
@@ -22,6 +28,15 @@ public final class SubmitCommand extends SubmittingCommand {
 
   @Override
   protected boolean run() throws IOException {
-    return submit(Submission.of(jar, className, arguments, output()));
+    if (!Submission.usesTables(jar, className)) {
+      return submit(Submission.of(jar, className, arguments, output()));
+    }
+    try (MayflyClient client = connectPatiently()) {
+      Session session = Session.DEFAULT.withKey(key()).limitedTo(limits());
+      var job = new PreparedJob(client, jar, className, arguments, session);
+      return hasOutput()
+          ? submit(client, job.publishingAt(output()))
+          : change(client, job.appending(), className.substring(className.lastIndexOf('.') + 1));
+    }
   }
 }

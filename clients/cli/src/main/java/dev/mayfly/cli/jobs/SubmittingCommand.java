@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.PreparedChange;
 import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.StatementFailedException;
 import java.io.IOException;
@@ -132,7 +133,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
     return new JobLimits(deadlineMs, maxCost, priority);
   }
 
-  private Submission withOptions(Submission plain) {
+  protected final Submission withOptions(Submission plain) {
     return plain
         .replacing(replace)
         .limitedTo(limits())
@@ -178,7 +179,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
   }
 
   protected final boolean submit(MayflyClient client, Submission plain) throws IOException {
-    JobStatus job = submitOrAbandon(client, withOptions(plain));
+    JobStatus job = submitOrAbandon(client, withOptions(detach ? detached(plain) : plain));
     if (job.repeat()) {
       terminal().note(JobText.repeat(job));
     } else if (!detach) {
@@ -205,18 +206,14 @@ public abstract class SubmittingCommand extends FollowingCommand {
   }
 
   /** Runs a statement that changes the catalog, and returns whether all is well. */
-  protected final boolean change(MayflyClient client, PreparedSql sql, String plainName)
+  protected final boolean change(MayflyClient client, PreparedChange change, String plainName)
       throws IOException {
-    if (output != null || replace || onChange != null || allowLoop) {
-      throw new IllegalArgumentException(
-          sql.changeType().orElseThrow() + " publishes no output, so it takes no option about one");
-    } else if (retry && key == null) {
-      throw new IllegalArgumentException("--retry needs a --key, which is the same on every try");
-    }
-    String shown = Objects.requireNonNullElse(name, plainName);
+    requireNoOutput(change.type());
     try {
       Outcome outcome =
-          detach ? sql.startChange(shown) : sql.commit(shown, job -> follow(client, job));
+          detach
+              ? change.start(plain -> detached(plain.named(shown(plainName))), _ -> {})
+              : change.commit(shown(plainName), job -> follow(client, job));
       if (outcome instanceof Outcome.Change started) {
         report(started.job(), List.of(started.job().id()));
       } else {
@@ -225,6 +222,40 @@ public abstract class SubmittingCommand extends FollowingCommand {
       return true;
     } catch (StatementFailedException e) {
       return conclude(e.job());
+    }
+  }
+
+  /** Runs a change that other statements follow, and leaves standard output to the last. */
+  protected final boolean changeFirst(MayflyClient client, PreparedChange change, String plainName)
+      throws IOException {
+    try {
+      terminal().note(CommitText.of(change.commit(shown(plainName), job -> follow(client, job))));
+      return true;
+    } catch (StatementFailedException e) {
+      return conclude(e.job());
+    }
+  }
+
+  /** What is submitted if this command will not wait for the job. */
+  protected Submission detached(Submission submission) {
+    return submission;
+  }
+
+  protected final boolean hasOutput() {
+    return output != null;
+  }
+
+  private String shown(String plainName) {
+    return Objects.requireNonNullElse(name, plainName);
+  }
+
+  /** Refuses the options that a change of tables does not take. */
+  protected final void requireNoOutput(String type) {
+    if (output != null || replace || onChange != null || allowLoop) {
+      throw new IllegalArgumentException(
+          type + " publishes no output, so it takes no option about one");
+    } else if (retry && key == null) {
+      throw new IllegalArgumentException("--retry needs a --key, which is the same on every try");
     }
   }
 

@@ -9,6 +9,7 @@ import dev.mayfly.client.http.Transport.Reply;
 import dev.mayfly.client.http.Transport.Request;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.LevelStatus;
@@ -160,6 +161,10 @@ public final class SchedulerApi implements LeaderChecks {
   /** Lists a job's attempts. */
   public List<Attempt> attempts(String job) throws IOException {
     return List.of(get(path(job) + "/attempts", Attempt[].class));
+  }
+
+  public JobSource source(String job) throws IOException {
+    return get(path(job) + "/source", JobSource.class);
   }
 
   /** Says whose the profile's token is. */

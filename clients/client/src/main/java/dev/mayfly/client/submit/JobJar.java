@@ -1,8 +1,7 @@
 package dev.mayfly.client.submit;
 
+import dev.mayfly.api.dataflow.TableJob;
 import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.api.task.Catalog;
-import dev.mayfly.api.task.TaskGraph;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -62,13 +61,27 @@ final class JobJar implements AutoCloseable {
     return Files.readAllBytes(path);
   }
 
+  /** Plans an instance of a job's class. */
+  interface Planning<T> {
+    T plan(Object job) throws IOException;
+  }
+
+  /** Whether a class is a {@link TableJob}. If it can't be loaded, planning it will say why. */
+  boolean usesTables(String className) {
+    try {
+      return TableJob.class.isAssignableFrom(loader.loadClass(className));
+    } catch (ClassNotFoundException | LinkageError e) {
+      return false;
+    }
+  }
+
   /** Plans one of its classes. Its libraries find their resources as they do on a worker. */
-  TaskGraph plan(String className, Catalog catalog, List<String> arguments) throws IOException {
+  <T> T plan(String className, Planning<T> planning) throws IOException {
     Thread thread = Thread.currentThread();
     ClassLoader own = thread.getContextClassLoader();
     thread.setContextClassLoader(loader);
     try {
-      return JobPlanner.of(instantiate(className), catalog, arguments);
+      return planning.plan(instantiate(className));
     } finally {
       thread.setContextClassLoader(own);
     }

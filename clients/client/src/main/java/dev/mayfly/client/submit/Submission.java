@@ -1,5 +1,6 @@
 package dev.mayfly.client.submit;
 
+import dev.mayfly.api.dataflow.TableJob;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.scheduler.api.JobLimits;
@@ -46,7 +47,8 @@ public record Submission(
 
   public Submission {
     source = List.copyOf(source);
-    if (!(work instanceof Transacting && output.equals(NO_OUTPUT))) {
+    boolean mayCommit = work instanceof Transacting || work instanceof TableJobClass;
+    if (!(mayCommit && output.equals(NO_OUTPUT))) {
       output = OutputPaths.normalise(output);
     }
     if (replace && work instanceof Planned) {
@@ -120,6 +122,39 @@ public record Submission(
   /** A {@code Job} or a {@code TaskJob} in the JAR. */
   public record JobClass(String name, List<String> arguments) implements Work {}
 
+  /** A {@link TableJob} in the JAR. */
+  record TableJobClass(String name, TablePlanning planning) implements Work {}
+
+  /** Plans such a job, which takes the libraries for tables. */
+  public interface TablePlanning {
+    PlannedTransaction plan(TableJob job, StoreCatalog catalog) throws IOException;
+  }
+
+  /** Whether a class in a JAR is a {@link TableJob}. */
+  public static boolean usesTables(Path jar, String className) throws IOException {
+    try (JobJar opened = new JobJar(jar)) {
+      return opened.usesTables(className);
+    }
+  }
+
+  /** Such a job, with {@link #NO_OUTPUT} if it appends. */
+  public static Submission ofTableJob(
+      Path jar, String className, List<String> arguments, TablePlanning planning, String output) {
+    return ofClass(jar, className, arguments, new TableJobClass(className, planning), output);
+  }
+
+  private static Submission ofClass(
+      Path jar, String className, List<String> arguments, Work work, String output) {
+    return new Submission(
+        className.substring(className.lastIndexOf('.') + 1),
+        jar,
+        work,
+        Stream.concat(Stream.of(className), arguments.stream()).toList(),
+        output,
+        false,
+        null);
+  }
+
   /** A plan that was made before the submit, and can't be made again. */
   record Planned(TaskGraph graph) implements Work {}
 
@@ -141,14 +176,8 @@ public record Submission(
 
   /** A {@code Job} or a {@code TaskJob} from a JAR. */
   public static Submission of(Path jar, String className, List<String> arguments, String output) {
-    return new Submission(
-        className.substring(className.lastIndexOf('.') + 1),
-        jar,
-        new JobClass(className, List.copyOf(arguments)),
-        Stream.concat(Stream.of(className), arguments.stream()).toList(),
-        output,
-        false,
-        null);
+    return ofClass(
+        jar, className, arguments, new JobClass(className, List.copyOf(arguments)), output);
   }
 
   /** A job that is planned when it is submitted. It must find its inputs in the given catalog. */

@@ -1,5 +1,6 @@
 package dev.mayfly.client.submit;
 
+import dev.mayfly.api.dataflow.TableJob;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
@@ -48,7 +49,7 @@ public final class Submitter {
   /** Plans a class from a JAR. The JAR stays open, since the graph's code may load more of it. */
   public static TaskGraph plan(Path jar, String className, List<String> arguments, Catalog catalog)
       throws IOException {
-    return new JobJar(jar).plan(className, catalog, arguments);
+    return new JobJar(jar).plan(className, job -> JobPlanner.of(job, catalog, arguments));
   }
 
   /**
@@ -191,7 +192,10 @@ public final class Submitter {
       case Submission.Transacting planning -> planning.plan(catalog);
       case Submission.JobClass(String name, List<String> arguments) ->
           PlannedTransaction.ofQuery(
-              Objects.requireNonNull(jar).plan(name, catalog, arguments), List.of());
+              Objects.requireNonNull(jar).plan(name, job -> JobPlanner.of(job, catalog, arguments)),
+              List.of());
+      case Submission.TableJobClass(String name, Submission.TablePlanning planning) ->
+          Objects.requireNonNull(jar).plan(name, job -> planning.plan((TableJob) job, catalog));
     };
   }
 

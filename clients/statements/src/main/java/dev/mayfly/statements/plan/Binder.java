@@ -54,10 +54,32 @@ final class Binder {
 
   private @Nullable ResolvedNames names;
 
+  /** Whether a transaction has resolved them, with those of its other statements. */
+  private boolean isStep;
+
   Binder(Script script, CatalogReader catalog, StatedColumns stated) {
     this.script = script;
     this.catalog = catalog;
     this.stated = stated;
+  }
+
+  /** The binder of one of a transaction's statements, for which some names have been left free. */
+  Binder forStep(Script step, Set<EntryName> vacated) {
+    Binder binder = new Binder(step, catalog, stated);
+    binder.isStep = true;
+    if (names != null) {
+      binder.names =
+          new ResolvedNames(
+              names.all().stream().filter(entry -> !vacated.contains(entry.name())).toList());
+    }
+    return binder;
+  }
+
+  /**
+   * Takes over what such a statement reads. A direct read needs the right that a view's does not.
+   */
+  void alsoRead(List<Read> more) {
+    more.forEach(read -> reads.merge(read.id(), read, (old, _) -> old.indirect() ? read : old));
   }
 
   ParsedQuery parse(QueryText query) {
@@ -66,7 +88,9 @@ final class Binder {
 
   /** Makes the statement's one call. Views come with all that they read. */
   ResolvedNames resolve(List<Target> targets, List<TableReference> tables) throws IOException {
-    if (names != null) {
+    if (isStep) {
+      return Objects.requireNonNull(names);
+    } else if (names != null) {
       throw new IllegalStateException("a statement reads the catalog at one place in the log");
     }
     List<EntryName> wanted =

@@ -2,7 +2,6 @@ package dev.mayfly.statements.plan;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -114,9 +113,7 @@ final class Creations {
       return Draft.storing(table, vacancy::fill);
     }
 
-    return Draft.ofRows(
-        vacancy.fill(null).byCommitStage(),
-        TableWrite.append(table).plan(ways.all(), Tuning.AUTOMATIC, catalog.storage()));
+    return Draft.writing(vacancy.fill(null).byCommitStage(), TableWrite.append(table), ways.all());
   }
 
   private static List<TableColumn> optional(Schema columns) {

@@ -1,21 +1,38 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.submit.HeadUpload;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableWrite;
+import dev.mayfly.tables.TableWrites;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a change would commit.
  *
- * @param graph the job that writes its rows, or null if it changes only definitions
+ * @param graph its job, if that is planned already
+ * @param rows otherwise what its job is to write; nothing if it changes only definitions
  */
-record Draft(List<Write> writes, List<HeadUpload> uploads, @Nullable TaskGraph graph) {
+record Draft(
+    List<Write> writes,
+    List<HeadUpload> uploads,
+    @Nullable TaskGraph graph,
+    List<TableWrites.Rows> rows) {
   static final Draft NOTHING = new Draft(List.of(), List.of(), null);
+
+  Draft(List<Write> writes, List<HeadUpload> uploads, @Nullable TaskGraph graph) {
+    this(writes, uploads, graph, List.of());
+  }
+
+  static Draft writing(Write write, TableWrite how, Stream<Plan> ways) {
+    return new Draft(List.of(write), List.of(), null, List.of(new TableWrites.Rows(how, ways)));
+  }
 
   static Draft of(Write write) {
     return new Draft(List.of(write), List.of(), null);

@@ -3,7 +3,6 @@ package dev.mayfly.statements.plan;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Write;
@@ -72,11 +71,11 @@ final class RowWrites {
   }
 
   private Draft write(
-      Bound bound, TableWrite how, UnaryOperator<Plan> shape, Stream<Privilege> needed)
-      throws IOException {
-    return Draft.ofRows(
+      Bound bound, TableWrite how, UnaryOperator<Plan> shape, Stream<Privilege> needed) {
+    return Draft.writing(
         Write.commit(bound.entry(), needed.distinct().sorted().toList()),
-        how.plan(bound.ways().map(shape), Tuning.AUTOMATIC, catalog.storage()));
+        how,
+        bound.ways().map(shape));
   }
 
   private Draft insert(Statement.Insert insert) throws IOException {
@@ -121,7 +120,7 @@ final class RowWrites {
     throw value.place().error(Code.NOT_SUPPORTED, "A partition is named by constants");
   }
 
-  private Draft merge(Bound bound, List<Statement.MergeCase> cases) throws IOException {
+  private Draft merge(Bound bound, List<Statement.MergeCase> cases) {
     return write(
         bound,
         TableWrite.merge(bound.table()),

@@ -2,6 +2,7 @@ package dev.mayfly.statements.plan;
 
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.Parallel;
@@ -19,6 +20,7 @@ import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.tables.TableWrites;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -37,9 +39,17 @@ public final class StatementPlanner {
       CatalogReader catalog,
       StatedColumns stated,
       Parallel.Call<List<String>> recentFailures) {
+    this(script, catalog, new Binder(script, catalog, stated), recentFailures);
+  }
+
+  StatementPlanner(
+      Script script,
+      CatalogReader catalog,
+      Binder binder,
+      Parallel.Call<List<String>> recentFailures) {
     this.script = script;
     this.catalog = catalog;
-    this.binder = new Binder(script, catalog, stated);
+    this.binder = binder;
     this.refreshes = new Refreshes(binder, catalog, script.settings(), recentFailures);
   }
 
@@ -89,17 +99,26 @@ public final class StatementPlanner {
   public PlannedTransaction change(Statement.Change change, @Nullable CommitKey key)
       throws IOException {
     Draft draft = Located.at(change.target().place(), () -> draft(change));
-    TaskGraph graph = draft.graph();
+    Catalog storage = catalog.storage();
+    TaskGraph graph =
+        draft.rows().isEmpty()
+            ? draft.graph()
+            : Located.at(
+                change.target().place(),
+                () ->
+                    TableWrites.plan(
+                        draft.rows(), Tuning.AUTOMATIC, storage, Costs.of(storage.speeds())));
     Transaction transaction = new Transaction(binder.reads(), draft.writes(), key);
     return graph == null
         ? PlannedTransaction.ofDefinitions(transaction, draft.uploads())
         : new PlannedTransaction(graph, transaction, draft.uploads());
   }
 
-  private Draft draft(Statement.Change change) throws IOException {
+  Draft draft(Statement.Change change) throws IOException {
     Creations creations = new Creations(binder, catalog, script);
     EntryChanges entries = new EntryChanges(binder, catalog);
     return switch (change) {
+      case Statement.Transaction steps -> new TransactionSteps(binder, catalog).draft(steps);
       case Statement.CreateSchema create -> creations.schema(create);
       case Statement.CreateRole create -> creations.role(create.target());
       case Statement.CreateTable create -> creations.table(create);

@@ -87,7 +87,7 @@ final class AlterReader {
         return new Alteration.DropNotNull(column);
       }
       tokens.expect("SET", "DATA", "TYPE");
-      return new Alteration.SetType(column, ColumnTypes.read(tokens));
+      return new Alteration.SetType(column, ColumnTypes.ofTable(tokens));
     } else if (tokens.skip("SET", "PROPERTIES")) {
       return new Alteration.SetProperties(definitions.properties("="));
     } else if (tokens.skip("EXECUTE")) {

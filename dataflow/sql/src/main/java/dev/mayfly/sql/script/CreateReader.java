@@ -1,6 +1,7 @@
 package dev.mayfly.sql.script;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.Statement.IfExists;
 import java.util.List;
 import java.util.Locale;
@@ -16,7 +17,7 @@ final class CreateReader {
     this.names = names;
   }
 
-  Statement create() {
+  Statement create(Dialect dialect) {
     tokens.expect("CREATE");
     if (tokens.skip("ROLE")) {
       return new Statement.CreateRole(names.role());
@@ -42,7 +43,8 @@ final class CreateReader {
       case ROLE -> new Statement.CreateRole(target);
       case TABLE ->
           external
-              ? new Statement.CreateExternalTable(target, ifExists, ExternalTable.read(tokens))
+              ? new Statement.CreateExternalTable(
+                  target, ifExists, ExternalTable.read(tokens, dialect))
               : table(target, ifExists);
     };
   }
@@ -119,10 +121,7 @@ final class CreateReader {
   Statement.Column column() {
     refuseConstraints("LIKE|PRIMARY|FOREIGN|CONSTRAINT");
     Identifier name = names.column();
-    Type type = ColumnTypes.read(tokens);
-    if (tokens.peek().is("WITH") && tokens.peek(1).is("TIME")) {
-      throw tokens.unsupported("A type WITH TIME ZONE");
-    }
+    Type type = ColumnTypes.ofTable(tokens);
     boolean required = tokens.skip("NOT", "NULL");
     refuseConstraints("PRIMARY|UNIQUE|DEFAULT|CHECK|REFERENCES");
     return new Statement.Column(name, type, required, commentIfAny());

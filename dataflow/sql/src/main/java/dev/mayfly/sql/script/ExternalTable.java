@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.sql.Dialect;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public record ExternalTable(
     @Nullable Schema columns, String location, Map<String, String> options, Place place) {
   /** Reads what follows the table's name. */
-  static ExternalTable read(Tokens tokens) {
-    Schema columns = tokens.skip("(") ? readColumns(tokens) : null;
+  static ExternalTable read(Tokens tokens, Dialect dialect) {
+    Schema columns = tokens.skip("(") ? readColumns(tokens, dialect) : null;
     tokens.expect("LOCATION");
     Place place = tokens.place();
     String location = readLocation(tokens);
@@ -76,7 +77,7 @@ public record ExternalTable(
     return location.toString();
   }
 
-  private static Schema readColumns(Tokens tokens) {
+  private static Schema readColumns(Tokens tokens, Dialect dialect) {
     List<Schema.Column> columns = new ArrayList<>();
     do {
       int offset = tokens.peek().offset();
@@ -84,7 +85,7 @@ public record ExternalTable(
       if (new Schema(columns).find(name) >= 0) {
         throw tokens.error(offset, "The column " + name + " is declared twice");
       }
-      columns.add(new Schema.Column(name, ColumnTypes.read(tokens)));
+      columns.add(new Schema.Column(name, ColumnTypes.ofFiles(tokens, dialect)));
       if (tokens.peek().is("NOT") || tokens.peek().is("PRIMARY") || tokens.peek().is("UNIQUE")) {
         throw tokens.error(
             tokens.peek().offset(), "Constraints such as NOT NULL are not supported");

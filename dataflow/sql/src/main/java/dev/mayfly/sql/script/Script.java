@@ -6,11 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
- * A SQL file, taken apart. Reading one looks at nothing but its text.
+ * One statement of a SQL file. Reading one looks at nothing but its text.
  *
  * @param tables those that it declares for itself, by name in any letter case
  * @param place where its statement starts
@@ -22,41 +20,16 @@ public record Script(
     Place place,
     SqlSettings settings,
     List<String> words) {
-  /** Reads {@code CREATE EXTERNAL TABLE} declarations, and then one statement. */
+  /** Reads {@code CREATE EXTERNAL TABLE} declarations, and then one statement or transaction. */
   public static Script read(String file, SqlSettings settings) {
-    Tokens tokens = new Tokens(file.replaceFirst("^\uFEFF", ""), settings.parameters());
-    List<String> words =
-        IntStream.iterate(0, at -> !tokens.peek(at).is(""), at -> at + 1)
-            .mapToObj(at -> tokens.peek(at).text())
-            .filter(word -> !word.equals(";"))
-            .toList();
-    Map<String, ExternalTable> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    skipSemicolons(tokens);
-    while (startsDeclaration(tokens)) {
-      tokens.expect("CREATE", "EXTERNAL", "TABLE");
-      int offset = tokens.peek().offset();
-      String name = tokens.name("the table's name");
-      if (tables.put(name, ExternalTable.read(tokens)) != null) {
-        throw tokens.error(offset, "The table " + name + " is declared twice");
-      }
-      endStatement(tokens);
-      if (tokens.atEnd()) {
-        throw tokens.error(
-            tokens.peek().offset(),
-            "Expected a statement but found the end of the file; to store the table, name it"
-                + " SCHEMA."
-                + name);
-      }
-    }
-    Place place = tokens.place();
-    Statement statement = statement(tokens, new NameReader(tokens, settings.schema()));
-    endStatement(tokens);
-    if (!tokens.atEnd()) {
-      throw tokens.error(
-          tokens.peek().offset(),
-          "A file ends with its one query or other statement, but this follows");
-    }
-    return new Script(tables, statement, place, settings, words);
+    return new ScriptReader(file, settings).only();
+  }
+
+  /**
+   * Reads any number of them, each with the declarations before it. Only the last may be a query.
+   */
+  public static List<Script> readAll(String file, SqlSettings settings) {
+    return new ScriptReader(file, settings).all();
   }
 
   /** The rows of each table that it declares. */
@@ -68,32 +41,12 @@ public record Script(
     return scans;
   }
 
-  /** An external table whose name has a schema is stored, and any other is the file's own. */
-  private static boolean startsDeclaration(Tokens tokens) {
-    return tokens.peek().is("CREATE")
-        && tokens.peek(1).is("EXTERNAL")
-        && !tokens.peek(4).is(".")
-        && !(tokens.peek(3).is("IF") && tokens.peek(4).is("NOT"));
-  }
-
-  private static void endStatement(Tokens tokens) {
-    if (!tokens.atEnd()) {
-      tokens.expect(";");
-    }
-    skipSemicolons(tokens);
-  }
-
-  private static void skipSemicolons(Tokens tokens) {
-    while (tokens.peek().is(";")) {
-      tokens.expect(";");
-    }
-  }
-
-  private static Statement statement(Tokens tokens, NameReader names) {
+  static Statement statement(Tokens tokens, SqlSettings settings) {
+    NameReader names = new NameReader(tokens, settings.schema());
     String word = tokens.peek().text().toUpperCase(Locale.ROOT);
     return switch (word) {
       case "SELECT", "WITH", "VALUES", "(" -> new Statement.Query(QueryText.rest(tokens));
-      case "CREATE" -> new CreateReader(tokens, names).create();
+      case "CREATE" -> new CreateReader(tokens, names).create(settings.dialect());
       case "ALTER" -> new AlterReader(tokens, names).alter();
       case "DROP" -> new AlterReader(tokens, names).drop();
       case "COMMENT" -> new AlterReader(tokens, names).comment();
@@ -114,9 +67,17 @@ public record Script(
         tokens.expect("EXPLAIN");
         yield new Statement.ExplainRefresh(refreshed(tokens, names));
       }
-      case "BEGIN", "START", "COMMIT", "ROLLBACK" ->
-          throw tokens.unsupported("Each statement commits by itself, so " + word);
-      case "ANALYZE", "DEALLOCATE", "DENY", "EXECUTE", "PREPARE", "RESET", "SET", "USE" ->
+      case "BEGIN", "START" -> throw tokens.unsupported(word + " at this place");
+      case "COMMIT" -> throw tokens.error(tokens.peek().offset(), "This COMMIT has no BEGIN");
+      case "ANALYZE",
+          "DEALLOCATE",
+          "DENY",
+          "EXECUTE",
+          "PREPARE",
+          "RESET",
+          "ROLLBACK",
+          "SET",
+          "USE" ->
           throw tokens.unsupported(word);
       default -> throw tokens.expected("a query or another statement");
     };

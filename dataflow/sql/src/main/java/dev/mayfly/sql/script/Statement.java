@@ -34,6 +34,19 @@ public sealed interface Statement {
   /** A change of the rows of a table that exists. */
   sealed interface RowChange extends Change {}
 
+  /** The changes between BEGIN and COMMIT. Its target is that of the first. */
+  record Transaction(List<Script> steps) implements Change {
+    @Override
+    public Target target() {
+      return ((Change) steps.getFirst().statement()).target();
+    }
+
+    @Override
+    public String type() {
+      return "COMMIT";
+    }
+  }
+
   /** What CREATE does if its name is taken. */
   enum IfExists {
     FAIL,

@@ -40,7 +40,9 @@ record Analyst(Statements statements, Session session) {
     assertThatThrownBy(
             () -> {
               var _ =
-                  statements.prepare(sql, session).changeType().isPresent() ? run(sql) : rows(sql);
+                  statements.prepareAll(sql, session).getLast().changeType().isPresent()
+                      ? run(sql)
+                      : rows(sql);
             },
             sql)
         .hasMessageContainingAll(phrases);

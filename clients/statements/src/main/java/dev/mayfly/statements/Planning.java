@@ -1,0 +1,51 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.WholeObjects;
+import dev.mayfly.client.input.StoreCatalog;
+import dev.mayfly.operators.scalar.SessionTime;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.catalog.SystemTables;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Instant;
+import java.time.ZoneId;
+
+/** What every planning of one statement or job runs under: its clock, its zone and its catalog. */
+record Planning(MayflyClient client, SystemTables system, Instant now, ZoneId zone) {
+  /** A mistake in a statement about a busy table is met this often too. */
+  private static final int MOST_PLANS = 3;
+
+  interface Step<I, T> {
+    T with(I means) throws IOException;
+  }
+
+  Planning(MayflyClient client, SystemTables system, Session session) {
+    this(client, system, session.clock().instant(), session.sql().timeZone());
+  }
+
+  /** Runs a step, and again if it fails while a table changes. */
+  <T> T run(StoreCatalog storage, Step<CatalogReader, T> step) throws IOException {
+    for (int plans = 1; ; plans++) {
+      WatchedEntries entries = new WatchedEntries(client.api().catalog()::read);
+      CatalogReader catalog =
+          new CatalogReader(
+              entries,
+              storage,
+              client.bucket(),
+              new WholeObjects(client)::open,
+              system,
+              client.api()::me);
+      try {
+        return new SessionTime(now, zone, storage::willReadClock).during(() -> step.with(catalog));
+      } catch (UnavailableException | InterruptedIOException e) {
+        throw e;
+      } catch (IOException | RuntimeException e) {
+        if (plans == MOST_PLANS || !entries.haveMoved()) {
+          throw e;
+        }
+      }
+    }
+  }
+}

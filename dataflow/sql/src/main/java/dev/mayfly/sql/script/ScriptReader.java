@@ -1,0 +1,140 @@
+package dev.mayfly.sql.script;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Divides a file into the statements and transactions that run one after another. */
+final class ScriptReader {
+  private final Tokens tokens;
+  private final SqlSettings settings;
+  private final TreeMap<String, ExternalTable> tables =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** Those of the declarations so far, which are part of every later statement. */
+  private final List<String> declaredWords = new ArrayList<>();
+
+  ScriptReader(String file, SqlSettings settings) {
+    this.tokens = new Tokens(file.replaceFirst("^\uFEFF", ""), settings.parameters());
+    this.settings = settings;
+    skipSemicolons();
+  }
+
+  Script only() {
+    Script script = next();
+    if (!tokens.atEnd()) {
+      throw tokens.error(
+          tokens.peek().offset(),
+          "Only one query or other statement can run here, but this follows");
+    }
+    return script;
+  }
+
+  List<Script> all() {
+    List<Script> all = new ArrayList<>(List.of(next()));
+    while (!tokens.atEnd()) {
+      if (!(all.getLast().statement() instanceof Statement.Change)) {
+        throw tokens.error(
+            tokens.peek().offset(), "A file ends with its one query, but this follows");
+      }
+      all.add(next());
+    }
+    return all;
+  }
+
+  private Script next() {
+    readDeclarations();
+    Place place = tokens.place();
+    if (!tokens.skip("START", "TRANSACTION") && !skipVerb("BEGIN")) {
+      return statement();
+    }
+    endStatement();
+    List<Script> steps = new ArrayList<>();
+    List<String> words = new ArrayList<>(List.of("BEGIN"));
+    do {
+      readDeclarations();
+      steps.add(step(place));
+      words.add(";");
+      words.addAll(steps.getLast().words());
+    } while (!skipVerb("COMMIT"));
+    endStatement();
+    return new Script(
+        new TreeMap<>(tables), new Statement.Transaction(steps), place, settings, words);
+  }
+
+  private boolean skipVerb(String verb) {
+    return tokens.skip(verb, "TRANSACTION") || tokens.skip(verb, "WORK") || tokens.skip(verb);
+  }
+
+  private Script step(Place begin) {
+    if (tokens.atEnd()) {
+      throw begin.error(SqlException.Code.SYNTAX_ERROR, "This transaction has no COMMIT");
+    } else if (tokens.peek().is("COMMIT")) {
+      throw begin.error(SqlException.Code.SYNTAX_ERROR, "This transaction is empty");
+    }
+    Script step = statement();
+    if (!(step.statement() instanceof Statement.Change)) {
+      throw step.place()
+          .error(SqlException.Code.NOT_SUPPORTED, "A query inside a transaction is not supported");
+    }
+    return step;
+  }
+
+  private Script statement() {
+    List<String> words = Stream.concat(declaredWords.stream(), nextWords().stream()).toList();
+    Place place = tokens.place();
+    Statement statement = Script.statement(tokens, settings);
+    endStatement();
+    return new Script(new TreeMap<>(tables), statement, place, settings, words);
+  }
+
+  private void readDeclarations() {
+    while (startsDeclaration()) {
+      declaredWords.addAll(nextWords());
+      tokens.expect("CREATE", "EXTERNAL", "TABLE");
+      int offset = tokens.peek().offset();
+      String name = tokens.name("the table's name");
+      if (tables.put(name, ExternalTable.read(tokens, settings.dialect())) != null) {
+        throw tokens.error(offset, "The table " + name + " is declared twice");
+      }
+      endStatement();
+      if (tokens.atEnd()) {
+        throw tokens.error(
+            tokens.peek().offset(),
+            "Expected a statement but found the end of the file; to store the table, name it"
+                + " SCHEMA."
+                + name);
+      }
+    }
+  }
+
+  /** An external table whose name has a schema is stored, and any other is the file's own. */
+  private boolean startsDeclaration() {
+    return tokens.peek().is("CREATE")
+        && tokens.peek(1).is("EXTERNAL")
+        && !tokens.peek(4).is(".")
+        && !(tokens.peek(3).is("IF") && tokens.peek(4).is("NOT"));
+  }
+
+  private List<String> nextWords() {
+    return IntStream.iterate(0, at -> at + 1)
+        .mapToObj(at -> tokens.peek(at).text())
+        .takeWhile(word -> !word.isEmpty() && !word.equals(";"))
+        .toList();
+  }
+
+  private void endStatement() {
+    if (!tokens.atEnd()) {
+      tokens.expect(";");
+    }
+    skipSemicolons();
+  }
+
+  private void skipSemicolons() {
+    while (tokens.peek().is(";")) {
+      tokens.expect(";");
+    }
+  }
+}
