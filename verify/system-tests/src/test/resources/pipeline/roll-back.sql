@@ -1,0 +1,1 @@
+ALTER TABLE events EXECUTE rollback_to_snapshot($snapshot);
