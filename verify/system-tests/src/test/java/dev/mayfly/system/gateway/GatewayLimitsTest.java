@@ -168,23 +168,28 @@ class GatewayLimitsTest {
 
   @Test
   void unfinishedRequestsWithNoTokenHoldOnlyOneShareOfMemory() throws Exception {
-    assertThat(bo.query("SHOW CATALOGS")).isNotEmpty();
+    String sql = "SELECT 1" + " ".repeat(900_000);
+    ana.post(1, sql);
     URI gateway = cluster.nodes().url("gateway-1");
     List<Socket> stalled = new ArrayList<>();
     try {
-      // Together they are more than a gateway holds, and the small ones fill what the large leave.
-      for (int count = 0; count < 180; count++) {
-        var socket = new Socket(gateway.getHost(), gateway.getPort());
-        stalled.add(socket);
-        socket
-            .getOutputStream()
-            .write(
-                "POST /v1/statement HTTP/1.1\r\nHost: a\r\nContent-Length: 2900000\r\n\r\n"
-                    .getBytes(UTF_8));
-        socket.getOutputStream().write(new byte[count < 80 ? 2_800_000 : 1]);
-      }
+      // A user's very first request is in that share too.
+      Eventually.until(
+          "the share of unknown tokens is full",
+          () -> {
+            var socket = new Socket(gateway.getHost(), gateway.getPort());
+            stalled.add(socket);
+            socket
+                .getOutputStream()
+                .write(
+                    "POST /v1/statement HTTP/1.1\r\nHost: a\r\nContent-Length: 2900000\r\n\r\n"
+                        .getBytes(UTF_8));
+            socket.getOutputStream().write(new byte[2_800_000]);
+            RawClient newcomer = ana.as(Analyst.untrusted(cluster, "new" + stalled.size()).token());
+            return newcomer.send(1, "POST", "/v1/statement", sql).statusCode() == 503;
+          });
 
-      assertThat(bo.query("SHOW CATALOGS")).isNotEmpty();
+      assertThat(ana.send(1, "POST", "/v1/statement", sql).statusCode()).isEqualTo(200);
     } finally {
       for (Socket socket : stalled) {
         socket.close();
