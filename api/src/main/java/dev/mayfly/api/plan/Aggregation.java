@@ -31,7 +31,21 @@ public record Aggregation(Function function, Expr argument, Type type) implement
     COUNT_LOW_BITS,
     /** The sum of doubles as text with all its digits, or NaN if it is not finite. */
     UNROUNDED_SUM,
-    BITWISE_OR;
+    BITWISE_OR,
+    /**
+     * The greatest elements of arrays of rows, greatest first. Each row starts with the same
+     * INTEGER, which says how many to keep.
+     */
+    GREATEST_FEW,
+    LEAST_FEW;
+
+    /** Whether a window can compute it over a frame that values leave. */
+    public boolean slides() {
+      return switch (this) {
+        case APPROX_COUNT_DISTINCT, COUNT_LOW_BITS, BITWISE_OR, GREATEST_FEW, LEAST_FEW -> false;
+        default -> true;
+      };
+    }
 
     /** Whether the result of no values is 0, and not null. */
     public boolean counts() {
@@ -46,7 +60,7 @@ public record Aggregation(Function function, Expr argument, Type type) implement
           case COUNT, APPROX_COUNT_DISTINCT -> type.equals(Type.BIGINT);
           case COUNT_LOW_BITS -> input.isIntegral() && type.equals(Type.BIGINT);
           case VAR_POP, VAR_SAMP -> input.isNumeric() && type.equals(Type.DOUBLE);
-          case MIN, MAX -> type.equals(input);
+          case MIN, MAX, GREATEST_FEW, LEAST_FEW -> type.equals(input);
           case UNROUNDED_SUM -> input.equals(Type.DOUBLE) && type.equals(Type.VARCHAR);
           case BITWISE_OR -> input.isIntegral() && type.equals(Type.BIGINT);
           case SUM, AVG ->
@@ -66,7 +80,7 @@ public record Aggregation(Function function, Expr argument, Type type) implement
         switch (function) {
           case COUNT, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS, BITWISE_OR -> Type.BIGINT;
           case UNROUNDED_SUM -> Type.VARCHAR;
-          case MIN, MAX -> input;
+          case MIN, MAX, GREATEST_FEW, LEAST_FEW -> input;
           case SUM ->
               decimal
                   ? Type.decimal(Type.MAX_PRECISION, input.scale())

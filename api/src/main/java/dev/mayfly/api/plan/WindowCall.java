@@ -50,20 +50,16 @@ public sealed interface WindowCall extends Serializable {
   record PickNotNull(Frame frame, int column, Type type, boolean last) implements WindowCall {}
 
   /**
-   * An aggregate of a column. An approximate count or a bitwise one needs a frame that starts with
-   * the partition.
+   * An aggregate of a column. One that cannot slide needs a frame that starts with the partition.
    */
   record Aggregate(Frame frame, Aggregation aggregation) implements WindowCall {
     public Aggregate {
       Checks.require(
           aggregation.argument() instanceof Expr.Column, "A window aggregates only a column");
       Checks.require(
-          (aggregation.function() != Aggregation.Function.APPROX_COUNT_DISTINCT
-                  && aggregation.function() != Aggregation.Function.BITWISE_OR
-                  && aggregation.function() != Aggregation.Function.COUNT_LOW_BITS)
-              || frame.start().equals(Edge.FIRST),
-          "The frame of a bitwise aggregate or an approximate count must start at UNBOUNDED"
-              + " PRECEDING");
+          aggregation.function().slides() || frame.start().equals(Edge.FIRST),
+          "The frame of a bitwise aggregate, several extremes or an approximate count must start at"
+              + " UNBOUNDED PRECEDING");
     }
 
     @Override

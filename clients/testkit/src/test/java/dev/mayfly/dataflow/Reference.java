@@ -142,7 +142,14 @@ final class Reference {
       return null;
     }
     return switch (aggregation.function()) {
-      case VAR_POP, VAR_SAMP, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS, UNROUNDED_SUM, BITWISE_OR ->
+      case VAR_POP,
+          VAR_SAMP,
+          APPROX_COUNT_DISTINCT,
+          COUNT_LOW_BITS,
+          UNROUNDED_SUM,
+          BITWISE_OR,
+          GREATEST_FEW,
+          LEAST_FEW ->
           throw new IllegalArgumentException("Only SQL has " + aggregation.function());
       case COUNT -> (long) values.size();
       case MIN -> Collections.min(values, Reference::compare);

@@ -179,6 +179,9 @@ class TrinoDialectTest {
           covar_samp(x, x) FROM (VALUES 1700000001, 1700000002, 1700000009) t(x) | 19.0
           round(skewness(x + 1e15), 6) FROM (VALUES 1, 2, 9) t(x) | 0.665469
           regexp_replace('a1', j -> 'n', '') FROM (VALUES '{"n":1}') t(j) | a
+          CAST('["x",{"a":1}]' AS ARRAY(JSON))[2] ->> 'a'  | 1
+          json_format(CAST(ARRAY['x'] AS ARRAY(JSON))[1])  | "x"
+          TRY_CAST('oops' AS ARRAY(JSON)) IS NULL          | true
           try(1 / 0) IS NULL                               | true
           U&'\\+01F600'                                    | 😀
           count(*) OVER (PARTITION BY m) FROM (VALUES MAP(ARRAY[1, 2], ARRAY[3, 4]), MAP(ARRAY[2, 1], ARRAY[4, 3])) t(m) | 2

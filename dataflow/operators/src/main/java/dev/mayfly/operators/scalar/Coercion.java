@@ -44,6 +44,10 @@ public final class Coercion {
     if (!isUntyped(expr)) {
       return expr;
     }
+    if (type.equals(Type.JSON) && !expr.equals(NULL)) {
+      throw new IllegalArgumentException(
+          "Cannot mix JSON with text; use json_extract_scalar, or write JSON before the constant");
+    }
     if (type.isExact() && ((Expr.Literal) expr).value() instanceof String text) {
       // A cast would round '1.5' to the other side's digits.
       try {

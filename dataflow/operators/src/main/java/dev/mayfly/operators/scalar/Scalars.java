@@ -26,6 +26,7 @@ public final class Scalars {
       return converted;
     }
     Rule overload = NestedRules.overload(name, operands);
+    overload = overload != null ? overload : TrinoJson.overload(name, operands);
     return build(Objects.requireNonNull(overload != null ? overload : find(name), name), operands);
   }
 

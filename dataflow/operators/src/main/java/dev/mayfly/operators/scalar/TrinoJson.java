@@ -7,6 +7,7 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.expression.Try;
 import dev.mayfly.operators.function.JsonCasts;
 import dev.mayfly.operators.nested.Canonical;
 import java.util.ArrayList;
@@ -34,12 +35,44 @@ final class TrinoJson {
     };
   }
 
+  /**
+   * What a name of the default dialect means for the type JSON, or null if that is not involved.
+   */
+  static @Nullable Rule overload(String name, List<Expr> operands) {
+    if (name.endsWith("cast")
+        && operands.stream().anyMatch(each -> Canonical.holds(each.type(), JSON::equals))) {
+      // There, text that is cast to a nested type is parsed.
+      boolean orNull = name.equals("try_cast");
+      return Rule.binary(
+          (value, like) ->
+              TrinoNestedCasts.ofJson(
+                  value.type().equals(VARCHAR) ? parsed(value, orNull) : value,
+                  like.type(),
+                  orNull));
+    } else if (operands.isEmpty()
+        || !operands.getFirst().type().equals(JSON)
+        || !(name.startsWith("json_") || name.startsWith("->"))) {
+      return null;
+    }
+    return new Rule(1, Rule.MANY, in -> Scalars.apply(name, withText(in)));
+  }
+
+  private static Expr parsed(Expr text, boolean orNull) {
+    return orNull
+        ? Lambdas.let(text, given -> Try.of(parsed(given, false)))
+        : call("json_parse", List.of(text));
+  }
+
   private static Expr call(String name, List<Expr> in) {
+    return Rule.call("trino json " + name, withText(in));
+  }
+
+  private static List<Expr> withText(List<Expr> in) {
     List<Expr> operands = new ArrayList<>(in);
     if (in.getFirst().type().equals(JSON)) {
       operands.set(0, format(in.getFirst()));
     }
-    return Rule.call("trino json " + name, operands);
+    return operands;
   }
 
   private static Expr format(Expr json) {

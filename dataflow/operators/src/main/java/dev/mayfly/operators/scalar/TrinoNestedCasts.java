@@ -33,6 +33,11 @@ final class TrinoNestedCasts {
                 () -> plain.build().apply(in)));
   }
 
+  /** A cast of which one side is or has JSON. */
+  static Expr ofJson(Expr value, Type to, boolean orNull) {
+    return Objects.requireNonNull(of(value, to, orNull));
+  }
+
   /** The cast, or null if it is one for {@link TrinoCasts}. */
   private static @Nullable Expr of(Expr value, Type to, boolean orNull) {
     Type from = value.type();
@@ -42,7 +47,10 @@ final class TrinoNestedCasts {
     if (!from.equals(JSON)
         && !to.equals(JSON)
         && !(sameShape && (hasJson || !TrinoCasts.isAlike(from, to)))) {
-      return hasJson && value.equals(Coercion.NULL) ? new Expr.Literal(null, to) : null;
+      if (hasJson && !value.equals(Coercion.NULL)) {
+        throw new IllegalArgumentException("Cannot cast " + from + " to " + to);
+      }
+      return hasJson ? new Expr.Literal(null, to) : null;
     } else if (from.equals(to)) {
       return value;
     }

@@ -75,19 +75,27 @@ final class Gatherings {
         pairs ->
             Scalars.apply(
                 "map_from_entries",
-                bestFirst(pairs, pair -> Scalars.apply("row", field(pair, 2), field(pair, 1)))));
+                each(pairs, pair -> Scalars.apply("row", field(pair, 3), field(pair, 2)))));
   }
 
   /** The values at the greatest or the least keys. */
   static Call extremes(boolean greatest, Expr value, Expr key, Expr count) {
     return new Call(
-        SqlAggregate.Extremes.of(key, value, key, greatest, limit(count)),
-        pairs -> bestFirst(pairs, pair -> field(pair, 2)));
+        few(key, value, key, greatest, limit(count)), pairs -> each(pairs, pair -> field(pair, 3)));
   }
 
-  private static Expr bestFirst(Expr pairs, UnaryOperator<Expr> element) {
-    return Lambdas.each(
-        "transform", Scalars.apply("reverse", pairs), in -> element.apply(in.getFirst()));
+  /** Keeps rows of the limit, a key and a value, from the rows in which something is present. */
+  static SqlAggregate few(Expr key, Expr value, Expr present, boolean greatest, int limit) {
+    Expr element =
+        Scalars.apply(
+            "array of", Scalars.apply("row", Exprs.literal(limit), Canonical.of(key), value));
+    return Aggregates.of(
+        greatest ? Aggregation.Function.GREATEST_FEW : Aggregation.Function.LEAST_FEW,
+        Copies.onlyIf(Scalars.apply("is not null", present), element));
+  }
+
+  private static Expr each(Expr pairs, UnaryOperator<Expr> element) {
+    return Lambdas.each("transform", pairs, in -> element.apply(in.getFirst()));
   }
 
   private static Expr field(Expr row, int place) {

@@ -57,7 +57,7 @@ final class Pass {
     return new Expr.Column(keys.size() + aggregations.indexOf(aggregation), aggregation.type());
   }
 
-  /** Adds a plain measure, a concatenation or extremes. */
+  /** Adds a plain measure or a concatenation. */
   Expr add(SqlAggregate measure) {
     if (measure
         instanceof
@@ -76,26 +76,7 @@ final class Pass {
                   new WindowCall.Concatenation(
                       WindowCall.Frame.WHOLE, column, type, separator, true))));
     }
-    return measure instanceof SqlAggregate.Extremes extremes
-        ? lastRows(extremes)
-        : add(((SqlAggregate.Plain) measure).aggregation());
-  }
-
-  private Expr lastRows(SqlAggregate.Extremes extremes) {
-    Windows.Layout layout =
-        windows.layout(
-            keys,
-            List.of(new Ordering(extremes.value(), new Direction(!extremes.greatest(), true))),
-            List.of());
-    var frame =
-        new WindowCall.Frame(new WindowCall.Rows(1L - extremes.limit()), new WindowCall.Rows(1));
-    return add(
-        Aggregation.of(
-            MAX,
-            windows.add(
-                layout,
-                new WindowCall.Concatenation(
-                    frame, windows.column(extremes.value()).index(), extremes.type(), "", true))));
+    return add(((SqlAggregate.Plain) measure).aggregation());
   }
 
   /** With DISTINCT, the key is the array of one element, which would hide a null. */

@@ -4,8 +4,6 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
-import dev.mayfly.operators.nested.Canonical;
-import dev.mayfly.operators.scalar.Scalars;
 import java.util.List;
 
 /** An aggregate of SQL, which may take more than one of the engine's. Each skips null values. */
@@ -67,31 +65,11 @@ public sealed interface SqlAggregate {
     }
   }
 
-  /** The elements of the greatest or the least few arrays, with the most extreme last. */
-  record Extremes(Expr value, boolean greatest, int limit) implements SqlAggregate {
-    /** Keeps pairs of a key and a value, from the rows in which something is not null. */
-    static Extremes of(Expr key, Expr value, Expr present, boolean greatest, int limit) {
-      Expr pair = Scalars.apply("array of", Scalars.apply("row", Canonical.of(key), value));
-      return new Extremes(
-          Copies.onlyIf(Scalars.apply("is not null", present), pair), greatest, limit);
-    }
-
-    @Override
-    public SqlAggregate of(Expr other) {
-      return new Extremes(other, greatest, limit);
-    }
-
-    @Override
-    public Type type() {
-      return value.type();
-    }
-  }
-
-  /** Pairs of a count and a value, for the most frequent values, with the most frequent last. */
+  /** Rows of the limit, a count and a value, for the most frequent values. */
   record Frequencies(Expr value, int limit) implements SqlAggregate {
     /** The same, once each value is a row with its count. */
-    Extremes counted(Expr count) {
-      return Extremes.of(count, value, value, true, limit);
+    SqlAggregate counted(Expr count) {
+      return Gatherings.few(count, value, value, true, limit);
     }
 
     @Override

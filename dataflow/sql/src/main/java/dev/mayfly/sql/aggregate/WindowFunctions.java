@@ -148,7 +148,7 @@ public final class WindowFunctions {
               new WindowCall.Concatenation(
                   frame, windows.column(Exprs.cast(value, type)).index(), type, separator, false));
       case SqlAggregate.Distinct(SqlAggregate ofAll) -> distinct(ofAll);
-      case SqlAggregate.Percentile _, SqlAggregate.Frequencies _, SqlAggregate.Extremes _ ->
+      case SqlAggregate.Percentile _, SqlAggregate.Frequencies _ ->
           throw new IllegalArgumentException(
               "It is not supported with OVER; use GROUP BY, and join the result");
     };
