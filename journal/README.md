@@ -114,6 +114,7 @@ The testers are models.
 | [table-statements](table-statements.md) | Changes of rows are composed as queries, and values are stored exactly or not at all |
 | [questions-about-the-catalog](questions-about-the-catalog.md) | `information_schema` is queried by the real engine, in the caller's process |
 | [trinos-dialect](trinos-dialect.md) | Trino's dialect binds only listed names, and is checked against a real Trino |
+| [trinos-functions](trinos-functions.md) | JSON, `try` and statistics; TPC-H and TPC-DS in Trino's text; times beside Trino |
 | [sql-front-end](sql-front-end.md) | Calcite builds the algebra, and sees no value or type |
 | [checkpointing-operators](checkpointing-operators.md) | Operators are pulled a batch at a time, and keep large state in spools |
 | [exact-sums](exact-sums.md) | Sums do not depend on their order |

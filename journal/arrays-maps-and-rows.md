@@ -55,6 +55,12 @@ and 325 to 365 ns after. A grouping took 179 to 312 ns and 194 to 261 ns, so tha
 - Equal bytes mean "not distinct", but `=` is null if a member is. So `=` walks the members, and a join makes a key null if it has a null
   anywhere. For `NOT IN`, only the values that hold a null are compared with all others.
 
+## Only keys are canonical
+
+The first two costs made `map_keys` and `UNNEST ... WITH ORDINALITY` differ from Trino's. Its manual promises no order, but a job that joins a map's keys into text would change. Refusing those functions would stop everyday queries.
+So values now keep the form that they came with. `Canonical` sorts maps and drops the sign only for the keys of joins, groups, sorts and windows, and for operands that are compared.
+A key that holds a map or a double pays for one more copy, which has not been timed. A Java job's `min` and `max` of such values compare them as they are.
+
 ## What I had to correct
 
 - I took "it is held as text" to cover every operator. Four places asked for `VARCHAR` by name to know that a value's size varies, among them

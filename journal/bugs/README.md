@@ -436,6 +436,7 @@ An entry may name more tests than this one.
 | [A `start` that waited for another node kept `up` from starting that node](waiting-start-blocks-up-and-down.md) | `RacingStartsTest.aStartThatWaitsForAnotherNodeLetsUpStartThatNode` |
 | [`WHERE` did not try plain comparisons first](where-does-not-try-plain-comparisons-first.md) | `GuardsTest.aFilterTriesPlainComparisonsFirst` |
 | [600 Parquet columns exhausted the heap](wide-parquet-runs-out-of-memory.md) | `BoundedWorkTest.aColumnHoldsItsDictionaryOnlyOnce` |
+| [Signs, parentheses and escapes changed an answer, and VALUES rounded one](answers-that-differed-from-trinos.md) | `TrinoDialectTest` |
 | [Wide receipts hid an append, which was then applied twice](wide-receipts-crowd-out-an-append.md) | `RecalledKeysTest.wideReceiptsCrowdOutNoAppend` |
 | [After its clock stepped forward, a leader with an unfinished job refused every submit](woken-leader-refuses-every-submit.md) | `AdmissionTest.aClientsClockIsJudgedByTheMachinesWhileTheLeaderHoldsBackAStep` |
 | [The pattern `M/d/y` read `1/5/26` as the year 26](year-of-one-letter-is-not-from-2000.md) | `ValuesTest.reads` |
