@@ -27,6 +27,9 @@ the input are the same, and `WHERE day = current_date` can read the same files o
 Only comparing, the join's dense keys and `max_by` had to learn that the word is no part of the value. I had thought that a zone could not go inside a nested value, whose equal values must have equal bytes. But maps had just gained a canonical
 form for keys, and dropping the zone was two more lines of that.
 
+Equal values can now be told apart, which one rewrite did not expect. A correlated subquery is computed once for each distinct outer value, so users in Tokyo and in UTC got the same `hour(t)`. I found that by asking which steps let one value
+stand for its equals. Its key now includes the zone.
+
 A region's key is the hash of its name, so that workers agree without a list. The first version used the plain hash, and the test of every zone found that `GB` hashes to 2,267, which read as the offset +00:37:47.
 
 Any implicit conversion may need the session's zone: a union, an `IN`, a member of an array. Passing it through every rule would have changed most of them, and any that was missed would silently have used UTC. So it is a `ScopedValue`, which the one method that makes casts reads.

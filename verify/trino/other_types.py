@@ -256,6 +256,8 @@ EXPRESSIONS = [
         "CAST({bytes} AS UUID)",
     ),
     "TRY_CAST({text} AS UUID)",
+    *("typeof({zoned})", "typeof(ARRAY[{clock}])", "format('%s %s', {clock}, {id})"),
+    *("CAST('2027-03-28 02:30 Europe/Oslo' AS TIMESTAMP)", "CAST(REAL '16777216' AS VARCHAR)"),
 ]
 
 # Each runs on all the values of a pool. Which of two equal values stands for both is left open.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,24 @@ class OtherTypesTest {
     String[] parts = line.split(" => ", 2);
     assertThatThrownBy(() -> new JobTester().run(new Output(plan("SELECT " + parts[0]), "csv")))
         .hasMessageContaining(parts[1]);
+  }
+
+  @Test
+  void aSubqueryTellsEqualInstantsApartByTheirZones() throws IOException {
+    Plan plan =
+        plan(
+            """
+            WITH users AS (
+              SELECT zone, at_timezone(now(), zone) AS t, ARRAY[at_timezone(now(), zone)] AS times
+              FROM (VALUES 'UTC', 'Asia/Tokyo', NULL) v (zone)),
+            hours (h) AS (VALUES 5, 10, 15)
+            SELECT zone, (SELECT count(*) FROM hours WHERE h < hour(t)),
+              (SELECT max(h + hour(times[1])) FROM hours)
+            FROM users
+            """);
+
+    assertThat(new JobTester().run(new Output(plan, "csv")).sortedLines())
+        .containsExactly(",0,", "Asia/Tokyo,1,23", "UTC,3,38");
   }
 
   /** Each value rises with k, so a query of it must agree with the same query of k. */

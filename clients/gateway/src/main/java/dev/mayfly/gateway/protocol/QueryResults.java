@@ -2,8 +2,8 @@ package dev.mayfly.gateway.protocol;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.http.Response;
+import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.statements.catalog.TrinoTypeNames;
 import java.net.URI;
 import java.util.Map;
 import java.util.stream.Stream;

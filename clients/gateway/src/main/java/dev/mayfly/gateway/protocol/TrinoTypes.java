@@ -2,7 +2,7 @@ package dev.mayfly.gateway.protocol;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.statements.catalog.TrinoTypeNames;
+import dev.mayfly.operators.scalar.TrinoTypeNames;
 import java.util.List;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;

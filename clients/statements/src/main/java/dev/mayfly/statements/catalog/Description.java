@@ -2,6 +2,7 @@ package dev.mayfly.statements.catalog;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.sql.script.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

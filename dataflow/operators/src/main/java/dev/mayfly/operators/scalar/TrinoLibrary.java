@@ -15,7 +15,6 @@ import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -88,19 +87,13 @@ final class TrinoLibrary {
     };
   }
 
-  /** The engine keeps no length of a text and no precision of a time, which Trino would show. */
+  /** The engine keeps no length of a text , which Trino would show. */
   private static Expr typeName(Type type) {
-    if (Canonical.holds(
-        type,
-        part ->
-            part.kind() == Type.Kind.ROW
-                || !(part.isNested()
-                    || part.isNumeric()
-                    || List.of(BOOLEAN, JSON, Type.DATE).contains(part)))) {
+    if (Canonical.holds(type, part -> part.kind() == Type.Kind.ROW || part.equals(VARCHAR))) {
       throw new IllegalArgumentException(
           "Naming the type " + type + " as Trino does is not supported");
     }
-    return Exprs.literal(type.toString().toLowerCase(Locale.ROOT));
+    return Exprs.literal(TrinoTypeNames.name(type));
   }
 
   /** A shift stays within the bits of its value's type. */
@@ -143,7 +136,8 @@ final class TrinoLibrary {
       Type type = value.type();
       if (!type.isNumeric()
           && type.kind() != Type.Kind.TIMESTAMP
-          && !List.of(BOOLEAN, VARCHAR, JSON, Type.DATE).contains(type)) {
+          && type.kind() != Type.Kind.TIME
+          && !List.of(BOOLEAN, VARCHAR, JSON, Type.DATE, Type.UUID).contains(type)) {
         throw new IllegalArgumentException("Formatting " + type + " is not supported");
       }
       operands.add(type.isIntegral() ? Exprs.cast(value, BIGINT) : value);

@@ -27,10 +27,6 @@ final class ColumnTypes {
     this.ignoresLengths = ignoresLengths;
   }
 
-  static Type read(Tokens tokens) {
-    return ofFiles(tokens, Dialect.MAYFLY);
-  }
-
   /** Reads the type of an external table's column. */
   static Type ofFiles(Tokens tokens, Dialect dialect) {
     return new ColumnTypes(tokens, dialect, true).type(0);

@@ -7,10 +7,12 @@ import static dev.mayfly.sql.subquery.Relations.shift;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.planner.JsonTyping;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.operators.scalar.Scalars;
@@ -55,6 +57,10 @@ final class Decorrelation {
 
   private final OuterColumns outer;
   private final List<Integer> read;
+
+  /** The domain's columns, over the outer row. Those that are read come first. */
+  private final List<Expr> domainKeys;
+
   private final Plan domain;
 
   Decorrelation(Plan outerPlan, OuterColumns outer, Plan subquery, boolean guarded) {
@@ -62,7 +68,18 @@ final class Decorrelation {
     this.guarded = guarded;
     this.outer = outer;
     this.read = outer.readBy(subquery);
-    this.domain = Relations.distinct(Plans.select(outerPlan, read));
+    Plan selected = Plans.select(outerPlan, read);
+    List<Expr> keys = concat(columns(selected), zonesIn(columns(selected)));
+    this.domain = Relations.aggregate(selected, keys, List.of());
+    this.domainKeys = keys.stream().map(key -> Plans.renumber(key, read::get)).toList();
+  }
+
+  /** Keys that differ where equal instants have other zones, as the subquery's result may. */
+  private static List<Expr> zonesIn(List<Expr> columns) {
+    return columns.stream()
+        .filter(column -> Canonical.holds(column.type(), Type::isZoned))
+        .<Expr>map(column -> new Expr.Call("pack pair", List.of(Exprs.TRUE, column), Type.VARCHAR))
+        .toList();
   }
 
   Lifted lift(Plan plan) {
@@ -110,21 +127,16 @@ final class Decorrelation {
   }
 
   private List<Expr> matchingDomain() {
-    List<Expr> columns = columns(domain);
-    return Relations.same(
-        columns,
-        columns.stream()
-            .map(each -> outer.seenFromInside(Plans.renumber(each, read::get)))
-            .toList());
+    return Relations.same(columns(domain), domainKeys.stream().map(outer::seenFromInside).toList());
   }
 
   private Lifted withDomain(Lifted input) {
     Plan.JoinKind kind = input.padded() ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER;
     return new Lifted(
         Relations.join(
-            domain, input.plan(), kind, fromDomain(shift(input.conditions(), read.size()))),
+            domain, input.plan(), kind, fromDomain(shift(input.conditions(), domainKeys.size()))),
         matchingDomain(),
-        fromDomain(shift(input.outputs(), read.size())),
+        fromDomain(shift(input.outputs(), domainKeys.size())),
         false);
   }
 
@@ -211,7 +223,10 @@ final class Decorrelation {
                     each -> Relations.project(each.plan(), concat(columns(domain), each.outputs())))
                 .toList());
     return new Lifted(
-        plan, matchingDomain(), columns(plan).subList(read.size(), plan.schema().size()), false);
+        plan,
+        matchingDomain(),
+        columns(plan).subList(domainKeys.size(), plan.schema().size()),
+        false);
   }
 
   /**

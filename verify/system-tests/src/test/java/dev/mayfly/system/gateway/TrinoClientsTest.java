@@ -14,10 +14,13 @@ import java.sql.DatabaseMetaData;
 import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.Time;
 import java.sql.Timestamp;
 import java.sql.Types;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,6 +104,45 @@ class TrinoClientsTest {
         }
         assertThat(row.next()).isFalse();
       }
+    }
+  }
+
+  @Test
+  void theOtherTypesGoThroughATableAndTheSessionGivesItsZone() throws Exception {
+    UUID id = UUID.fromString("f79c3e09-677c-4bbd-a479-3f349cb785e7");
+    try (Connection connection = ana.connect()) {
+      var statement = connection.createStatement();
+      statement.execute("SET TIME ZONE 'Europe/Oslo'");
+      statement.execute(
+          "CREATE TABLE sales.others (s smallint, r real, b varbinary, u uuid, t time, tz timestamp"
+              + " with time zone) WITH (partitioning = ARRAY['day(tz)'])");
+      try (PreparedStatement insert =
+          connection.prepareStatement(
+              "INSERT INTO sales.others VALUES (?, ?, ?, CAST(? AS uuid), ?, ?)")) {
+        insert.setShort(1, (short) -3);
+        insert.setFloat(2, 0.1f);
+        insert.setBytes(3, new byte[] {0, -1});
+        insert.setString(4, id.toString());
+        insert.setTime(5, Time.valueOf("05:06:07"));
+        insert.setTimestamp(6, Timestamp.valueOf("2027-07-04 01:00:00"));
+        assertThat(insert.executeUpdate()).isOne();
+      }
+      statement.execute(
+          "CREATE TABLE sales.copied AS SELECT *, now() AS loaded, TINYINT '1' AS tiny FROM"
+              + " sales.others");
+      ResultSet row =
+          statement.executeQuery(
+              "SELECT s, r, b, u, t, tz, tz AT TIME ZONE 'Asia/Tokyo', CAST(tiny AS tinyint) FROM"
+                  + " sales.copied WHERE date(tz) = DATE '2027-07-03'");
+      assertThat(row.next()).isTrue();
+      Object[] expected = {-3, 0.1f, new byte[] {0, -1}, id.toString(), Time.valueOf("05:06:07")};
+      for (int column = 0; column < expected.length; column++) {
+        assertThat(row.getObject(column + 1)).isEqualTo(expected[column]);
+      }
+      assertThat(row.getString(6)).isEqualTo("2027-07-03 23:00:00.000000 UTC");
+      assertThat(row.getObject(7, ZonedDateTime.class))
+          .hasToString("2027-07-04T08:00+09:00[Asia/Tokyo]");
+      assertThat(row.getObject(8)).isEqualTo((byte) 1);
     }
   }
 

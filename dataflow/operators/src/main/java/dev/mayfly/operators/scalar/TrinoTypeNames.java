@@ -1,4 +1,4 @@
-package dev.mayfly.statements.catalog;
+package dev.mayfly.operators.scalar;
 
 import dev.mayfly.api.data.Type;
 import java.util.Locale;
