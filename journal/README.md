@@ -113,6 +113,7 @@ The testers are models.
 |---|---|
 | [table-statements](table-statements.md) | Changes of rows are composed as queries, and values are stored exactly or not at all |
 | [questions-about-the-catalog](questions-about-the-catalog.md) | `information_schema` is queried by the real engine, in the caller's process |
+| [zones-and-other-types](zones-and-other-types.md) | The clock counts as an input, and an instant keeps its zone in a second word |
 | [trinos-dialect](trinos-dialect.md) | Trino's dialect binds only listed names, and is checked against a real Trino |
 | [trinos-functions](trinos-functions.md) | JSON, `try` and statistics; TPC-H and TPC-DS in Trino's text; times beside Trino |
 | [sql-front-end](sql-front-end.md) | Calcite builds the algebra, and sees no value or type |
