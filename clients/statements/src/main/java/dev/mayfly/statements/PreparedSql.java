@@ -9,7 +9,6 @@ import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
-import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.sql.script.ExternalTable;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
@@ -19,15 +18,16 @@ import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
 import dev.mayfly.tables.MaterializedView;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,14 +122,17 @@ public final class PreparedSql {
     return planning.run(
         storage,
         catalog ->
-            step.with(
-                new StatementPlanner(script, catalog, storage::columns, this::recentFailures)));
+            step.with(new StatementPlanner(script, catalog, storage::columns, this::damagedParts)));
   }
 
-  private List<String> recentFailures() throws IOException {
+  private List<MaterializedView.Damage> damagedParts() throws IOException {
     return client.api().failedJobs(RECENT_FAILURES).stream()
-        .flatMap(job -> Stream.ofNullable(job.failure()))
-        .map(JobStatus.Failure::message)
+        .filter(JobStatus::metADamagedPart)
+        .map(
+            job ->
+                new MaterializedView.Damage(
+                    Objects.requireNonNull(job.failure()).message(),
+                    Instant.ofEpochMilli(job.endedAt())))
         .toList();
   }
 
@@ -187,12 +190,7 @@ public final class PreparedSql {
    * after this many.
    */
   public static boolean isTriedAgain(JobStatus ended, int tries) {
-    CommitStatus commit = ended.commit();
-    JobStatus.Failure failure = ended.failure();
-    return tries < MOST_TRIES
-        && (commit != null
-            ? commit.outcome() == CommitStatus.Outcome.CONFLICT
-            : failure != null && MaterializedView.blamesAPart(failure.message()));
+    return ended.needsANewPlan() && tries < MOST_TRIES;
   }
 
   private @Nullable CommitKey commitKey() {

@@ -11,15 +11,24 @@ import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.operators.aggregate.PartialAggregation;
 import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.Contents;
 import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.GroupSketch;
+import dev.mayfly.operators.exchange.PartKeeper;
 import dev.mayfly.operators.exchange.Read;
 import dev.mayfly.operators.exchange.Share;
+import dev.mayfly.operators.exchange.StoredSegment;
 import dev.mayfly.operators.pipeline.PipelineTask;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Destination;
+import dev.mayfly.operators.planner.LastRewrite;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.operators.reuse.Reuse;
+import dev.mayfly.operators.reuse.StoredParts;
+import dev.mayfly.operators.table.TableSink;
 import java.io.InputStream;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
@@ -35,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,7 +71,11 @@ final class RequestBudgetTest {
   private final Map<Segment, byte[]> notes = new HashMap<>();
   private long requests;
 
-  private record Sized(long bytes, int slots, Speeds speeds) implements Catalog {
+  private record Sized(long bytes, int slots, Speeds speeds, int firstDay) implements Catalog {
+    Sized(long bytes, int slots, Speeds speeds) {
+      this(bytes, slots, speeds, 0);
+    }
+
     Sized(long bytes, int slots) {
       this(bytes, slots, Speeds.CLOUD);
     }
@@ -71,7 +85,12 @@ final class RequestBudgetTest {
       return location.equals("billing/")
           ? List.of(new InputFile("billing/a.csv", 30_000_000, "tag"))
           : LongStream.range(0, bytes / FILE_BYTES)
-              .mapToObj(file -> new InputFile("clicks/" + file + ".csv", FILE_BYTES, "tag"))
+              .mapToObj(
+                  file ->
+                      new InputFile(
+                          "clicks/day=" + (firstDay + file % 7) + "/" + file / 7 + ".csv",
+                          FILE_BYTES,
+                          "tag"))
               .toList();
     }
 
@@ -97,7 +116,67 @@ final class RequestBudgetTest {
     Path file = Path.of(System.getProperty("mayfly.home"), "examples/sql/nightly.sql");
     Output job = new Output(Sql.compile(Files.readString(file)), "csv");
     List<TaskGraph.Stage> stages =
-        new ArrayList<>(Planner.plan(job, new Sized(gigabytes * 1_000_000_000, workers)).stages());
+        runAll(Planner.plan(job, new Sized(gigabytes * 1_000_000_000, workers)));
+
+    assertThat(stages.get(1).tasks()).hasSize(workers);
+    assertThat(stages.getLast().name()).endsWith("partitioned join, aggregate, write");
+    assertThat(requests).isLessThanOrEqualTo(50L * workers);
+  }
+
+  @Test
+  void eachNightOfAViewIsAsWideAndAsThriftyAsThePlainJob() throws Exception {
+    String sql =
+        Files.readString(Path.of(System.getProperty("mayfly.home"), "examples/sql/nightly.sql"));
+    StoredParts stored = StoredParts.NONE;
+    for (int night = 0; night < 2; night++) {
+      StoredParts earlier = stored;
+      List<Reuse> planned = new ArrayList<>();
+      LastRewrite reusing =
+          (plan, inputs) -> {
+            planned.add(new Reuse(plan, inputs, earlier, ""));
+            var files = new TableSink.Spec(plan.schema(), OutputFormat.parse("csv"), Map.of());
+            return new LastRewrite.Result(planned.getLast().plan(), new Destination.Files(files));
+          };
+      Catalog week = new Sized(7 * 2116 * FILE_BYTES, 3000, Speeds.CLOUD, night);
+      List<TaskGraph.Stage> stages =
+          runAll(
+              Planner.planRewriting(
+                  Stream.of(new Output(Sql.compile(sql), "csv")), reusing, week, Costs.CLOUD));
+
+      assertThat(planned.getLast().uses().getFirst().read()).isEqualTo(night == 0 ? 7 : 1);
+      assertThat(stages.get(1).tasks()).hasSize(3000);
+      assertThat(stages.getLast().name())
+          .endsWith("store parts, partitioned join, aggregate, write");
+      assertThat(stages.getLast().tasks()).hasSizeGreaterThanOrEqualTo(32);
+      assertThat(stages)
+          .noneMatch(stage -> stage.tasks().size() == 1 && !(stage.code() instanceof PlanningTask));
+      assertThat(requests).isLessThanOrEqualTo(50L * 3000);
+      for (TaskGraph.Task task : stages.getLast().tasks()) {
+        write(
+            stages.get(1),
+            Share.decode(task.payload()).buckets(),
+            GROUPS / stages.getLast().tasks().size());
+      }
+      stored =
+          planned.getLast().parts().with(written.getLast().stream().map(this::asPart).toList());
+      assertThat(stored.segments()).hasSameSizeAs(stages.getLast().tasks());
+    }
+  }
+
+  private StoredSegment asPart(Segment segment) {
+    StoredObject object = segment.object();
+    return new StoredSegment(
+        object.key() + "." + PartKeeper.extension(0),
+        object.size(),
+        0,
+        object.rows(),
+        notes.get(segment));
+  }
+
+  private List<TaskGraph.Stage> runAll(TaskGraph job) throws Exception {
+    written.clear();
+    requests = 0;
+    List<TaskGraph.Stage> stages = new ArrayList<>(job.stages());
 
     for (int index = 0; index < stages.size(); index++) {
       TaskGraph.Stage stage = stages.get(index);
@@ -110,10 +189,7 @@ final class RequestBudgetTest {
         run(stage);
       }
     }
-
-    assertThat(stages.get(1).tasks()).hasSize(workers);
-    assertThat(stages.getLast().name()).endsWith("partitioned join, aggregate, write");
-    assertThat(requests).isLessThanOrEqualTo(50L * workers);
+    return stages;
   }
 
   @Test

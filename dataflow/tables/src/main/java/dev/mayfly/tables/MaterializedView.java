@@ -23,6 +23,7 @@ import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,13 +44,21 @@ public final class MaterializedView {
   private static final int CONCURRENT_CHECKS = 32;
   private static final String LOST = "the stored ones are lost or damaged";
 
+  /** What a refresh runs under, besides its plan. */
+  public record Circumstances(String release, ZoneId timeZone, List<Damage> damage) {}
+
   /**
-   * What a refresh runs under, besides its plan.
+   * A job's failure on a part of some view. Only a job that reads a part can find it damaged.
    *
-   * @param failures the messages of the jobs that have failed lately. Only a job that reads a part
-   *     can find it damaged.
+   * @param message names the part, unless the job's user may not see why it failed
    */
-  public record Circumstances(String release, ZoneId timeZone, List<String> failures) {}
+  public record Damage(String message, Instant at) {
+    boolean mayBeOf(StoredSegment segment, Instant stored) {
+      return message.contains(PartKeeper.SUFFIX)
+          ? message.contains(segment.key())
+          : at.isAfter(stored);
+    }
+  }
 
   /**
    * A planned refresh.
@@ -82,11 +91,6 @@ public final class MaterializedView {
 
   public String definition() {
     return definition;
-  }
-
-  /** Whether a job has failed on a stored part, which the next refresh will then do without. */
-  public static boolean blamesAPart(String failure) {
-    return PartKeeper.KEY.matcher(failure).find();
   }
 
   /** Plans the first of several ways to compute its rows that fits a job. */
@@ -145,7 +149,7 @@ public final class MaterializedView {
     if (all == null) {
       return new Earlier(StoredParts.NONE, LOST);
     }
-    Set<String> lost = lostAmong(all.segments(), now.failures(), catalog);
+    Set<String> lost = lostAmong(all.segments(), now.damage(), catalog);
     return new Earlier(
         all.without(segment -> lost.contains(segment.key())),
         lost.isEmpty() ? "its columns, its plan or a time in that plan have changed" : LOST);
@@ -167,10 +171,9 @@ public final class MaterializedView {
     }
   }
 
-  private static Set<String> lostAmong(
-      List<StoredSegment> segments, List<String> failures, Catalog catalog) throws IOException {
-    String blame =
-        failures.stream().filter(MaterializedView::blamesAPart).collect(Collectors.joining("\n"));
+  private Set<String> lostAmong(List<StoredSegment> segments, List<Damage> damage, Catalog catalog)
+      throws IOException {
+    Instant stored = Instant.ofEpochMilli(table.metadata.currentSnapshot().timestampMillis());
     try {
       return segments.stream()
           .gather(
@@ -178,7 +181,10 @@ public final class MaterializedView {
                   CONCURRENT_CHECKS,
                   each ->
                       Optional.of(each.key())
-                          .filter(key -> blame.contains(key) || !isThere(each, catalog))))
+                          .filter(
+                              _ ->
+                                  damage.stream().anyMatch(known -> known.mayBeOf(each, stored))
+                                      || !isThere(each, catalog))))
           .flatMap(Optional::stream)
           .collect(Collectors.toSet());
     } catch (UncheckedIOException e) {

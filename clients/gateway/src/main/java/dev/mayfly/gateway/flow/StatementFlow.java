@@ -138,7 +138,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     results.progress(job);
     if (!job.state().ended()) {
       return Optional.of(cursor);
-    } else if (outcome == CommitStatus.Outcome.CONFLICT && cursor.origin().round() < MOST_ROUNDS) {
+    } else if (job.needsANewPlan() && cursor.origin().round() < MOST_ROUNDS) {
       return Optional.of(cursor.origin().after(job));
     } else if (job.state() != JobState.SUCCEEDED) {
       throw failureOf(job, outcome);

@@ -32,7 +32,7 @@ final class Refreshes {
   private final Binder binder;
   private final CatalogReader catalog;
   private final SqlSettings settings;
-  private final Parallel.Call<List<String>> failures;
+  private final Parallel.Call<List<MaterializedView.Damage>> damagedParts;
 
   /** A stored view, and its next refresh. */
   private record Planned(CatalogEntry entry, MaterializedView.Refresh refresh) {}
@@ -41,11 +41,11 @@ final class Refreshes {
       Binder binder,
       CatalogReader catalog,
       SqlSettings settings,
-      Parallel.Call<List<String>> failures) {
+      Parallel.Call<List<MaterializedView.Damage>> damagedParts) {
     this.binder = binder;
     this.catalog = catalog;
     this.settings = settings;
-    this.failures = failures;
+    this.damagedParts = damagedParts;
   }
 
   TaskGraph first(Table table, StoredDefinition definition, Stream<Plan> ways) throws IOException {
@@ -93,7 +93,8 @@ final class Refreshes {
                 });
 
     return new Planned(
-        view.entry(), plan(MaterializedView.of(catalog.table(view.entry())), ways, failures.run()));
+        view.entry(),
+        plan(MaterializedView.of(catalog.table(view.entry())), ways, damagedParts.run()));
   }
 
   private Stream<Plan> compile(Binder.Defined view, Target target) throws IOException {
@@ -109,10 +110,11 @@ final class Refreshes {
   }
 
   private MaterializedView.Refresh plan(
-      MaterializedView view, Stream<Plan> ways, List<String> failed) throws IOException {
+      MaterializedView view, Stream<Plan> ways, List<MaterializedView.Damage> damage)
+      throws IOException {
     Catalog storage = catalog.storage();
     var now =
-        new MaterializedView.Circumstances(Release.CURRENT.toString(), settings.timeZone(), failed);
+        new MaterializedView.Circumstances(Release.CURRENT.toString(), settings.timeZone(), damage);
     return view.refresh(ways, now, Tuning.AUTOMATIC, storage, Costs.of(storage.speeds()));
   }
 }

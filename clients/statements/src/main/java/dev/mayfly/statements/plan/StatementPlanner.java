@@ -20,6 +20,7 @@ import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.TableWrites;
 import java.io.IOException;
 import java.util.List;
@@ -38,19 +39,19 @@ public final class StatementPlanner {
       Script script,
       CatalogReader catalog,
       StatedColumns stated,
-      Parallel.Call<List<String>> recentFailures) {
-    this(script, catalog, new Binder(script, catalog, stated), recentFailures);
+      Parallel.Call<List<MaterializedView.Damage>> damagedParts) {
+    this(script, catalog, new Binder(script, catalog, stated), damagedParts);
   }
 
   StatementPlanner(
       Script script,
       CatalogReader catalog,
       Binder binder,
-      Parallel.Call<List<String>> recentFailures) {
+      Parallel.Call<List<MaterializedView.Damage>> damagedParts) {
     this.script = script;
     this.catalog = catalog;
     this.binder = binder;
-    this.refreshes = new Refreshes(binder, catalog, script.settings(), recentFailures);
+    this.refreshes = new Refreshes(binder, catalog, script.settings(), damagedParts);
   }
 
   /**

@@ -51,6 +51,19 @@ public record JobStatus(
     return with(waitingFor, failure, stages, true);
   }
 
+  /**
+   * Whether it failed on a stored part of a materialized view, which the next refresh does without.
+   */
+  public boolean metADamagedPart() {
+    return failure != null && Failure.DAMAGED_PART.equals(failure.errorName());
+  }
+
+  /** Whether it failed in a way that a new plan of its statement can avoid. */
+  public boolean needsANewPlan() {
+    return metADamagedPart()
+        || (commit != null && commit.outcome() == CommitStatus.Outcome.CONFLICT);
+  }
+
   /** The same, with another reason for waiting. */
   public JobStatus withWaitingFor(String reason) {
     return with(reason, failure, stages, repeat);
@@ -62,7 +75,13 @@ public record JobStatus(
         waitingFor == null ? null : text,
         failure == null || commit != null
             ? failure
-            : new Failure("the job failed, and " + text, null, null, null, null, null),
+            : new Failure(
+                "the job failed, and " + text,
+                null,
+                null,
+                null,
+                null,
+                metADamagedPart() ? Failure.DAMAGED_PART : null),
         List.of(),
         repeat);
   }
@@ -151,7 +170,13 @@ public record JobStatus(
       @Nullable Integer task,
       @Nullable Long position,
       @Nullable String stackTrace,
-      @Nullable String errorName) {}
+      @Nullable String errorName) {
+    /**
+     * The name of the error of a job that found a stored part of a materialized view lost or
+     * damaged.
+     */
+    public static final String DAMAGED_PART = "DAMAGED_PART";
+  }
 
   /**
    * What the lifecycle did for the job.

@@ -6,7 +6,6 @@ import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartKeeper implements Operator {
   /** How the key of an object ends if it only spares a later job some work. */
   public static final String SUFFIX = ".part";
-
-  /** Finds the key of one of its segments in a text. */
-  public static final Pattern KEY = Pattern.compile("_mayfly/jobs/\\S+\\.cut\\d+\\.part\\b");
 
   /** It takes no share of a task's memory, since its segments may as well be small. */
   private static final long MOST_MEMORY = 32 << 20;

@@ -129,7 +129,7 @@ public final class Planner {
     List<Round.Result> results = new ArrayList<>();
     for (Way way : ways) {
       Plan plan =
-          new Rewrites(way.groupsFirst() ? sizes : sizes.neverGroupingFirst(), costs, listings)
+          new Rewrites(way.groupsFirst() ? sizes : sizes.forKeptParts(), costs, listings)
               .apply(NestedKeys.apply(way.output().plan()));
       LastRewrite.Result result = way.last().apply(plan, new PlanInputs(listings, sizes));
       results.add(new Round.Result(Plans.steps(result.plan()), result.destination()));

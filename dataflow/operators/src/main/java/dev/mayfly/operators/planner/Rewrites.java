@@ -40,7 +40,7 @@ final class Rewrites {
   private double cost(Plan plan) {
     Plan finished = finish(plan);
     needed = needed == null ? new ColumnReads(listings, finished) : needed;
-    return needed.cover(finished)
+    return needed.cover(finished) && sizes.allowsItsSharing(finished)
         ? Effort.of(finished, sizes, costs, this::isParquet)
         : Double.POSITIVE_INFINITY;
   }

@@ -27,17 +27,28 @@ final class Sizes {
   private final Tuning tuning;
   private final IdentityHashMap<Plan, Long> ofShared = new IdentityHashMap<>();
 
-  private boolean mayGroupFirst = true;
+  private boolean keepsParts;
 
   Sizes(Scans scans, Tuning tuning) {
     this.scans = scans;
     this.tuning = tuning;
   }
 
-  /** For a plan whose {@link LastRewrite} groups rows below joins itself, whatever their sizes. */
-  Sizes neverGroupingFirst() {
-    mayGroupFirst = false;
+  /**
+   * For a plan whose {@link LastRewrite} groups the rows of each scan itself, whatever its size.
+   */
+  Sizes forKeptParts() {
+    keepsParts = true;
     return this;
+  }
+
+  /** Whether a plan's shared steps leave each grouping the scan of its own that parts need. */
+  boolean allowsItsSharing(Plan plan) {
+    return !keepsParts
+        || Plans.steps(plan).stream()
+            .filter(Plan.Shared.class::isInstance)
+            .allMatch(
+                shared -> Plans.steps(shared).stream().anyMatch(Plan.Aggregate.class::isInstance));
   }
 
   int slots() {
@@ -125,7 +136,7 @@ final class Sizes {
   boolean isWorthGroupingFirst(Plan.Join join, boolean crossesKeys) {
     long right = bytes(join.right());
     long ignorable = crossesKeys ? MOST_BROADCAST_BYTES : TRIVIAL_BYTES;
-    return mayGroupFirst
+    return !keepsParts
         && join.strategy() != Plan.JoinStrategy.BROADCAST
         && (right > ignorable || join.strategy() == Plan.JoinStrategy.PARTITIONED)
         && bytes(join.left()) > 8 * right;

@@ -111,7 +111,7 @@ final class SplitAggregate {
       return key(expr);
     } else if (readsNothingOwn(expr)) {
       return expr;
-    } else if (isOwn(expr) && hasFewValues(expr)) {
+    } else if (isOwn(expr) && makesAKey(expr)) {
       return key(expr);
     } else if (expr instanceof Expr.Column column) {
       throw new NotCovered(
@@ -121,10 +121,13 @@ final class SplitAggregate {
     return Exprs.mapChildren(expr, this::lift);
   }
 
-  private boolean hasFewValues(Expr own) {
-    return own.type().equals(Type.BOOLEAN)
-        || own.type().equals(Type.DATE)
-        || path.rows().hasFewValues(own, partitionColumns);
+  /**
+   * What is computed from partition columns is left for later, since it often has a clock in it.
+   */
+  private boolean makesAKey(Expr own) {
+    return path.rows().hasFewValues(own, partitionColumns)
+        ? own instanceof Expr.Column
+        : own.type().equals(Type.BOOLEAN) || own.type().equals(Type.DATE);
   }
 
   private List<Term> termsOf(Aggregation.Function function, Expr argument) {

@@ -7,12 +7,16 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.reuse.TableUse;
 import dev.mayfly.tables.MaterializedView;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +127,35 @@ class RefreshTest {
         .containsExactly("timed 2 of 3 parts reused (0 new, 1 changed, 0 gone)");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(n * rate) FROM t JOIN rates USING (id) WHERE 100 / day < 70 +"
+            + " day(current_date)",
+        "WITH u AS (SELECT * FROM t WHERE n > 0 AND n < 99 AND id < 9 AND id > 0) SELECT max(n)"
+            + " FROM u UNION ALL SELECT min(n) FROM u UNION ALL SELECT sum(n) FROM u"
+      })
+  void neitherALateWindowNorARepeatedScanStopsReuse(String sql) throws IOException {
+    // A few columns of a wide table are worth reading once for all their uses.
+    String unused =
+        IntStream.range(0, 40)
+            .mapToObj(each -> ", unused" + each + " BIGINT")
+            .collect(Collectors.joining());
+    views.files.put(
+        "t",
+        new Plan.Scan(
+            "t/",
+            Schema.parse("id BIGINT, n BIGINT, day INTEGER" + unused),
+            Map.of("missing_columns", "null")));
+    views.costs = new Costs(1, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
+    ViewLake.View view = views.view(sql);
+    view.refresh();
+    addDay(3);
+    views.now = views.now.plus(Duration.ofDays(1));
+
+    assertThat(view.refresh().uses().getFirst().reused()).isEqualTo(2);
+  }
+
   @Test
   void aSubqueryMayChooseThePartitionsOfATable() throws IOException {
     views.lake.createAs("stored", views.query("SELECT * FROM t"), "day");
@@ -176,8 +209,9 @@ class RefreshTest {
     assertThatThrownBy(() -> misspelled.run(misspelled.plan())).hasMessageContaining("raer");
   }
 
-  @Test
-  void aDamagedPartFailsOneJobAndIsThenComputedAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedPartFailsOneJobAndIsThenComputedAgain(boolean concealed) throws IOException {
     ViewLake.View view = views.view(TOTALS);
     view.refresh();
     byte[] bytes = views.lake.store.get(view.cached.getLast()).clone();
@@ -186,8 +220,14 @@ class RefreshTest {
     addDay(3);
 
     assertThatThrownBy(view::refresh)
-        .satisfies(failure -> views.failures.add(failure.getMessage()));
+        .satisfies(
+            failure ->
+                views.damage.add(
+                    new MaterializedView.Damage(
+                        concealed ? "hidden" : failure.getMessage(), Instant.now())));
     assertThat(notes(view.refresh()).getFirst()).contains("0 of 3", "lost or damaged");
+    addDay(4);
+    assertThat(view.refresh().uses().getFirst().reused()).isEqualTo(3);
   }
 
   @Test

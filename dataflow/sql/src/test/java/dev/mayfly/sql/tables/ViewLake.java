@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 final class ViewLake {
   final Lake lake = new Lake();
   final Map<String, Plan> files = new HashMap<>();
-  final List<String> failures = new ArrayList<>();
+  final List<MaterializedView.Damage> damage = new ArrayList<>();
 
   /** The keys that the last refresh's job read. */
   final Set<String> read = ConcurrentHashMap.newKeySet();
@@ -130,7 +130,7 @@ final class ViewLake {
               : MaterializedView.of(table());
       return view.refresh(
           Stream.of(rows),
-          new MaterializedView.Circumstances(release, zone, failures),
+          new MaterializedView.Circumstances(release, zone, damage),
           tuning,
           tester.catalog(),
           costs);

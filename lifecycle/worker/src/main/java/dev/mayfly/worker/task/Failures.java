@@ -4,6 +4,7 @@ import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.JobCodeException;
 import dev.mayfly.api.task.LostObjectException;
+import dev.mayfly.operators.exchange.PartKeeper;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Failure.Cause;
 import dev.mayfly.protocol.Limits;
@@ -49,6 +50,10 @@ public final class Failures {
           }
           if (link instanceof LostObjectException lost) {
             failure.setLostKey(lost.key());
+            if (lost.key().endsWith(PartKeeper.SUFFIX)) {
+              // An earlier job wrote it, so only a new plan can do without it.
+              failure.setErrorName("DAMAGED_PART");
+            }
           }
           Reason.behind(link).ifPresent(reason -> failure.setErrorName(reason.name()));
           failure.setInputGone(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.benchmarks.pool.DailyClicks;
 import dev.mayfly.benchmarks.pool.Dimension;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.benchmarks.pool.Table;
@@ -45,6 +46,26 @@ class TotalsTest {
       assertThatThrownBy(() -> check(totals, wrong)).hasMessageContaining("WRONG ANSWER");
     }
     assertThatThrownBy(() -> check(totals, missing)).hasMessageContaining("199 rows, not 200");
+  }
+
+  @Test
+  void eachDailyFolderHasOnlyItsOwnDayAndRowsOfItsOwn() throws IOException {
+    DailyClicks all = new DailyClicks(1, 2, 9, 0, 9);
+    DailyClicks week = all.window(2, 7);
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    all.send(
+        17, 0, all.size(17), ByteBuffer.allocate(Table.SCRATCH_BYTES), Channels.newChannel(text));
+
+    assertThat(Table.at(all.key(17))).contains(all);
+    assertThat(all.key(17)).isEqualTo(week.key(13)).contains("/dt=" + all.date(8) + "/");
+    assertThat(
+            text.toString(StandardCharsets.US_ASCII)
+                .lines()
+                .skip(1)
+                .map(line -> Long.parseLong(line.split(",", 2)[0]) / 86_400_000))
+        .containsOnly(all.date(8).toEpochDay());
+    assertThat(check(new Totals(Shape.TINY, week), groupByHand(week))).isEqualTo(200);
+    assertThat(groupByHand(week)).isNotEqualTo(groupByHand(all.window(1, 7)));
   }
 
   private int check(Totals totals, List<String> rows) throws IOException {
