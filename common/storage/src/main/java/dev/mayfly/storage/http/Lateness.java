@@ -27,6 +27,9 @@ public final class Lateness {
   private static final double REPEATS_PER_REQUEST = 0.05;
   private static final double MOST_SAVED_REPEATS = 8;
 
+  /** So there are none once a tenth of the requests are throttled. */
+  private static final double REPEATS_LOST_WHEN_THROTTLED = 0.5;
+
   private double medianMillis = FIRST_MEDIAN_MILLIS;
   private double repeats = MOST_SAVED_REPEATS / 2;
   private double slowestMillis;
@@ -49,6 +52,11 @@ public final class Lateness {
       medianMillis = Math.max(LEAST_MEDIAN_MILLIS, moved);
     }
     repeats = Math.min(MOST_SAVED_REPEATS, repeats + REPEATS_PER_REQUEST);
+  }
+
+  /** The store is at its request rate, where a second request only takes the place of a first. */
+  public synchronized void throttled() {
+    repeats = Math.max(0, repeats - REPEATS_LOST_WHEN_THROTTLED);
   }
 
   /** Spends one second request, if one is left. */

@@ -217,6 +217,7 @@ public final class S3Transport {
         request.turnedAway += e.isTurnedAway() ? 1 : 0;
         if (request.isRead() && (e.status() == 503 || e.status() == 429)) {
           throttledReads.incrementAndGet();
+          lateReads.throttled();
         }
         if (e.isPassing() || mayPassOnceSignedAgain(e, retries)) {
           request.wasPutOff = true;

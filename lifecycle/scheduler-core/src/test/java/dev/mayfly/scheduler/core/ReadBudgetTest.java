@@ -91,6 +91,17 @@ class ReadBudgetTest {
   }
 
   @Test
+  void aScanThatWasWidenedWhileItsWorkersWereColdNarrowsAgain() {
+    rig = new Rig(SLOTS);
+    readsEach = READS_EACH / 3;
+    String job = rig.submit(ANA, scan(20, 1000));
+    run(30);
+    readsEach = READS_EACH;
+    run(60);
+    assertThat(workersOf(job)).isBetween(18L, 26L);
+  }
+
+  @Test
   void aScanFollowsAStoreThatGrows() {
     rig = new Rig(SLOTS);
     String job = rig.submit(ANA, scan(20, 1000));

@@ -1,5 +1,7 @@
 package dev.mayfly.storage.server;
 
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.RangeLister;
 import static dev.mayfly.storage.server.Fixtures.keys;
 import static dev.mayfly.storage.server.Fixtures.random;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -33,6 +35,24 @@ abstract class StoreContract {
     String replaced = store().put("again", new byte[] {2});
     assertThat(store().head("again").orElseThrow().etag()).isEqualTo(replaced).isNotEqualTo(etag);
     assertThat(store().get("again")).containsExactly(2);
+  }
+
+  @Test
+  void itListsRangesExactlyOrNotAtAll() throws IOException {
+    List<String> keys = List.of("ranges/a b/1", "ranges/a b/é", "ranges/c+d", "ranges/e=1/x");
+    for (String key : keys) {
+      store().put(key, new byte[1]);
+    }
+    for (RangeLister ranges : store().ranges().stream().toList()) {
+      assertThat(ranges.firstNames("ranges/")).containsExactly("ranges/a b/", "ranges/c+d", "ranges/e=1/");
+      String beyond = "ranges/a" + Character.toString(Character.MAX_CODE_POINT);
+      RangeLister.Page page = ranges.page("ranges/", beyond, 1);
+      assertThat(page.objects()).map(ObjectInfo::key).containsExactly("ranges/c+d");
+      assertThat(page.isLast()).isFalse();
+      var ends = List.of(new RangeLister.Range("", keys.get(0)), new RangeLister.Range(keys.get(2), null));
+      assertThat(ranges.atMost(2, "ranges/", ends).orElseThrow()).map(ObjectInfo::key).containsExactly(keys.get(0), keys.get(3));
+      assertThat(ranges.atMost(1, "ranges/", ends)).isEmpty();
+    }
   }
 
   @Test

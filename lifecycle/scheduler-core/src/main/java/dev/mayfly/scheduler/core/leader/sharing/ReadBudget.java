@@ -22,6 +22,9 @@ public final class ReadBudget {
   /** A width stands for this long, which lets workers warm up and their rates settle. */
   private static final long PERIOD_MS = 4000;
 
+  /** What workers read unthrottled is believed for this long. They may have been cold. */
+  private static final long FREE_RATE_HOLDS_MS = 4 * PERIOD_MS;
+
   /** A new scan's workers may read this many times faster once they are warm. */
   private static final int WARMING = 4;
 
@@ -41,6 +44,8 @@ public final class ReadBudget {
 
     /** The same, when it last did let it. */
     double freeReadsEach = Double.POSITIVE_INFINITY;
+
+    long freeAtMs;
 
     // Of all its workers, in a second.
     double served;
@@ -103,13 +108,16 @@ public final class ReadBudget {
     return (int) Math.max(0, working - scan.width);
   }
 
-  private static void measure(Scan scan, List<LiveAttempt> running, double seconds) {
+  private void measure(Scan scan, List<LiveAttempt> running, double seconds) {
     double sent = running.stream().mapToDouble(each -> each.reads.count()).sum() / seconds;
     double throttled =
         running.stream().mapToDouble(each -> each.throttledReads.count()).sum() / seconds;
     double served = Math.max(0, sent - throttled);
     if (!StoreRate.isThrottled(served, throttled)) {
       scan.freeReadsEach = sent;
+      scan.freeAtMs = context.nowMs();
+    } else if (context.since(scan.freeAtMs) > FREE_RATE_HOLDS_MS) {
+      scan.freeReadsEach = Double.POSITIVE_INFINITY;
     }
     scan.readsEach = Math.clamp(scan.freeReadsEach, served, sent);
     scan.workers = running.size();
