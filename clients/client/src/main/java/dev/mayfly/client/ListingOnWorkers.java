@@ -7,6 +7,7 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.formats.listing.ListingTask;
 import dev.mayfly.formats.listing.Survey;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -19,10 +20,12 @@ import java.util.function.Consumer;
 /** Runs the listings of one submit as jobs of its user. Thread-safe. */
 final class ListingOnWorkers implements ListingJobs, AutoCloseable {
   private final MayflyClient client;
+  private final JobLimits limits;
   private final Consumer<String> notices;
   private final Set<String> published = ConcurrentHashMap.newKeySet();
 
-  ListingOnWorkers(MayflyClient client, Consumer<String> notices) {
+  ListingOnWorkers(MayflyClient client, JobLimits limits, Consumer<String> notices) {
+    this.limits = limits;
     this.client = client;
     this.notices = notices;
   }
@@ -30,7 +33,7 @@ final class ListingOnWorkers implements ListingJobs, AutoCloseable {
   @Override
   public List<Survey.Result> run(TaskGraph listing) throws IOException {
     String path = Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
-    String id = client.submit(Submission.of("list files", null, listing, path)).id();
+    String id = client.submit(Submission.of("list files", null, listing, path).limitedTo(limits)).id();
     notices.accept("a table has many files, so job " + id + " lists them first");
     JobStatus job = client.await(id);
     if (job.state() != JobState.SUCCEEDED) {

@@ -114,7 +114,7 @@ public final class MayflyClient implements AutoCloseable {
   public JobStatus submit(Submission submission, Consumer<String> reserved) throws IOException {
     // With no source, a repeat of a key is recognised by its plan, which must not vary.
     boolean byLoad = submission.key() == null || !submission.source().isEmpty();
-    try (ListingOnWorkers listings = new ListingOnWorkers(this, notices)) {
+    try (ListingOnWorkers listings = new ListingOnWorkers(this, submission.limits(), notices)) {
       return submitter.submit(
           submission, StoreCatalog.open(store, api::cluster, byLoad, listings, notices), reserved);
     }

@@ -1,9 +1,13 @@
 package dev.mayfly.formats;
 
+import java.util.Random;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.listing.MemoryLister;
@@ -28,12 +32,11 @@ class ScanOfRunsTest {
   private final MemoryLister store = new MemoryLister(50);
 
   @ParameterizedTest
-  @CsvSource({"csv,1", "csv,7", "csv.gz,1", "csv.gz,23"})
+  @CsvSource({"csv,1", "csv,7", "csv.gz,1", "csv.gz,23", "parquet,1", "parquet,5"})
   void everyRowIsReadOnceThoughEachIsFollowedByAResume(String ending, int tasks)
       throws IOException {
     for (int i = 0; i < FILES; i++) {
-      byte[] text = "n\n%d\n%d\n".formatted(2 * i, 2 * i + 1).getBytes(UTF_8);
-      byte[] bytes = ending.endsWith("gz") ? gzip(text) : text;
+      byte[] bytes = fileOf(ending, 2L * i, 2L * i + 1);
       String key = "t/%04d.%s".formatted(i, ending);
       table.with(key, bytes);
       store.add(key, bytes.length);
@@ -66,6 +69,17 @@ class ScanOfRunsTest {
         position = scan.position();
       }
     }
+  }
+
+  private static byte[] fileOf(String ending, long first, long second) throws IOException {
+    if (ending.equals("parquet")) {
+      // Smaller files would make a table that is not worth cutting.
+      String pad = new Random(first).longs(50).mapToObj(Long::toString).collect(Collectors.joining());
+      Schema schema = Schema.parse("n BIGINT, pad VARCHAR");
+      return MemoryTable.write(OutputFormat.PARQUET, schema, List.of(Row.of(first, pad), Row.of(second, pad)));
+    }
+    byte[] text = "n\n%d\n%d\n".formatted(first, second).getBytes(UTF_8);
+    return ending.endsWith("gz") ? gzip(text) : text;
   }
 
   private static byte[] gzip(byte[] text) throws IOException {

@@ -1,5 +1,6 @@
 package dev.mayfly.client.put;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -33,11 +34,14 @@ public final class PutJournal {
   /** Holds {@code ID} for each entry, and an empty {@code ID.UNTIL} once that has ended. */
   private static final String FOLDER = KeyList.FOLDER + "changing/";
 
+  /** An entry that ends after a view is still there for this long, with time to spare. */
+  private static final Duration REMEMBERED = Deletions.IN_DOUBT.minusMinutes(5);
+
   private final ObjectStore store;
   private final Map<String, Entry> known = new HashMap<>();
 
   /** The ids of the entries, and for those that have ended, the keys that say so. */
-  public record View(Set<String> entries, Map<String, String> ends) {}
+  public record View(Set<String> entries, Map<String, String> ends, Instant takenAt) {}
 
   /**
    * Stored as a URL-encoded line for each key. If the key is to be stored, a space and the id of
@@ -71,6 +75,11 @@ public final class PutJournal {
 
   /** The entries that had not ended in one view, and had begun in the same or a later one. */
   public List<Entry> atWork(View before, View after) throws IOException {
+    if (after.takenAt().isAfter(before.takenAt().plus(REMEMBERED))) {
+      throw new IOException(
+          "the inputs took over %d minutes to list and plan, so a put may have changed them unseen; run this again"
+              .formatted(REMEMBERED.toMinutes()));
+    }
     List<Entry> found = new ArrayList<>();
     for (String id : after.entries()) {
       if (!before.ends().containsKey(id)) {
@@ -114,7 +123,7 @@ public final class PutJournal {
   }
 
   public View view() throws IOException {
-    View view = new View(new HashSet<>(), new HashMap<>());
+    View view = new View(new HashSet<>(), new HashMap<>(), Instant.now());
     for (ObjectInfo object : listing()) {
       String name = object.key().substring(FOLDER.length());
       int dot = name.indexOf('.');

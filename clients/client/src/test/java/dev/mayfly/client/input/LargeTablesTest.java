@@ -1,5 +1,6 @@
 package dev.mayfly.client.input;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.files.Uploads;
+import dev.mayfly.client.put.PutJournal;
 import dev.mayfly.formats.FolderColumns;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableOptions;
@@ -188,6 +190,14 @@ class LargeTablesTest {
     assertThat(InputFile.count(found)).isEqualTo(MANY + 4);
     assertThat(named(found))
         .isEqualTo(store.list("t/").stream().map(TableListing::fileOf).toList());
+  }
+
+  @Test
+  void aListingThatOutlastsTheJournalOfPutsDoesNotCount() throws IOException {
+    PutJournal journal = new PutJournal(store);
+    PutJournal.View now = journal.view();
+    var old = new PutJournal.View(Set.of(), Map.of(), now.takenAt().minus(Duration.ofMinutes(31)));
+    assertThatThrownBy(() -> journal.atWork(old, now)).hasMessageContaining("over 30 minutes");
   }
 
   @Test
