@@ -136,6 +136,8 @@ The testers are models.
 | [reading-ahead](reading-ahead.md) | One window reads ahead over all ranges, and late requests are sent again |
 | [one-connection](one-connection.md) | Two requests at a time fill a link that one connection can't |
 | [scan-width](scan-width.md) | A scan gets the workers that its share of requests keeps busy |
+| [finding-the-stores-rate](finding-the-stores-rate.md) | Scans widen until the store throttles them |
+| [listing-millions-of-files](listing-millions-of-files.md) | Workers list a large table for the client, which holds only digests |
 | [wide-logs](wide-logs.md) | Text keys are numbered by themselves, and stored once in an exchange |
 | [reading-into-the-next-task](reading-into-the-next-task.md) | A hint lets a worker read for its next task |
 | [nested-values](nested-values.md) | Nested values as JSON text |

@@ -237,3 +237,9 @@ remedies off. A backup had overtaken the paused worker, as it should, and that c
 
 The test now runs both ways. With remedies off, its counts are exact as before. With them on, only an attempt that a remedy ended may be lost besides. `MemberTest`'s replacement counted attempts too, and now
 has remedies off. To look for others of the kind, `scripts/with-hiccups` pauses a twelfth of the workers for 1.2 s every 2 s. All 400 system tests passed under it, in one run.
+
+## A rate that is no longer fixed
+
+`ReadBudgetTest`'s first three tests hold a scan to 22 workers at most. By default the leader now [tries more](finding-the-stores-rate.md) from time to time, and two of them failed: one met 24 workers,
+and one 5,179 worker-seconds against 5,000. They now run with the rate set, as `--store-reads` sets it, and keep their limits. Their store also reports which reads it refused.
+New tests cover the default, with the same 1.1 for time and 1.25 for the bill, but only for a scan that was planned as 20 tasks.

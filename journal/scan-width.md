@@ -47,8 +47,8 @@ Both misses are swings. Three workers could ask for 15% more than the rate, and 
 narrows too far, and widens again 8 s later.
 
 Narrowing only halfway did not cure it. The 16 MB scan took 69.4 s instead of 68.8, and the gzip one 59.8 s
-instead of 63.0 for a bill that was 23% higher. It was dropped. The next thing to try is for workers to report
-refused reads apart from the others.
+instead of 63.0 for a bill that was 23% higher. It was dropped. Workers have since come to
+[report refused reads apart](finding-the-stores-rate.md). These runs were not repeated.
 
 ## Narrow columns: time against money
 

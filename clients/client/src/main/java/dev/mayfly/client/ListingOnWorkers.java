@@ -33,7 +33,8 @@ final class ListingOnWorkers implements ListingJobs, AutoCloseable {
   @Override
   public List<Survey.Result> run(TaskGraph listing) throws IOException {
     String path = Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
-    String id = client.submit(Submission.of("list files", null, listing, path).limitedTo(limits)).id();
+    String id =
+        client.submit(Submission.of("list files", null, listing, path).limitedTo(limits)).id();
     notices.accept("a table has many files, so job " + id + " lists them first");
     JobStatus job = client.await(id);
     if (job.state() != JobState.SUCCEEDED) {

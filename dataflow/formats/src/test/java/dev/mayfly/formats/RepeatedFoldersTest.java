@@ -1,12 +1,13 @@
 package dev.mayfly.formats;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.mayfly.api.task.InputFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.task.InputFile;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A path may have two folders for one column. */
 class RepeatedFoldersTest {
@@ -26,7 +27,8 @@ class RepeatedFoldersTest {
   }
 
   private static long dayOf(String location, String folder) {
-    var format = new TableFormat(location, Schema.parse("day BIGINT"), new int[] {0}, TableOptions.DEFAULT);
+    var format =
+        new TableFormat(location, Schema.parse("day BIGINT"), new int[] {0}, TableOptions.DEFAULT);
     Batch row = format.newBatch();
     FolderColumns.of(new InputFile(folder + "/a.csv", 1, ""), format).append(0, row.column(0));
     return row.column(0).getLong(0);

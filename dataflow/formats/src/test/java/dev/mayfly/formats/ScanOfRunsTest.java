@@ -1,7 +1,5 @@
 package dev.mayfly.formats;
 
-import java.util.Random;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +17,8 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,9 +74,11 @@ class ScanOfRunsTest {
   private static byte[] fileOf(String ending, long first, long second) throws IOException {
     if (ending.equals("parquet")) {
       // Smaller files would make a table that is not worth cutting.
-      String pad = new Random(first).longs(50).mapToObj(Long::toString).collect(Collectors.joining());
+      String pad =
+          new Random(first).longs(50).mapToObj(Long::toString).collect(Collectors.joining());
       Schema schema = Schema.parse("n BIGINT, pad VARCHAR");
-      return MemoryTable.write(OutputFormat.PARQUET, schema, List.of(Row.of(first, pad), Row.of(second, pad)));
+      return MemoryTable.write(
+          OutputFormat.PARQUET, schema, List.of(Row.of(first, pad), Row.of(second, pad)));
     }
     byte[] text = "n\n%d\n%d\n".formatted(first, second).getBytes(UTF_8);
     return ending.endsWith("gz") ? gzip(text) : text;

@@ -1,6 +1,5 @@
 package dev.mayfly.client.put;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -14,6 +13,7 @@ import dev.mayfly.storage.ObjectStore.Unfinished;
 import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.signing.UrlText;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,7 +1,5 @@
 package dev.mayfly.storage.server;
 
-import dev.mayfly.storage.ObjectInfo;
-import dev.mayfly.storage.RangeLister;
 import static dev.mayfly.storage.server.Fixtures.keys;
 import static dev.mayfly.storage.server.Fixtures.random;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
+import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RangeLister;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -44,13 +44,17 @@ abstract class StoreContract {
       store().put(key, new byte[1]);
     }
     for (RangeLister ranges : store().ranges().stream().toList()) {
-      assertThat(ranges.firstNames("ranges/")).containsExactly("ranges/a b/", "ranges/c+d", "ranges/e=1/");
+      assertThat(ranges.firstNames("ranges/"))
+          .containsExactly("ranges/a b/", "ranges/c+d", "ranges/e=1/");
       String beyond = "ranges/a" + Character.toString(Character.MAX_CODE_POINT);
       RangeLister.Page page = ranges.page("ranges/", beyond, 1);
       assertThat(page.objects()).map(ObjectInfo::key).containsExactly("ranges/c+d");
       assertThat(page.isLast()).isFalse();
-      var ends = List.of(new RangeLister.Range("", keys.get(0)), new RangeLister.Range(keys.get(2), null));
-      assertThat(ranges.atMost(2, "ranges/", ends).orElseThrow()).map(ObjectInfo::key).containsExactly(keys.get(0), keys.get(3));
+      var ends =
+          List.of(new RangeLister.Range("", keys.get(0)), new RangeLister.Range(keys.get(2), null));
+      assertThat(ranges.atMost(2, "ranges/", ends).orElseThrow())
+          .map(ObjectInfo::key)
+          .containsExactly(keys.get(0), keys.get(3));
       assertThat(ranges.atMost(1, "ranges/", ends)).isEmpty();
     }
   }

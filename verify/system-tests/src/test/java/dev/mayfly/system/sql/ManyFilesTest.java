@@ -1,9 +1,7 @@
 package dev.mayfly.system.sql;
 
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mayfly.client.PrivateFiles;
 import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Secrets;
@@ -11,6 +9,9 @@ import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.TestCluster;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A table with too many files for the client to name. */
@@ -19,7 +20,8 @@ class ManyFilesTest {
   private static final int LAST_DAYS_FILES = 100;
   private static final String ENDPOINTS = "MAYFLY_STORAGE_ENDPOINTS";
   private static final String TABLE =
-      "CREATE EXTERNAL TABLE t (n BIGINT, day INT) LOCATION 's3://%s/t/';".formatted(MadeUpBucket.NAME);
+      "CREATE EXTERNAL TABLE t (n BIGINT, day INT) LOCATION 's3://%s/t/';"
+          .formatted(MadeUpBucket.NAME);
 
   @TempDir Path folder;
 
@@ -40,7 +42,8 @@ class ManyFilesTest {
       assertThat(Command.run(home, "sql", lastDay).assertSucceeded()).contains("100,5050");
       assertThat(Command.run(home, "jobs").assertSucceeded()).doesNotContain("list files");
 
-      String first = TABLE + "SELECT count(DISTINCT n), min(n), max(n) FROM (SELECT n FROM t LIMIT 3000)";
+      String first =
+          TABLE + "SELECT count(DISTINCT n), min(n), max(n) FROM (SELECT n FROM t LIMIT 3000)";
       Object[] keyed = {"sql", first, "--output", "out", "--key", "night", "--retry"};
       Command.run(home, keyed).assertSucceeded();
       assertThat(cluster.lines("out")).contains("3000,47201,50200");
