@@ -3,6 +3,7 @@ package dev.mayfly.sql.tables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.tables.Table;
@@ -13,9 +14,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
@@ -173,8 +176,19 @@ class UpkeepTest {
     for (int step = 0; step < Integer.getInteger("mayfly.racingSteps", 60); step++) {
       int low = random.nextInt(30);
       int high = low + random.nextInt(4);
-      switch (random.nextInt(10)) {
-        case 0 -> expire(Duration.ZERO, 1 + random.nextInt(6));
+      switch (random.nextInt(11)) {
+        case 0 -> {
+          expire(Duration.ZERO, 1 + random.nextInt(12));
+          assertOwnsExactlyWhatItsSnapshotsHave();
+        }
+        case 10 -> {
+          List<Row> snapshots = lake.described("t", "snapshots");
+          if (snapshots.size() > 1 && random.nextBoolean()) {
+            rollBackOneCommit(snapshots);
+            expected.clear();
+            rows().forEach(id -> expected.add(Integer.valueOf(id)));
+          }
+        }
         case 1, 2, 3 -> compacting().ifPresent(job -> pending.add(new Pending(job, _ -> {})));
         case 4, 5, 6 ->
             pending.add(
@@ -196,8 +210,43 @@ class UpkeepTest {
       }
     }
     expire(Duration.ZERO, 1);
+    assertOwnsExactlyWhatItsSnapshotsHave();
+  }
+
+  private void rollBackOneCommit(List<Row> snapshots) throws IOException {
+    Object parent = snapshots.getLast().get("parent_id");
+    lake.store("t", lake.table("t").withHistory().alter(new TableChange.RollBack((Long) parent)));
+  }
+
+  private void assertOwnsExactlyWhatItsSnapshotsHave() throws IOException {
+    Set<String> files = new HashSet<>();
+    Table table = lake.table("t");
+    for (Row snapshot : lake.described("t", "snapshots")) {
+      table
+          .scanVersion(snapshot.getLong("snapshot_id"))
+          .index()
+          .files(List.of())
+          .forEach(file -> files.add(file.key()));
+    }
     assertThat(lake.owned)
         .filteredOn(key -> key.endsWith(".parquet"))
-        .containsExactlyInAnyOrderElementsOf(lake.files("SELECT * FROM t"));
+        .containsExactlyInAnyOrderElementsOf(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatCameBackAreKeptForEverySnapshotThatHasThem(boolean rollsBack) throws IOException {
+    createWithSixFiles();
+    TaskGraph earlier = lake.deleting("t", "id = 1");
+    lake.commit("t", compacting().orElseThrow());
+    long compacted = lake.lastSnapshot("t");
+    lake.commit("t", earlier);
+    if (rollsBack) {
+      lake.alter("t", new TableChange.RollBack(compacted));
+    }
+
+    expire(Duration.ZERO, 3);
+
+    assertOwnsExactlyWhatItsSnapshotsHave();
   }
 }

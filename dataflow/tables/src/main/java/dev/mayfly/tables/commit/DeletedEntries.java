@@ -76,7 +76,7 @@ final class DeletedEntries {
   }
 
   /** Deleted entries are of files that the parent of the manifest's own snapshot had. */
-  private boolean tellsOfExpiredFiles(ManifestFile manifest) {
+  boolean tellsOfExpiredFiles(ManifestFile manifest) {
     Snapshot writer = table.snapshot(manifest.snapshotId());
     return manifest.hasDeletedFiles() && (writer == null || !staying.contains(writer.parentId()));
   }

@@ -1,5 +1,6 @@
 package dev.mayfly.tables.commit;
 
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.ReleaseLists;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TableCommit;
@@ -17,8 +18,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
@@ -32,6 +35,9 @@ import org.apache.iceberg.util.SnapshotUtil;
  */
 final class Expiry {
   private static final int CONCURRENT_READS = 32;
+
+  /** The commit is one step, which must fit in a worker's life. */
+  private static final int MOST_AT_ONCE = 30_000;
 
   private final TableMetadata table;
   private final MetadataFiles storage;
@@ -63,27 +69,72 @@ final class Expiry {
     List<Snapshot> kept = table.snapshots().stream().filter(stays).toList();
     List<Snapshot> expired = table.snapshots().stream().filter(stays.negate()).toList();
 
-    DeletedEntries traces = new DeletedEntries(table, storage, staying);
-    Set<ManifestFile> needed = new HashSet<>();
-    Map<Long, String> lists = new HashMap<>();
-    for (Iterator<Listed> each = listed(kept).iterator(); each.hasNext(); ) {
-      Listed next = each.next();
-      needed.addAll(next.manifests());
-      lists.put(
-          next.snapshot().snapshotId(), traces.listWithout(next.snapshot(), next.manifests()));
+    if (expired.size() > MOST_AT_ONCE) {
+      throw new BadInputException(
+          "%d snapshots would expire, and one statement may expire %d. Start with retain_last => %d."
+              .formatted(
+                  expired.size(), MOST_AT_ONCE, table.snapshots().size() - MOST_AT_ONCE / 2));
     }
-    List<ManifestFile> unneeded =
-        listed(expired)
-            .flatMap(each -> each.manifests().stream())
-            .filter(manifest -> !needed.contains(manifest))
-            .distinct()
-            .toList();
 
-    released.addAll(filesOnlyIn(unneeded, List.copyOf(needed)));
+    List<Snapshot> borders = onBorders(kept, expired);
+    Set<ManifestFile> needed =
+        listed(borders).flatMap(each -> each.manifests().stream()).collect(Collectors.toSet());
+    release(expired, needed, released);
+
+    DeletedEntries traces = new DeletedEntries(table, storage, staying);
+    Map<Long, String> lists = new HashMap<>();
+    kept.forEach(snapshot -> lists.put(snapshot.snapshotId(), snapshot.manifestListLocation()));
+    if (needed.stream().anyMatch(traces::tellsOfExpiredFiles)) {
+      for (Iterator<Listed> each = listed(kept).iterator(); each.hasNext(); ) {
+        Listed next = each.next();
+        lists.put(
+            next.snapshot().snapshotId(), traces.listWithout(next.snapshot(), next.manifests()));
+      }
+    }
     released.addAll(traces.replaced());
-    unneeded.forEach(manifest -> released.add(manifest.path()));
-    expired.forEach(snapshot -> released.add(snapshot.manifestListLocation()));
     return History.keeping(table, lists);
+  }
+
+  private void release(List<Snapshot> expired, Set<ManifestFile> needed, Set<String> released) {
+    // All files of a snapshot that an append follows are in that one too.
+    Set<Long> appendedTo = parentsOf(table.snapshots(), DataOperations.APPEND::equals);
+    Set<ManifestFile> lastToHaveFiles = new HashSet<>();
+    for (Iterator<Listed> each = listed(expired).iterator(); each.hasNext(); ) {
+      Listed next = each.next();
+      List<ManifestFile> own =
+          next.manifests().stream().filter(manifest -> !needed.contains(manifest)).toList();
+      released.add(next.snapshot().manifestListLocation());
+      own.forEach(manifest -> released.add(manifest.path()));
+      if (!appendedTo.contains(next.snapshot().snapshotId())) {
+        lastToHaveFiles.addAll(own);
+      }
+    }
+    released.addAll(filesOnlyIn(List.copyOf(lastToHaveFiles), List.copyOf(needed)));
+  }
+
+  /**
+   * The kept snapshots that have all that any kept one shares with an expired one. A manifest or a
+   * file passes only from parent to child, but for a file that an undone compaction brings back.
+   */
+  private static List<Snapshot> onBorders(List<Snapshot> kept, List<Snapshot> expired) {
+    Set<Long> ids =
+        kept.stream().map(Snapshot::snapshotId).collect(Collectors.toCollection(HashSet::new));
+    Set<Long> parents = parentsOf(expired, _ -> true);
+    parents.addAll(parentsOf(kept, DataOperations.REPLACE::equals));
+    return kept.stream()
+        .filter(
+            each ->
+                !ids.contains(each.parentId())
+                    || parents.contains(each.snapshotId())
+                    || each.operation().equals(DataOperations.REPLACE))
+        .toList();
+  }
+
+  private static Set<Long> parentsOf(List<Snapshot> snapshots, Predicate<String> operation) {
+    return snapshots.stream()
+        .filter(each -> operation.test(each.operation()))
+        .map(Snapshot::parentId)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private Set<Long> staying(Retention retention) {
