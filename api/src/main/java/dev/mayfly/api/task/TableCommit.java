@@ -63,11 +63,7 @@ public interface TableCommit extends Serializable {
    * @param rows the count that the statement reports
    * @param offersTaken the places, among the only base's offers, of those whose rows the head holds
    */
-  record NewHeads(List<NewHead> tables, long rows, List<Integer> offersTaken) implements Result {
-    public NewHeads(List<NewHead> tables, long rows) {
-      this(tables, rows, List.of());
-    }
-  }
+  record NewHeads(List<NewHead> tables, long rows, List<Integer> offersTaken) implements Result {}
 
   /**
    * Rows that another job's commit stage may add to the table.

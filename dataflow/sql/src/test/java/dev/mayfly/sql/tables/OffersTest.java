@@ -2,11 +2,16 @@ package dev.mayfly.sql.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.tables.TableChange;
+import dev.mayfly.tables.TableWrite;
+import dev.mayfly.tables.TableWrites;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One append commits the files that others have offered. */
@@ -34,6 +39,27 @@ class OffersTest {
     assertThat(lake.rows("SELECT n FROM t")).containsExactly("1", "2", "3", "4");
     assertThat(lake.files("SELECT n FROM t WHERE n = 3")).hasSize(1).isSubsetOf(two.added());
     assertThat(lake.described("t", "snapshots")).hasSize(1);
+  }
+
+  @Test
+  void aTransactionOfAppendsReportsTheOffersThatItTakes() throws IOException {
+    lake.create("t", "n INTEGER");
+    Plan row = lake.query("VALUES (1)");
+    TableWrite append = TableWrite.append(lake.table("t"));
+    TaskGraph job =
+        TableWrites.plan(
+            List.of(
+                new TableWrites.Rows(append, Stream.of(row)),
+                new TableWrites.Rows(append, Stream.of(row))),
+            lake.tuning,
+            lake.tester.catalog(),
+            lake.costs);
+    var base =
+        new TableCommit.Base("t", 1, lake.head("t"), true, List.of(offer("VALUES (2)").content()));
+
+    var heads = (TableCommit.NewHeads) lake.tester.commit(job, List.of(base)).result();
+
+    assertThat(heads.offersTaken()).containsExactly(0);
   }
 
   private TableCommit.Offer offer(String rows) throws IOException {

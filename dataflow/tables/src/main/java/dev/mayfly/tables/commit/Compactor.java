@@ -37,6 +37,7 @@ final class Compactor {
     next.replace(intact);
     return new TableCommit.NewHeads(
         List.of(Heads.store(context, next.storage(), next.table(), next.gains(intact.added()))),
-        NextHead.rowsOf(intact.added()));
+        NextHead.rowsOf(intact.added()),
+        List.of());
   }
 }

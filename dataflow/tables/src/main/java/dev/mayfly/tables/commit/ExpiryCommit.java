@@ -11,6 +11,6 @@ public record ExpiryCommit(String bucket, Retention retention) implements Librar
   @Override
   public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {
     StoredObject head = Objects.requireNonNull(bases.getFirst().head());
-    return new NewHeads(List.of(Expiry.ofHead(context, bucket, head, retention)), 0);
+    return new NewHeads(List.of(Expiry.ofHead(context, bucket, head, retention)), 0, List.of());
   }
 }

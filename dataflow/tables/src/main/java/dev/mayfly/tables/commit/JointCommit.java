@@ -27,6 +27,8 @@ public record JointCommit(List<Part> tables) implements LibraryCommit {
   public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {
     List<NewHead> heads = new ArrayList<>();
     long rows = 0;
+    // Only a job with one base is given offers.
+    List<Integer> offersTaken = new ArrayList<>();
     for (Part part : tables) {
       Result result =
           new Committer(part.commit(), context, bases.get(heads.size()))
@@ -36,7 +38,8 @@ public record JointCommit(List<Part> tables) implements LibraryCommit {
       }
       heads.addAll(made.tables());
       rows += made.rows();
+      offersTaken.addAll(made.offersTaken());
     }
-    return new NewHeads(heads, rows);
+    return new NewHeads(heads, rows, offersTaken);
   }
 }

@@ -84,7 +84,8 @@ final class ViewCommitter {
     return new TableCommit.NewHeads(
         List.of(
             old == null ? head.caching(cached) : head.caching(cached).releasing(releaseAll(base))),
-        dataFiles.stream().mapToLong(file -> file.object().rows()).sum());
+        dataFiles.stream().mapToLong(file -> file.object().rows()).sum(),
+        List.of());
   }
 
   private TableMetadata filled(TableMetadata empty, long version) throws IOException {
