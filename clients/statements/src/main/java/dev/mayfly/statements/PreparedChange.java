@@ -2,6 +2,7 @@ package dev.mayfly.statements;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -23,6 +24,9 @@ public final class PreparedChange {
   private final @Nullable CommitKey key;
   private final Submission submission;
 
+  /** That of a later statement of its file, which drops the table that this one writes. */
+  private final @Nullable CommitKey dropKey;
+
   /** Stays with a job until it has ended. */
   @FunctionalInterface
   public interface Follower {
@@ -34,7 +38,13 @@ public final class PreparedChange {
     private static final long serialVersionUID = 1;
   }
 
-  PreparedChange(MayflyClient client, String type, @Nullable CommitKey key, Submission submission) {
+  PreparedChange(
+      MayflyClient client,
+      String type,
+      @Nullable CommitKey key,
+      Submission submission,
+      @Nullable CommitKey dropKey) {
+    this.dropKey = dropKey;
     this.client = client;
     this.type = type;
     this.key = key;
@@ -76,7 +86,17 @@ public final class PreparedChange {
     if (key == null) {
       return Optional.empty();
     }
-    CommitKeyStatus known = client.api().catalog().key(key);
+    CommitKeyStatus known;
+    try {
+      known = client.api().catalog().key(key);
+    } catch (RefusedException e) {
+      if (dropKey != null
+          && e.refusal().message().endsWith(CommitKeyStatus.TABLE_GONE)
+          && client.api().catalog().key(dropKey).repeat() != null) {
+        return Optional.of(new Outcome.Finished(type, null, null, true));
+      }
+      throw e;
+    }
     if (known.repeat() != null) {
       return Optional.of(finished(known.repeat(), true));
     }

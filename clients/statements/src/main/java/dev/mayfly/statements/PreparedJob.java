@@ -31,7 +31,7 @@ public record PreparedJob(
             ? null
             : new CommitKey(
                 session.key(), StatementHash.of(session.sql(), wordsOf(Files.readAllBytes(jar))));
-    return new PreparedChange(client, "INSERT", key, submission(Submission.NO_OUTPUT, key));
+    return new PreparedChange(client, "INSERT", key, submission(Submission.NO_OUTPUT, key), null);
   }
 
   private List<String> wordsOf(byte[] code) {

@@ -48,8 +48,17 @@ public final class PreparedSql {
   private final Script script;
   private final Planning planning;
 
+  /** The statements that follow it in its file. */
+  private final List<PreparedSql> later;
+
   PreparedSql(
-      MayflyClient client, SystemTables system, String sql, Script script, Session session) {
+      MayflyClient client,
+      SystemTables system,
+      String sql,
+      Script script,
+      Session session,
+      List<PreparedSql> later) {
+    this.later = later;
     this.client = client;
     this.system = system;
     this.sql = sql;
@@ -178,7 +187,20 @@ public final class PreparedSql {
         };
     String name = change.type().toLowerCase(Locale.ROOT);
     Submission plain = Submission.transacting(name, List.of(hash()), work, Submission.NO_OUTPUT);
-    return new PreparedChange(client, change.type(), commitKey(), inSession(plain));
+    return new PreparedChange(
+        client, change.type(), commitKey(), inSession(plain), keyOfDrop(change));
+  }
+
+  private @Nullable CommitKey keyOfDrop(Statement.Change change) {
+    return later.stream()
+        .filter(_ -> !(change instanceof Statement.Transaction))
+        .filter(
+            each ->
+                each.script.statement() instanceof Statement.Drop drop
+                    && drop.target().name().equals(change.target().name()))
+        .findFirst()
+        .map(PreparedSql::commitKey)
+        .orElse(null);
   }
 
   private Submission inSession(Submission plain) {

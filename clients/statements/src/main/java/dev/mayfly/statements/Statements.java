@@ -13,7 +13,7 @@ import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.tables.metadata.MetadataCache;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -51,7 +51,8 @@ public final class Statements {
 
   /** Reads a statement's text, and asks the cluster nothing. */
   public PreparedSql prepare(String sql, Session session) {
-    return new PreparedSql(client, system, sql, Script.read(sql, session.sql()), session);
+    return new PreparedSql(
+        client, system, sql, Script.read(sql, session.sql()), session, List.of());
   }
 
   /**
@@ -59,13 +60,17 @@ public final class Statements {
    * key, so that a file which grows does not run it again. The second has that key and {@code #2}.
    */
   public List<PreparedSql> prepareAll(String sql, Session session) {
-    List<PreparedSql> all = new ArrayList<>();
-    for (Script script : Script.readAll(sql, session.sql())) {
+    List<Script> scripts = Script.readAll(sql, session.sql());
+    List<PreparedSql> all = Arrays.asList(new PreparedSql[scripts.size()]);
+    for (int at = 0; at < all.size(); at++) {
       Session own =
-          session.key() == null || all.isEmpty()
+          session.key() == null || at == 0
               ? session
-              : session.withKey(session.key() + "#" + (all.size() + 1));
-      all.add(new PreparedSql(client, system, sql, script, own));
+              : session.withKey(session.key() + "#" + (at + 1));
+      all.set(
+          at,
+          new PreparedSql(
+              client, system, sql, scripts.get(at), own, all.subList(at + 1, all.size())));
     }
     return all;
   }

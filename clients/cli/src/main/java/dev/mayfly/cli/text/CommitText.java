@@ -15,7 +15,9 @@ public final class CommitText {
     return change.type()
         + (rows == null ? "" : ": " + rows + (rows == 1 ? " row" : " rows"))
         + (change.repeat()
-            ? " (a repeat: job " + change.job() + " has committed it under this key)"
+            ? " (a repeat: "
+                + (change.job() == null ? "an earlier job" : "job " + change.job())
+                + " has committed it under this key)"
             : "");
   }
 

@@ -50,6 +50,9 @@ final class Alterations {
   }
 
   Draft alter(Statement.AlterTable alter) throws IOException {
+    if (alter.alteration() instanceof Alteration.Execute call) {
+      return new Procedures(binder, catalog, alter, call).draft();
+    }
     ResolvedNames names = binder.resolve(alter.target());
     if (alter.ifExists() && names.find(alter.target()) == null) {
       return Draft.NOTHING;
@@ -83,8 +86,7 @@ final class Alterations {
           making.apply(new TableChange.DropNotNull(existing(drop.column(), table)));
       case Alteration.SetProperties set ->
           Draft.storing(TableProperties.of(set.properties()).applyTo(table), write);
-      case Alteration.Execute execute ->
-          new Procedures(binder, catalog, alter, execute).draft(entry, table);
+      case Alteration.Execute _ -> throw new IllegalStateException("planned above");
     };
   }
 

@@ -3,12 +3,14 @@ package dev.mayfly.statements.plan;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Write;
+import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.Alteration;
 import dev.mayfly.sql.script.Identifier;
-import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.TableReference;
+import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
@@ -47,8 +49,17 @@ final class Procedures {
     this.call = call;
   }
 
-  Draft draft(CatalogEntry entry, Table table) throws IOException {
+  Draft draft() throws IOException {
     Identifier procedure = call.procedure();
+    // Whether there is anything to compact tells of the rows, so it takes the right to read them.
+    List<TableReference> read =
+        procedure.name().equals("optimize") ? chosenRows().tables() : List.of();
+    ResolvedNames names = binder.resolve(List.of(statement.target()), read);
+    if (statement.ifExists() && names.find(statement.target()) == null) {
+      return Draft.NOTHING;
+    }
+    CatalogEntry entry = names.requireTable(statement.target());
+    Table table = catalog.table(entry);
     return switch (procedure.name()) {
       case "optimize" -> optimize(entry, table);
       case "expire_snapshots" -> expire(entry, table);
@@ -63,20 +74,16 @@ final class Procedures {
   private Draft optimize(CatalogEntry entry, Table table) throws IOException {
     allow("file_size_threshold");
     long small = amount("file_size_threshold", "100MB", BYTES);
-    QueryText where = call.where();
-    Plan rows =
-        where == null
-            ? table.scan()
-            : binder
-                .plans(
-                    binder.parse(
-                        ChangeQueries.of(
-                            new Statement.Delete(statement.target(), entry.name().name(), where))))
-                .findFirst()
-                .orElseThrow();
+    Plan rows = binder.plans(chosenRows()).findFirst().orElseThrow();
     return Upkeep.optimize(table, rows, small, catalog.storage())
         .map(job -> Draft.ofRows(Write.commit(entry, List.of()), job))
         .orElse(Draft.NOTHING);
+  }
+
+  private ParsedQuery chosenRows() {
+    Target table = statement.target();
+    return binder.parse(
+        ChangeQueries.of(new Statement.Delete(table, table.name().table(), call.where())));
   }
 
   private Draft expire(CatalogEntry entry, Table table) {

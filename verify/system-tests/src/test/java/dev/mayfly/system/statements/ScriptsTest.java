@@ -3,7 +3,10 @@ package dev.mayfly.system.statements;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.client.MayflyClient;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
@@ -61,6 +64,28 @@ class ScriptsTest {
     assertThat(out).isEqualTo("3");
     sql.assertRefused("DROP TABLE t; DROP TABL u", "TABL");
     assertThat(sql.rows("SHOW TABLES")).containsExactly("t");
+  }
+
+  @Test
+  void aFileThatDropsItsOwnStagingTableIsStillARepeat() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "staging").withKey("staged");
+    String file =
+        "CREATE TABLE s AS SELECT %d AS n; CREATE TABLE t AS SELECT * FROM s; DROP TABLE s";
+    sql.run(file.formatted(1));
+
+    assertThat(sql.run(file.formatted(1)).repeat()).isTrue();
+    sql.assertRefused(file.formatted(2), "another statement");
+  }
+
+  @Test
+  void optimizeTellsNothingToOneWhoMayNotRead() throws IOException {
+    String token = cluster.nodes().addUser("loader", false);
+    Analyst.inNewSchema(cluster, "hidden")
+        .run("CREATE TABLE t (n INT); GRANT INSERT ON t TO loader");
+    try (MayflyClient loader = MayflyClient.connect(cluster.nodes().profile().withToken(token))) {
+      new Analyst(new Statements(loader), Session.DEFAULT)
+          .assertRefused("ALTER TABLE hidden.t EXECUTE optimize WHERE n > 5", "loader");
+    }
   }
 
   @Test

@@ -9,4 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param repeat the commit that the same statement has made under the key
  * @param running the caller's own job that is running the same statement under the key
  */
-public record CommitKeyStatus(@Nullable CommitStatus repeat, @Nullable String running) {}
+public record CommitKeyStatus(@Nullable CommitStatus repeat, @Nullable String running) {
+  /** How the refusal of a key ends if it was spent on this very statement, whose table has gone. */
+  public static final String TABLE_GONE =
+      ", whose table has since been dropped or replaced; give a new key to write its rows again";
+}

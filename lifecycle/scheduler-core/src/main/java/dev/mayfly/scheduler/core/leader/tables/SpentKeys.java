@@ -7,6 +7,7 @@ import dev.mayfly.proto.Span;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
@@ -120,9 +121,11 @@ record SpentKeys(LeaderContext context, Chores chores) {
       CatalogRecord table = context.state.catalog().served().byId(written.getId());
       if (table == null || Spans.isUndone(table, written.getVersion())) {
         return new Refused(
-            "%s, whose table has since been %s; give a new key to write its rows again"
-                .formatted(
-                    spent, table == null ? "dropped or replaced" : "rolled back or has lost files"),
+            spent
+                + (table == null
+                    ? CommitKeyStatus.TABLE_GONE
+                    : ", whose table has since been rolled back or has lost files; give a new key"
+                        + " to write its rows again"),
             commit.getAnalyst());
       }
     }
