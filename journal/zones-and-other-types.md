@@ -75,3 +75,6 @@ Ten million rows in an Iceberg table, through each engine's protocol, on the sam
 | `substr(sha256(...))`, by way of a character for each byte | 1.50 | 2.17 |
 
 `substr` of bytes then got code of its own. The other functions of text still serve for bytes in that way. Nothing was timed on a hundred million rows.
+
+Whether the main job slowed is not settled. One pair of runs of `bench join --scale 0.4`, on a machine with twice as many busy threads as cores, took 2.16 s on 0.4.0 and 2.43 s afterwards from CSV, and 1.57 s and 1.96 s from Parquet.
+That spans every other change since 0.4.0 too, and four more runs timed out under the load. The checks that these types added to loops over rows are in `Numbers.fits`, `Comparing.compare` and the text writers.
