@@ -70,12 +70,12 @@ final class FilterPushdown {
     if (join.kind() == Plan.JoinKind.INNER) {
       within.addAll(take(above, 0, Integer.MAX_VALUE));
     }
-    List<Expr> left = take(above, 0, width);
+    List<Expr> left = takeWithImplied(above, 0, width);
     if (join.kind() == Plan.JoinKind.INNER || join.kind() == Plan.JoinKind.SEMI) {
-      left.addAll(take(within, 0, width));
+      left.addAll(takeWithImplied(within, 0, width));
     }
     List<Expr> right =
-        take(within, width, Integer.MAX_VALUE).stream()
+        takeWithImplied(within, width, Integer.MAX_VALUE).stream()
             .map(each -> Plans.renumber(each, index -> index - width))
             .toList();
     return filter(
@@ -95,6 +95,35 @@ final class FilterPushdown {
     List<Expr> taken = new ArrayList<>(conditions.stream().filter(movable).toList());
     conditions.removeIf(movable);
     return taken;
+  }
+
+  /** The same, and what the conditions that stay say of those columns. */
+  private static List<Expr> takeWithImplied(List<Expr> conditions, int from, int to) {
+    List<Expr> taken = take(conditions, from, to);
+    for (Expr staying : conditions) {
+      if (Plans.cannotFail(staying)) {
+        taken.addAll(implied(staying, from, to));
+      }
+    }
+    return taken;
+  }
+
+  /** Conditions on only these columns that are true wherever this one is. */
+  private static List<Expr> implied(Expr condition, int from, int to) {
+    if (Plans.readsOnly(condition, from, to)) {
+      return List.of(condition);
+    }
+    if (!(condition instanceof Expr.Logic logic)) {
+      return List.of();
+    }
+    List<List<Expr>> ofEach =
+        logic.operands().stream().map(each -> implied(each, from, to)).toList();
+    if (logic.connective() == Expr.Connective.AND) {
+      return ofEach.stream().flatMap(List::stream).toList();
+    }
+    return ofEach.contains(List.of())
+        ? List.of()
+        : List.of(new Expr.Logic(Expr.Connective.OR, ofEach.stream().map(Exprs::and).toList()));
   }
 
   /** Plain comparisons go first, as in any other AND. */

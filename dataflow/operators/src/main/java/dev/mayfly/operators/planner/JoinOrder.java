@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -32,6 +33,10 @@ final class JoinOrder {
       return new Group().order(plan);
     }
     if (plan instanceof Plan.Join join && join.keys().isEmpty()) {
+      Optional<Plan> earlier = new EarlySemiJoins(sizes, join).move();
+      if (earlier.isPresent()) {
+        return apply(earlier.get());
+      }
       return JoinKeys.join(
           apply(join.left()),
           apply(join.right()),
