@@ -99,6 +99,7 @@ The testers are models.
 | [grouping-below-the-join](grouping-below-the-join.md) | The large side is totalled before it is joined |
 | [join-order](join-order.md) | File sizes order the joins, and measured sizes may swap sides |
 | [sorting-by-ranges](sorting-by-ranges.md) | A large sort stores its rows, samples them and deals them into ranges |
+| [filters-below-joins](filters-below-joins.md) | Each table gets its part of an `OR`, and a semi join moves down to a small input |
 | [joining-hot-keys](joining-hot-keys.md) | Rows with hot keys are joined where they are scanned, and only the rest are shuffled |
 | [counting-distinct-values](counting-distinct-values.md) | Distinct numbers are kept as lists or bitmaps |
 | [extracting-before-a-shuffle](extracting-before-a-shuffle.md) | Fields leave their text before an exchange, and failures travel as notes |
