@@ -78,3 +78,4 @@ Ten million rows in an Iceberg table, through each engine's protocol, on the sam
 
 Whether the main job slowed is not settled. One pair of runs of `bench join --scale 0.4`, on a machine with twice as many busy threads as cores, took 2.16 s on 0.4.0 and 2.43 s afterwards from CSV, and 1.57 s and 1.96 s from Parquet.
 That spans every other change since 0.4.0 too, and four more runs timed out under the load. The checks that these types added to loops over rows are in `Numbers.fits`, `Comparing.compare` and the text writers.
+In one process, a join and grouping of two million rows took 301 to 320 ms on 0.4.0 and 264 to 311 ms afterwards from CSV. From Parquet it took 94 to 116 ms and 97 to 127 ms, with 10 to 20 ms more processor time in each pair. Those are three pairs, each the best of 15.
