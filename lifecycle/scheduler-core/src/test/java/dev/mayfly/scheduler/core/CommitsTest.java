@@ -34,10 +34,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The edges of a commit of the catalog that the simulator does not reach. */
@@ -61,6 +63,21 @@ class CommitsTest {
     assertThat(rig.status(clash).commit().outcome()).isEqualTo(CommitStatus.Outcome.CONFLICT);
     assertThat(served()).containsExactly("t");
     assertThat(rig.invocations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RENAME", "DROP", "GRANT", "REVOKE", "SET_OWNER"})
+  void anyWriteOfATableConflictsWithAChangeSinceItsTransactionReadIt(Action action) {
+    WriteSpec.Builder write = onTable(action).setNewName(SCHEMA.toBuilder().setName("done"));
+    LongFunction<CommitStatus.Outcome> afterReading =
+        version -> {
+          ReadSpec.Builder read = ReadSpec.newBuilder().setId(write.getId()).setVersion(version);
+          String job = commit(TransactionSpec.newBuilder().addReads(read).addWrites(write));
+          return rig.status(job).commit().outcome();
+        };
+
+    assertThat(afterReading.apply(0)).isEqualTo(CommitStatus.Outcome.CONFLICT);
+    assertThat(afterReading.apply(1)).isEqualTo(CommitStatus.Outcome.COMMITTED);
   }
 
   @Test

@@ -169,18 +169,18 @@ public final class Draft {
   }
 
   /**
-   * No commit stage looks at a table that is dropped or replaced, so any change since it was read
-   * counts.
+   * Only a commit stage can tell which rows have changed. With any other write, every change since
+   * the transaction read the table counts.
    */
   private boolean isOvertaken(WriteSpec write, CatalogRecord entry) {
     return switch (write.getAction()) {
       case ALTER -> entry.getVersion() != write.getVersion();
-      case CREATE, DROP -> {
+      case COMMIT -> false;
+      default -> {
         long version = Objects.requireNonNullElse(base.byId(entry.getId()), entry).getVersion();
         yield proposal.transaction().getReadsList().stream()
             .anyMatch(read -> read.getId().equals(entry.getId()) && read.getVersion() != version);
       }
-      default -> false;
     };
   }
 
