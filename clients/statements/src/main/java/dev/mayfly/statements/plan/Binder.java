@@ -1,5 +1,7 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.formats.IcebergOptions;
@@ -181,6 +183,18 @@ final class Binder {
       }
     }
     return false;
+  }
+
+  /**
+   * Gives a place to a step's refusal, unless that may tell of files behind another user's view. A
+   * gateway shows a refusal with no place only to trusted users.
+   */
+  <T> T located(Place place, Parallel.Call<T> step) throws IOException {
+    try {
+      return step.run();
+    } catch (BadInputException e) {
+      throw names != null && readsOthersThroughViews() ? e : Located.error(place, e);
+    }
   }
 
   /** Emptying a table shows none of its rows, so it takes no right to read them. */

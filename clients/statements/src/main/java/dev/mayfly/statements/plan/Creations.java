@@ -16,6 +16,7 @@ import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableWrite;
 import java.io.IOException;
@@ -85,7 +86,7 @@ final class Creations {
     }
     List<TableColumn> columns = create.columns().stream().map(Creations::column).toList();
     return Draft.storing(
-        catalog.define(create.target().name(), properties.define(columns, create.comment())),
+        define(create.target(), properties.define(columns, create.comment())),
         vacancy::fill);
   }
 
@@ -108,12 +109,16 @@ final class Creations {
     List<TableColumn> columns =
         optional(NewColumns.of(ways.best().schema(), create.names(), create.query().place()));
     Table table =
-        catalog.define(create.target().name(), properties.define(columns, create.comment()));
+        define(create.target(), properties.define(columns, create.comment()));
     if (!create.withData()) {
       return Draft.storing(table, vacancy::fill);
     }
 
     return Draft.writing(vacancy.fill(null).byCommitStage(), TableWrite.append(table), ways.all());
+  }
+
+  private Table define(Target target, TableDefinition definition) throws IOException {
+    return Located.at(target.place(), () -> catalog.define(target.name(), definition));
   }
 
   private static List<TableColumn> optional(Schema columns) {
@@ -174,8 +179,7 @@ final class Creations {
     return Draft.ofRows(
         vacancy.fill(null).byCommitStage().reading(binder.entryNames(query.tables())),
         refreshes.first(
-            catalog.define(
-                create.target().name(), properties.define(optional(columns), create.comment())),
+            define(create.target(), properties.define(optional(columns), create.comment())),
             StoredDefinition.ofView(columns, null, create.text(), script.settings()),
             ways.all()));
   }

@@ -14,10 +14,14 @@ final class Located {
     try {
       return step.run();
     } catch (BadInputException e) {
-      SqlException located =
-          place.error(SqlException.Code.GENERIC_USER_ERROR, String.valueOf(e.getMessage()));
-      located.addSuppressed(e);
-      throw located;
+      throw error(place, e);
     }
+  }
+
+  static SqlException error(Place place, BadInputException refusal) {
+      SqlException located =
+          place.error(SqlException.Code.GENERIC_USER_ERROR, String.valueOf(refusal.getMessage()));
+      located.addSuppressed(refusal);
+      return located;
   }
 }

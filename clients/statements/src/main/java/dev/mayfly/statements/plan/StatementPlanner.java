@@ -71,7 +71,7 @@ public final class StatementPlanner {
         yield Stream.of(CreateText.of(target, entry, catalog));
       }
       case Statement.ExplainRefresh(Target view) ->
-          Stream.of(Located.at(view.place(), () -> refreshes.explain(view)));
+          Stream.of(binder.located(view.place(), () -> refreshes.explain(view)));
       case Statement.Change _ -> throw new IllegalStateException("a change has no rows");
     };
   }
@@ -99,12 +99,12 @@ public final class StatementPlanner {
   /** The job of a change. Its transaction has no writes if there is nothing to do. */
   public PlannedTransaction change(Statement.Change change, @Nullable CommitKey key)
       throws IOException {
-    Draft draft = Located.at(change.target().place(), () -> draft(change));
+    Draft draft = binder.located(change.target().place(), () -> draft(change));
     Catalog storage = catalog.storage();
     TaskGraph graph =
         draft.rows().isEmpty()
             ? draft.graph()
-            : Located.at(
+            : binder.located(
                 change.target().place(),
                 () ->
                     TableWrites.plan(

@@ -161,6 +161,38 @@ class OtherEnginesTest {
   }
 
   @Test
+  void aViewsReaderLearnsNoLocationFromAWriteThatCannotBePlanned() throws Exception {
+    String head = "hidden/metadata/last.metadata.json";
+    cluster.store().put(head, metadataOf("positions").getBytes(UTF_8));
+    cluster.store().put("hidden/files/a.csv", "id\n1\n".getBytes(UTF_8));
+    admin.run(
+        "USE lake",
+        declare("lake.iceberg", "hidden"),
+        "CREATE EXTERNAL TABLE lake.files (id bigint) LOCATION 'hidden/files/'",
+        "CREATE VIEW of_iceberg AS SELECT id FROM iceberg",
+        "CREATE VIEW of_files AS SELECT id FROM files",
+        "GRANT SELECT ON of_iceberg TO ana",
+        "GRANT SELECT ON of_files TO ana");
+    ana.run("CREATE MATERIALIZED VIEW ana.kept AS SELECT count(*) AS n FROM lake.of_iceberg");
+    cluster.store().put(head, metadataOf("positions").replace("/snap-", "/gone-").getBytes(UTF_8));
+    cluster.store().delete(List.of("hidden/files/a.csv"));
+
+    for (String sql :
+        List.of(
+            "CREATE TABLE ana.copied AS SELECT * FROM lake.of_iceberg",
+            "CREATE TABLE ana.copied AS SELECT * FROM lake.of_files",
+            "CREATE MATERIALIZED VIEW ana.copied AS SELECT * FROM lake.of_iceberg",
+            "REFRESH MATERIALIZED VIEW ana.kept",
+            "EXPLAIN REFRESH MATERIALIZED VIEW ana.kept")) {
+      assertThat(admin.failureOf(sql).getMessage()).contains("hidden");
+      assertThat(ana.failureOf(sql).getMessage()).doesNotContain("hidden").contains("log says why");
+    }
+    String ownMistake =
+        "CREATE TABLE ana.copied WITH (partitioning = ARRAY['typo']) AS SELECT * FROM lake.of_files";
+    assertThat(ana.failureOf(ownMistake).getMessage()).contains("typo");
+  }
+
+  @Test
   void aTableInACatalogIsReadAsItIsNowAndShowsNoSecret() throws Exception {
     var served = new AtomicReference<>("equality");
     HttpServer server =
