@@ -37,6 +37,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.iceberg.TableMetadataParser;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -280,6 +285,39 @@ class OutsideTablesTest {
       spark.store.put(key, bytes);
     }
     assertThat(refusals).isPositive();
+  }
+
+  /** Nothing records a list's length, and one that lacks whole blocks is valid Avro. */
+  @ParameterizedTest
+  @ValueSource(strings = {"positions", "equality", "evolved"})
+  void aListMayNotBeCutBetweenItsBlocks(String name) throws IOException {
+    List<String> whole = spark.rows(spark.table(name).scan());
+    String key =
+        TableMetadataParser.fromJson(spark.metadata(name))
+            .currentSnapshot()
+            .manifestListLocation()
+            .replaceFirst("s3.?://[^/]+/", "");
+    var bytes = new ByteArrayOutputStream();
+    int refusals = 0;
+    try (var in =
+            new DataFileStream<>(
+                new ByteArrayInputStream(spark.store.get(key)), new GenericDatumReader<>());
+        var out = new DataFileWriter<>(new GenericDatumWriter<>()).create(in.getSchema(), bytes)) {
+      for (Object manifest : in) {
+        out.append(manifest);
+        out.flush();
+        spark.store.put(key, bytes.toByteArray());
+        try {
+          assertThat(spark.rows(spark.table(name).scan())).containsExactlyInAnyOrderElementsOf(whole);
+        } catch (BadInputException e) {
+          assertThat(e).hasMessageContainingAll(key, "cut off");
+          refusals++;
+        }
+      }
+    }
+
+    assertThat(refusals).isPositive();
+    assertThat(spark.rows(spark.table(name).scan())).containsExactlyInAnyOrderElementsOf(whole);
   }
 
   private void change(String table, String old, String changed) throws IOException {

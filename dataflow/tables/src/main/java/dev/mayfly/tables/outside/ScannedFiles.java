@@ -25,6 +25,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -70,15 +71,8 @@ final class ScannedFiles {
   }
 
   List<InputFile> in(Snapshot snapshot, Wanted rows) throws IOException {
-    if (snapshot.allManifests(files).isEmpty()
-        && snapshot.summary() != null
-        && !snapshot
-            .summary()
-            .getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0")
-            .equals("0")) {
-      throw new BadInputException(
-          snapshot.manifestListLocation() + " is damaged: it lists none of the snapshot's files.");
-    }
+    requireAll(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP, snapshot.dataManifests(files));
+    requireAll(snapshot, SnapshotSummary.TOTAL_DELETE_FILES_PROP, snapshot.deleteManifests(files));
     // Filters use today's names, and with useSnapshot the library would bind them to older ones.
     @SuppressWarnings("serial")
     BaseTable asOfSnapshot =
@@ -112,6 +106,26 @@ final class ScannedFiles {
       }
     }
     return found.stream().sorted(ORDER).map(Found::file).toList();
+  }
+
+  /**
+   * A list of manifests has no recorded length, so only the snapshot's totals show a cut between
+   * two of its blocks. They are optional, as are the counts in a list of format version 1.
+   */
+  private static void requireAll(Snapshot snapshot, String total, List<ManifestFile> manifests) {
+    long listed = 0;
+    for (ManifestFile manifest : manifests) {
+      if (manifest.addedFilesCount() == null || manifest.existingFilesCount() == null) {
+        return;
+      }
+      listed += (long) manifest.addedFilesCount() + manifest.existingFilesCount();
+    }
+    String stated = snapshot.summary() == null ? null : snapshot.summary().get(total);
+    if (stated != null && listed < Long.parseLong(stated)) {
+      throw new BadInputException(
+          "Its metadata is damaged: the snapshot's %s is %s, but %s lists %d. That list is cut off, or the total is wrong."
+              .formatted(total, stated, snapshot.manifestListLocation(), listed));
+    }
   }
 
   /** Iceberg never changes a file, so none is pinned by its ETag. Its folders mean nothing. */
