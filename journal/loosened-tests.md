@@ -243,3 +243,18 @@ has remedies off. To look for others of the kind, `scripts/with-hiccups` pauses 
 `ReadBudgetTest`'s first three tests hold a scan to 22 workers at most. By default the leader now [tries more](finding-the-stores-rate.md) from time to time, and two of them failed: one met 24 workers,
 and one 5,179 worker-seconds against 5,000. They now run with the rate set, as `--store-reads` sets it, and keep their limits. Their store also reports which reads it refused.
 New tests cover the default, with the same 1.1 for time and 1.25 for the bill, but only for a scan that was planned as 20 tasks.
+
+## Changed for the gateway, other engines and stray files
+
+A model that wrote none of these changes judged them. A verdict rests on reading, unless it names a run.
+
+| Change | Verdict |
+|---|---|
+| A gateway's query reserves its path with no look at it (`JobRoutes.reserve`) | As safe. The look before the seal still finds the path's version, its owner and any denial, between two markers. A store that denies writes there now fails the query after it has run, not before. The shortcut has no test of its own |
+| `jdbcLosesAndDoublesNothing…` became `realClientsLoseAndDoubleNothing…` | Stricter. The same kills meet a running insert, and the last assertion is the same. It adds a count after each insert, two Python clients and the access log. Outside CI it is skipped if that Python is not installed, where the JDBC part always ran |
+| `thePythonClientWorks` became `pythonsClientsWork` | Stricter. Its script lost no assertion |
+| Spark's fixture was made again with its cache of delete files off | As strict. Changing the reference until it agrees proves little, so a script applied the specification's rules for deletes to the files of the table `equality`, with neither engine's reader. It gave the fixture's rows in all 8 snapshots |
+| `ExactOutputTest.aNodeDiesAndComesBack` | As strict with remedies off. **Slightly weaker** with them on, and left so: a needless backup would pass, and a killed worker that was overtaken counts both among the four and in the allowance. The output must still be exact |
+| `MemberTest`'s replacement | As strict about its subject. No assertion changed, and remedies have no part in replacing a member |
+| `FilesTest`, `LargeTablesTest` | As strict. They now write the mark that a real seal writes, as 0.4.0's did. The refusal with no mark is required in `LargeTablesTest` and `LocationsTest` |
+| `StoredOutputsTest.onlyAFolderOfFilesIsMarkedAsOne` | As strict. Its old folder had both files and outputs, which is now left unmarked on purpose, and a new case requires that |

@@ -40,7 +40,8 @@ Spark wrote the tables, and what it reads from each snapshot is the reference.
 - **Folders gave values.** Spark's folders look like Hive's, and a task's file list derived a folder from each key. So `part=a+b` replaced the value `a b`,
   and the other columns were matched by name. The guess was that giving a file no folder when it is planned would be enough.
 - **Avro reads a file that is cut off as a shorter one,** with no error. A manifest cut after its header lost its files silently. Now a manifest must have its listed
-  length, and each file must end with its marker. A manifest list has no recorded length, so a cut exactly between two of its blocks is still not seen.
+  length, and each file must end with its marker. A manifest list has no recorded length, so its counts must also reach the snapshot's totals of data files and of
+  delete files. They were equal in all 28 snapshots of the fixture. A writer that overstates a total is refused too, and with one that gives none, a cut between two blocks is not seen.
 - **A struct's default showed where the struct was null,** but only if the query took that field alone.
 - **The reference was wrong once.** Spark kept rows that equality deletes named, in snapshots from before their key became a `bigint`. It did not once its cache
   of delete files was off, which fits keys that were cached as longs and compared with ints. The fixture is made with that cache off.

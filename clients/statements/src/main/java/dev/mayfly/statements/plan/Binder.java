@@ -1,9 +1,9 @@
 package dev.mayfly.statements.plan;
 
-import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.client.Parallel;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;

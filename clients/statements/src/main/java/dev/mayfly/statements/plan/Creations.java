@@ -16,8 +16,8 @@ import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.Table;
-import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.TableColumn;
+import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.TableWrite;
 import java.io.IOException;
 import java.util.List;
@@ -86,8 +86,7 @@ final class Creations {
     }
     List<TableColumn> columns = create.columns().stream().map(Creations::column).toList();
     return Draft.storing(
-        define(create.target(), properties.define(columns, create.comment())),
-        vacancy::fill);
+        define(create.target(), properties.define(columns, create.comment())), vacancy::fill);
   }
 
   static TableColumn column(Statement.Column column) {
@@ -108,8 +107,7 @@ final class Creations {
     }
     List<TableColumn> columns =
         optional(NewColumns.of(ways.best().schema(), create.names(), create.query().place()));
-    Table table =
-        define(create.target(), properties.define(columns, create.comment()));
+    Table table = define(create.target(), properties.define(columns, create.comment()));
     if (!create.withData()) {
       return Draft.storing(table, vacancy::fill);
     }

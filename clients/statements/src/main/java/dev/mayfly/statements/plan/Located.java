@@ -19,9 +19,9 @@ final class Located {
   }
 
   static SqlException error(Place place, BadInputException refusal) {
-      SqlException located =
-          place.error(SqlException.Code.GENERIC_USER_ERROR, String.valueOf(refusal.getMessage()));
-      located.addSuppressed(refusal);
-      return located;
+    SqlException located =
+        place.error(SqlException.Code.GENERIC_USER_ERROR, String.valueOf(refusal.getMessage()));
+    located.addSuppressed(refusal);
+    return located;
   }
 }

@@ -308,7 +308,8 @@ class OutsideTablesTest {
         out.flush();
         spark.store.put(key, bytes.toByteArray());
         try {
-          assertThat(spark.rows(spark.table(name).scan())).containsExactlyInAnyOrderElementsOf(whole);
+          assertThat(spark.rows(spark.table(name).scan()))
+              .containsExactlyInAnyOrderElementsOf(whole);
         } catch (BadInputException e) {
           assertThat(e).hasMessageContainingAll(key, "cut off");
           refusals++;

@@ -188,7 +188,8 @@ class OtherEnginesTest {
       assertThat(ana.failureOf(sql).getMessage()).doesNotContain("hidden").contains("log says why");
     }
     String ownMistake =
-        "CREATE TABLE ana.copied WITH (partitioning = ARRAY['typo']) AS SELECT * FROM lake.of_files";
+        "CREATE TABLE ana.copied WITH (partitioning = ARRAY['typo']) AS SELECT * FROM"
+            + " lake.of_files";
     assertThat(ana.failureOf(ownMistake).getMessage()).contains("typo");
   }
 
