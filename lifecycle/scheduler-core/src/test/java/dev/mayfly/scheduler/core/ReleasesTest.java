@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core;
 
+import java.util.stream.IntStream;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -93,7 +94,18 @@ class ReleasesTest {
   }
 
   @Test
-  void aDeletionThatLacksACopyIsFinishedOnceThatIsPutBack() {
+void aDeletionGoesOnWhenItsMarkerIsTidiedAway() {
+ List<String> files = tables.insert("t", 1);
+ tables.define(ANA, tables.write(Action.DROP, "t"));
+ rig.storageFails = work -> work instanceof Effect.BesideWitness;
+ rig.passSeconds(7);
+ IntStream.range(0, 20).forEach(number -> tables.define(ANA, creation("t" + number)));
+ rig.storageFails = _ -> false;
+ rig.passSeconds(5);
+ assertThat(rig.objects).doesNotContainAnyElementsOf(files);
+}
+
+@Test void aDeletionThatLacksACopyIsFinishedOnceThatIsPutBack() {
     List<String> files = tables.insert("t", 1);
     String copy = CatalogObjects.copyKey(tables.entry("t").getHeadFrom());
     ByteString bytes = rig.written.remove(copy);

@@ -135,22 +135,12 @@ final class Deletions {
         end(false);
         return;
       }
-      Effect.StorageWork guarded =
-          work instanceof Effect.Delete
-              ? new Effect.BesideWitness(
-                  String.valueOf(context.state.markers().confirmed()),
-                  new Effect.BesideWitness(CatalogObjects.copyKey(release.getBy()), work))
-              : work;
-      chores.runForAll(
-          guarded,
-          this::isCurrent,
-          result -> {
-            if (result instanceof Event.OtherDisk) {
-              end(false);
-            } else {
-              then.accept(result);
-            }
-          });
+      if (work instanceof Effect.Get) {
+ chores.runForAll(work, this::isCurrent, then);
+ return;
+}
+new VouchedDisk(context.state.markers(), chores).run(new Effect.BesideWitness(CatalogObjects.copyKey(release.getBy()), work), this::isCurrent,
+ result -> { if (result instanceof Event.OtherDisk) { end(false); } else { then.accept(result); } });
     }
 
     private void log(CatalogStep.Builder record, Runnable then) {

@@ -77,8 +77,7 @@ final class Summaries {
 
   /** On an older disk, a summary would vouch for objects that are not there. */
   private void onThisDisk(Effect.StorageWork work, Consumer<Event.ChoreResult> then) {
-    chores.runForAll(
-        new Effect.BesideWitness(String.valueOf(context.state.markers().confirmed()), work),
+    new VouchedDisk(context.state.markers(), chores).run(work, () -> true,
         result -> {
           if (result instanceof Event.OtherDisk) {
             newest = 0;
