@@ -40,8 +40,7 @@ final class Scenario {
     DISKS,
     STORAGE,
     RESTORES,
-    REFUSALS,
-    EVERYTHING
+    REFUSALS, TABLES, EVERYTHING
   }
 
   final ClusterSpec.Builder spec;
@@ -71,7 +70,10 @@ final class Scenario {
   /** Whether only schedulers are hit, so that no lease may be lost and failovers can be timed. */
   boolean workersSpared;
 
-  private final Path folder;
+  /** Whether statements on tables are part of the load. */
+boolean withTables;
+
+private final Path folder;
 
   /** Adds to {@code spec}, and writes the profiles that it needs to {@code folder}. */
   Scenario(Name name, ClusterSpec.Builder spec, Path folder) throws IOException {
@@ -86,7 +88,8 @@ final class Scenario {
       case RESTORES -> restores();
       case STORAGE -> storage();
       case REFUSALS -> refusals();
-      case EVERYTHING -> everything();
+      case TABLES -> tables();
+case EVERYTHING -> everything();
     }
   }
 
@@ -253,7 +256,23 @@ final class Scenario {
     expect("host with a wrong key", "every key refused");
   }
 
-  private void everything() throws IOException {
+  private void tables() {
+withTables = true;
+// Longer ones would leave few slots for statements.
+longestTask = Duration.ofSeconds(2);
+faultyWorkers(Duration.ofSeconds(15));
+spec.faults("5%").schedulerOption("snapshot-entries", "100");
+duration = Duration.ofSeconds(50);
+series.add(List.of(WorkerFaults.hit(FaultKind.KILL), WorkerFaults.hit(FaultKind.FREEZE)));
+series.add(List.of(SchedulerFaults::killLeader, SchedulerFaults::pauseLeader, SchedulerFaults::restartAll, StorageFaults::killNode));
+for (String count : List.of("appends that rode along", "releases deleted")) {
+ laterSeries.add(List.of(RareEvents.awaited(count)));
+ expect(count);
+}
+expect(Checker.LEADER_KILLED, "keys repeated", "tables read");
+}
+
+private void everything() throws IOException {
     faultyWorkers(Duration.ofSeconds(15));
     spec.faults("5%").schedulerOption("snapshot-entries", "100");
     duration = Duration.ofSeconds(50);

@@ -1,5 +1,6 @@
 package dev.mayfly.chaos.load;
 
+import org.jspecify.annotations.Nullable;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Event.Verb;
 import dev.mayfly.chaos.history.Recorder;
@@ -44,6 +45,7 @@ public final class Load implements AutoCloseable {
   private final Crew watchers;
   private final Appenders appenders;
   private final Owner owner;
+private @Nullable TableLoad tables;
 
   /** What the threads of one run have in common. */
   record Shared(String run, Duration longestTask, Recorder history, Jobs jobs, Reader reader) {
@@ -110,7 +112,13 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** The jobs so far. */
+  /** Adds statements on tables to the load. */
+public void startTables(long seed) throws IOException {
+tables = new TableLoad(clients.getLast(), "chaos_" + shared.run(), shared.history());
+tables.start(analysts, new SplittableRandom(seed));
+}
+
+/** The jobs so far. */
   public Jobs jobs() {
     return shared.jobs();
   }
@@ -168,6 +176,9 @@ public final class Load implements AutoCloseable {
     readResults();
     appenders.settle(shared.reader());
     owner.settle();
+if (tables != null) {
+tables.settle();
+}
     history.add(new Event.Settled(history.now()));
   }
 
