@@ -54,6 +54,7 @@ dropped years ago would then have emptied the catalog. The prefix now ends at th
 *living* entry lacks one. An old file of a living table still has that effect. A better answer is to show
 what would be given up, and to let the operator drop that table instead. Rebuilding also holds the name of
 every copy in memory, so it needs periodic summaries before there are millions of them.
+[Deleting files](deleting-the-files-of-tables.md) brought those, and changed this rule.
 
 ## Measured
 
@@ -70,7 +71,7 @@ The goal for the last is 30 s. A turn takes 0.68 s, and the one commit task that
 that. The rest is the marker, the check and the listing before the seal. Writing the marker while the task
 runs would save some, but is unsafe: a copy of the disk that is taken after the marker could receive the
 task's objects and pass the check. Two ways remain. A commit stage could build on its predecessor's head
-before that is sealed, or one task could commit for a group of jobs.
+before that is sealed, or one task could commit for a group of jobs. [The second was built](commits-in-groups.md).
 
 ## Checks
 

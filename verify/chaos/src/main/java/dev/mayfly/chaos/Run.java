@@ -47,10 +47,11 @@ final class Run {
     try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), scenario.spec.build());
         Recorder history = new Recorder(historyFile, seed);
         Load load = new Load(addAnalysts(cluster), scenario.longestTask, seed, history)) {
-      say("the cluster is up and under load"); try {
-if (scenario.withTables) {
-load.startTables(seed);
-}
+      say("the cluster is up and under load");
+      try {
+        if (scenario.withTables) {
+          load.startTables(seed);
+        }
         injectFaults(cluster, load, history);
         Rig rig = rig(cluster, load, history, seed);
         heal(rig);

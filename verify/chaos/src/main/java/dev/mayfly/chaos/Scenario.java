@@ -40,7 +40,9 @@ final class Scenario {
     DISKS,
     STORAGE,
     RESTORES,
-    REFUSALS, TABLES, EVERYTHING
+    REFUSALS,
+    TABLES,
+    EVERYTHING
   }
 
   final ClusterSpec.Builder spec;
@@ -71,9 +73,9 @@ final class Scenario {
   boolean workersSpared;
 
   /** Whether statements on tables are part of the load. */
-boolean withTables;
+  boolean withTables;
 
-private final Path folder;
+  private final Path folder;
 
   /** Adds to {@code spec}, and writes the profiles that it needs to {@code folder}. */
   Scenario(Name name, ClusterSpec.Builder spec, Path folder) throws IOException {
@@ -89,7 +91,7 @@ private final Path folder;
       case STORAGE -> storage();
       case REFUSALS -> refusals();
       case TABLES -> tables();
-case EVERYTHING -> everything();
+      case EVERYTHING -> everything();
     }
   }
 
@@ -257,22 +259,27 @@ case EVERYTHING -> everything();
   }
 
   private void tables() {
-withTables = true;
-// Longer ones would leave few slots for statements.
-longestTask = Duration.ofSeconds(2);
-faultyWorkers(Duration.ofSeconds(15));
-spec.faults("5%").schedulerOption("snapshot-entries", "100");
-duration = Duration.ofSeconds(50);
-series.add(List.of(WorkerFaults.hit(FaultKind.KILL), WorkerFaults.hit(FaultKind.FREEZE)));
-series.add(List.of(SchedulerFaults::killLeader, SchedulerFaults::pauseLeader, SchedulerFaults::restartAll, StorageFaults::killNode));
-for (String count : List.of("appends that rode along", "releases deleted")) {
- laterSeries.add(List.of(RareEvents.awaited(count)));
- expect(count);
-}
-expect(Checker.LEADER_KILLED, "keys repeated", "tables read");
-}
+    withTables = true;
+    // Longer ones would leave few slots for statements.
+    longestTask = Duration.ofSeconds(2);
+    faultyWorkers(Duration.ofSeconds(15));
+    spec.faults("5%").schedulerOption("snapshot-entries", "100");
+    duration = Duration.ofSeconds(50);
+    series.add(List.of(WorkerFaults.hit(FaultKind.KILL), WorkerFaults.hit(FaultKind.FREEZE)));
+    series.add(
+        List.of(
+            SchedulerFaults::killLeader,
+            SchedulerFaults::pauseLeader,
+            SchedulerFaults::restartAll,
+            StorageFaults::killNode));
+    for (String count : List.of("appends that rode along", "releases deleted")) {
+      laterSeries.add(List.of(RareEvents.awaited(count)));
+      expect(count);
+    }
+    expect(Checker.LEADER_KILLED, "keys repeated", "tables read");
+  }
 
-private void everything() throws IOException {
+  private void everything() throws IOException {
     faultyWorkers(Duration.ofSeconds(15));
     spec.faults("5%").schedulerOption("snapshot-entries", "100");
     duration = Duration.ofSeconds(50);

@@ -18,7 +18,8 @@ public final class AcceptLossCommand extends Subcommand {
   @Option(
       names = "--give-up-commits",
       description =
-          "Also give up commits of tables that the bucket has, but that follow a missing object.")
+          "Go on although an object of a table is missing. That costs the later commits, or leaves"
+              + " the table damaged.")
   private boolean giveUpCommits;
 
   @Override

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core;
 
-import java.util.stream.IntStream;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,18 +94,19 @@ class ReleasesTest {
   }
 
   @Test
-void aDeletionGoesOnWhenItsMarkerIsTidiedAway() {
- List<String> files = tables.insert("t", 1);
- tables.define(ANA, tables.write(Action.DROP, "t"));
- rig.storageFails = work -> work instanceof Effect.BesideWitness;
- rig.passSeconds(7);
- IntStream.range(0, 20).forEach(number -> tables.define(ANA, creation("t" + number)));
- rig.storageFails = _ -> false;
- rig.passSeconds(5);
- assertThat(rig.objects).doesNotContainAnyElementsOf(files);
-}
+  void aDeletionGoesOnWhenItsMarkerIsTidiedAway() {
+    List<String> files = tables.insert("t", 1);
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    rig.storageFails = work -> work instanceof Effect.BesideWitness;
+    rig.passSeconds(7);
+    IntStream.range(0, 20).forEach(number -> tables.define(ANA, creation("t" + number)));
+    rig.storageFails = _ -> false;
+    rig.passSeconds(5);
+    assertThat(rig.objects).doesNotContainAnyElementsOf(files);
+  }
 
-@Test void aDeletionThatLacksACopyIsFinishedOnceThatIsPutBack() {
+  @Test
+  void aDeletionThatLacksACopyIsFinishedOnceThatIsPutBack() {
     List<String> files = tables.insert("t", 1);
     String copy = CatalogObjects.copyKey(tables.entry("t").getHeadFrom());
     ByteString bytes = rig.written.remove(copy);

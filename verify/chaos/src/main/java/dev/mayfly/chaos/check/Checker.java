@@ -32,7 +32,8 @@ public final class Checker {
     new OutputCheck(history, jobs, findings).run();
     new OwnerCheck(history, findings).run();
     new TableCheck(history, log, findings).run();
-checkPuts(); history.all(Event.Fault.class).forEach(fault -> findings.count(fault.kind()));
+    checkPuts();
+    history.all(Event.Fault.class).forEach(fault -> findings.count(fault.kind()));
     history.all(Event.Counted.class).forEach(told -> findings.count(told.what(), told.times()));
     history.all(Event.Waited.class).stream()
         .filter(wait -> wait.notice().contains("under its reserve"))
@@ -67,12 +68,13 @@ checkPuts(); history.all(Event.Fault.class).forEach(fault -> findings.count(faul
   /** Whether a run that is still going has done something that its check will count. */
   public static boolean willCount(String what, History history, Trails trails, long now) {
     Findings findings = new Findings();
-List<Line> log = trails.merge(findings);
-new LogCheck(history, findings).replay(log).values().stream()
+    List<Line> log = trails.merge(findings);
+    new LogCheck(history, findings)
+        .replay(log).values().stream()
             .filter(job -> OutputCheck.wasSweptBefore(job, now))
             .forEach(_ -> findings.count(OutputCheck.SWEPT));
     TableCheck.countCoverage(history, log, findings);
-return findings.counts().getOrDefault(what, 0L) > 0;
+    return findings.counts().getOrDefault(what, 0L) > 0;
   }
 
   public Findings findings() {

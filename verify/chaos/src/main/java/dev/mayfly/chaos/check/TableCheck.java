@@ -1,22 +1,26 @@
 package dev.mayfly.chaos.check;
 
-import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.List;
-import dev.mayfly.chaos.history.Event;
-import java.util.stream.Collectors;
-import dev.mayfly.chaos.load.TableLoad;
-import java.util.Set;
-import dev.mayfly.chaos.history.History;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import static dev.mayfly.chaos.check.Promise.ALL_OR_NOTHING;
 import static dev.mayfly.chaos.check.Promise.DURABLE_JOBS;
 import static dev.mayfly.chaos.check.Promise.EXACT_OUTPUT;
+
+import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Event.Selected;
 import dev.mayfly.chaos.history.Event.Wrote;
+import dev.mayfly.chaos.history.History;
+import dev.mayfly.chaos.load.TableLoad;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Checks that each key took effect once, in one order that agrees with when its sends were answered. */
+/**
+ * Checks that each key took effect once, in one order that agrees with when its sends were
+ * answered.
+ */
 record TableCheck(History history, List<Line> log, Findings findings) {
   void run() {
     for (Event.StatementFailed failed : history.all(Event.StatementFailed.class)) {
@@ -33,7 +37,10 @@ record TableCheck(History history, List<Line> log, Findings findings) {
   /** A job that has committed with no seal of its own was taken along by another. */
   static void countCoverage(History history, List<Line> log, Findings findings) {
     Set<String> sealed = steps(log, "SEAL").map(Line::job).collect(Collectors.toSet());
-    history.all(Wrote.class).stream().map(Wrote::job).distinct().filter(job -> !sealed.contains(job))
+    history.all(Wrote.class).stream()
+        .map(Wrote::job)
+        .distinct()
+        .filter(job -> !sealed.contains(job))
         .forEach(_ -> findings.count("appends that rode along"));
     steps(log, "DELETED").forEach(_ -> findings.count("releases deleted"));
   }
@@ -45,8 +52,11 @@ record TableCheck(History history, List<Line> log, Findings findings) {
   private void key(long number, List<Wrote> sends) {
     findings.require(
         EXACT_OUTPUT,
-        sends.stream().map(Wrote::job).distinct().count() == 1 && sends.stream().filter(send -> !send.repeat()).count() <= 1,
-        "key %d committed more than once: %s", number, sends);
+        sends.stream().map(Wrote::job).distinct().count() == 1
+            && sends.stream().filter(send -> !send.repeat()).count() <= 1,
+        "key %d committed more than once: %s",
+        number,
+        sends);
     findings.count("keys committed");
     sends.stream().filter(Wrote::repeat).forEach(_ -> findings.count("keys repeated"));
   }
@@ -54,37 +64,56 @@ record TableCheck(History history, List<Line> log, Findings findings) {
   private void read(Selected read, List<Wrote> writes) {
     findings.count("tables read");
     String source = read.table().equals(TableLoad.COPY) ? TableLoad.LEDGER : read.table();
-    Set<Long> confirmed = numbers(writes, read.table(), span -> span.answered() < read.span().sent());
+    Set<Long> confirmed =
+        numbers(writes, read.table(), span -> span.answered() < read.span().sent());
     Set<Long> sent = numbers(writes, source, span -> span.sent() <= read.span().answered());
     List<Long> found = read.numbers();
     if (read.table().equals(TableLoad.COUNTER)) {
       findings.require(
           EXACT_OUTPUT,
-          found.size() == 1 && confirmed.size() <= found.getFirst() && found.getFirst() <= sent.size(),
-          "the counter is %s after %d to %d updates", found, confirmed.size(), sent.size());
+          found.size() == 1
+              && confirmed.size() <= found.getFirst()
+              && found.getFirst() <= sent.size(),
+          "the counter is %s after %d to %d updates",
+          found,
+          confirmed.size(),
+          sent.size());
       return;
     }
     Set<Long> distinct = Set.copyOf(found);
     confirmed.removeAll(distinct);
-    findings.require(DURABLE_JOBS, confirmed.isEmpty(), "a query lacks the confirmed rows %s", confirmed);
     findings.require(
-        EXACT_OUTPUT, distinct.size() == found.size() && sent.containsAll(found),
-        "%s has a row twice, or one that was not sent: %s", read.table(), found);
+        DURABLE_JOBS, confirmed.isEmpty(), "a query lacks the confirmed rows %s", confirmed);
+    findings.require(
+        EXACT_OUTPUT,
+        distinct.size() == found.size() && sent.containsAll(found),
+        "%s has a row twice, or one that was not sent: %s",
+        read.table(),
+        found);
   }
 
   private static Set<Long> numbers(List<Wrote> writes, String table, Predicate<Event.Span> when) {
-return writes.stream().filter(write -> write.table().equals(table) && when.test(write.span())).map(Wrote::number).collect(Collectors.toCollection(HashSet::new));
-}
+    return writes.stream()
+        .filter(write -> write.table().equals(table) && when.test(write.span()))
+        .map(Wrote::number)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
 
-private void order(List<Selected> reads) {
+  private void order(List<Selected> reads) {
     Set<Long> before = Set.of();
     long smallerSentAt = 0;
     for (Selected read :
-        reads.stream().sorted(Comparator.comparingInt((Selected each) -> each.numbers().size()).thenComparingLong(each -> each.span().sent())).toList()) {
+        reads.stream()
+            .sorted(
+                Comparator.comparingInt((Selected each) -> each.numbers().size())
+                    .thenComparingLong(each -> each.span().sent()))
+            .toList()) {
       Set<Long> found = Set.copyOf(read.numbers());
       findings.require(
-          ALL_OR_NOTHING, found.containsAll(before) && smallerSentAt <= read.span().answered(),
-          "no order of the inserts explains both %s and an earlier state", read);
+          ALL_OR_NOTHING,
+          found.containsAll(before) && smallerSentAt <= read.span().answered(),
+          "no order of the inserts explains both %s and an earlier state",
+          read);
       before = found;
       if (read.table().equals(TableLoad.LEDGER)) {
         smallerSentAt = Math.max(smallerSentAt, read.span().sent());

@@ -118,19 +118,20 @@ public sealed interface Event {
   record Trespassed(String deed, String path) implements Event {}
 
   /**
- * A statement under the key of this number has succeeded. It added a row of that number to a table, or one to its counter.
- *
- * @param job the one that committed
- */
-record Wrote(Span span, String table, long number, String job, boolean repeat) implements Event {}
+   * A statement under the key of this number has succeeded. It added a row of that number to a
+   * table, or one to its counter.
+   *
+   * @param job the one that committed
+   */
+  record Wrote(Span span, String table, long number, String job, boolean repeat) implements Event {}
 
-/** The numbers that a query found in a table. */
-record Selected(Span span, String table, List<Long> numbers) implements Event {}
+  /** The numbers that a query found in a table. */
+  record Selected(Span span, String table, List<Long> numbers) implements Event {}
 
-/** A statement failed, and not for a conflict or for want of a cluster. */
-record StatementFailed(String sql, String problem) implements Event {}
+  /** A statement failed, and not for a conflict or for want of a cluster. */
+  record StatementFailed(String sql, String problem) implements Event {}
 
-/** What a job's folder held after the run. */
+  /** What a job's folder held after the run. */
   record Left(Span span, String job, List<String> keys) implements Event {}
 
   /** The load has stopped, every job had its time to end, and storage was read once more. */

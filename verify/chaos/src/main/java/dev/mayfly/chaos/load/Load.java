@@ -1,6 +1,5 @@
 package dev.mayfly.chaos.load;
 
-import org.jspecify.annotations.Nullable;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Event.Verb;
 import dev.mayfly.chaos.history.Recorder;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Analysts and readers at work on one cluster, which they know only by their profiles. */
 public final class Load implements AutoCloseable {
@@ -45,7 +45,7 @@ public final class Load implements AutoCloseable {
   private final Crew watchers;
   private final Appenders appenders;
   private final Owner owner;
-private @Nullable TableLoad tables;
+  private @Nullable TableLoad tables;
 
   /** What the threads of one run have in common. */
   record Shared(String run, Duration longestTask, Recorder history, Jobs jobs, Reader reader) {
@@ -113,12 +113,12 @@ private @Nullable TableLoad tables;
   }
 
   /** Adds statements on tables to the load. */
-public void startTables(long seed) throws IOException {
-tables = new TableLoad(clients.getLast(), "chaos_" + shared.run(), shared.history());
-tables.start(analysts, new SplittableRandom(seed));
-}
+  public void startTables(long seed) throws IOException {
+    tables = new TableLoad(clients.getLast(), "chaos_" + shared.run(), shared.history());
+    tables.start(analysts, new SplittableRandom(seed));
+  }
 
-/** The jobs so far. */
+  /** The jobs so far. */
   public Jobs jobs() {
     return shared.jobs();
   }
@@ -176,9 +176,9 @@ tables.start(analysts, new SplittableRandom(seed));
     readResults();
     appenders.settle(shared.reader());
     owner.settle();
-if (tables != null) {
-tables.settle();
-}
+    if (tables != null) {
+      tables.settle();
+    }
     history.add(new Event.Settled(history.now()));
   }
 

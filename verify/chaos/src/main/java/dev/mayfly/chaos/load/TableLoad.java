@@ -1,27 +1,31 @@
 package dev.mayfly.chaos.load;
 
-import java.time.Duration;
-import java.io.IOException;
-import java.util.SplittableRandom;
-import dev.mayfly.storage.ObjectInfo;
-import dev.mayfly.scheduler.api.Refusal;
-import java.util.Collections;
-import dev.mayfly.statements.Statements;
-import dev.mayfly.client.UnavailableException;
-import dev.mayfly.statements.StatementFailedException;
-import dev.mayfly.protocol.Layout;
-import java.util.List;
-import dev.mayfly.client.RefusedException;
-import dev.mayfly.client.MayflyClient;
-import dev.mayfly.statements.Outcome;
-import dev.mayfly.chaos.history.Recorder;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.mayfly.statements.Session;
-import dev.mayfly.statements.PreparedSql;
-import dev.mayfly.client.Parallel;
-import java.util.Objects;
 import dev.mayfly.chaos.history.Event;
-/** Racing inserts and updates under repeated keys, and queries beside compaction, expiry and replacement. */
+import dev.mayfly.chaos.history.Recorder;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.StatementFailedException;
+import dev.mayfly.statements.Statements;
+import dev.mayfly.storage.ObjectInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Racing inserts and updates under repeated keys, and queries beside compaction, expiry and
+ * replacement.
+ */
 public final class TableLoad {
   /** Each insert adds a row with a number of its own. */
   public static final String LEDGER = "ledger";
@@ -68,7 +72,9 @@ public final class TableLoad {
       SplittableRandom own = random.split();
       crew.repeat("table reader " + i, () -> read(TABLES.get(own.nextInt(TABLES.size()))));
     }
-    crew.repeat("replacer", () -> execute("CREATE OR REPLACE TABLE " + COPY + " AS SELECT n FROM " + LEDGER));
+    crew.repeat(
+        "replacer",
+        () -> execute("CREATE OR REPLACE TABLE " + COPY + " AS SELECT n FROM " + LEDGER));
     crew.repeat("upkeep", this::tend);
   }
 
@@ -85,16 +91,23 @@ public final class TableLoad {
     long sent = history.now();
     Outcome.Finished outcome =
         execute(
-            table.equals(LEDGER) ? "INSERT INTO " + table + " VALUES (" + number + ")" : "UPDATE " + table + " SET n = n + 1",
+            table.equals(LEDGER)
+                ? "INSERT INTO " + table + " VALUES (" + number + ")"
+                : "UPDATE " + table + " SET n = n + 1",
             number);
-    history.add(new Event.Wrote(history.since(sent), table, number, String.valueOf(outcome.job()), outcome.repeat()));
+    history.add(
+        new Event.Wrote(
+            history.since(sent), table, number, String.valueOf(outcome.job()), outcome.repeat()));
     return outcome;
   }
 
   private void read(String table) throws IOException {
     long sent = history.now();
     String sql = "SELECT n FROM " + table;
-    List<Long> found = untilKnown(sql, () -> statements.query(sql, session)).rows().stream().map(row -> (Long) Objects.requireNonNull(row.get(0))).toList();
+    List<Long> found =
+        untilKnown(sql, () -> statements.query(sql, session)).rows().stream()
+            .map(row -> (Long) Objects.requireNonNull(row.get(0)))
+            .toList();
     history.add(new Event.Selected(history.since(sent), table, found));
   }
 
@@ -134,7 +147,9 @@ public final class TableLoad {
     };
   }
 
-  /** Reads each table once more and drops it. In the end no job of a statement has any object left. */
+  /**
+   * Reads each table once more and drops it. In the end no job of a statement has any object left.
+   */
   void settle() throws IOException, InterruptedException {
     for (String table : TABLES) {
       read(table);
@@ -148,6 +163,9 @@ public final class TableLoad {
   }
 
   private List<String> objects() throws IOException {
-    return client.store().list(Layout.ROOT).stream().map(ObjectInfo::key).filter(Layout::isOfCatalogJob).toList();
+    return client.store().list(Layout.ROOT).stream()
+        .map(ObjectInfo::key)
+        .filter(Layout::isOfCatalogJob)
+        .toList();
   }
 }

@@ -1,14 +1,15 @@
 package dev.mayfly.chaos.check;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.mayfly.chaos.history.History;
-import java.util.Arrays;
-import dev.mayfly.chaos.history.Event;
-import java.util.stream.Stream;
 import static dev.mayfly.chaos.load.TableLoad.COUNTER;
 import static dev.mayfly.chaos.load.TableLoad.LEDGER;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.history.History;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class TableCheckTest {
   private static final List<Event> SOUND =
@@ -48,7 +49,13 @@ class TableCheckTest {
 
   private static List<String> brokenBy(Event event) {
     Findings findings = new Findings();
-    new TableCheck(new History(Stream.concat(SOUND.stream(), Stream.of(event)).toList()), List.of(), findings).run();
-    return Arrays.stream(Promise.values()).flatMap(promise -> findings.violations(promise).stream()).toList();
+    new TableCheck(
+            new History(Stream.concat(SOUND.stream(), Stream.of(event)).toList()),
+            List.of(),
+            findings)
+        .run();
+    return Arrays.stream(Promise.values())
+        .flatMap(promise -> findings.violations(promise).stream())
+        .toList();
   }
 }

@@ -136,11 +136,20 @@ final class Deletions {
         return;
       }
       if (work instanceof Effect.Get) {
- chores.runForAll(work, this::isCurrent, then);
- return;
-}
-new VouchedDisk(context.state.markers(), chores).run(new Effect.BesideWitness(CatalogObjects.copyKey(release.getBy()), work), this::isCurrent,
- result -> { if (result instanceof Event.OtherDisk) { end(false); } else { then.accept(result); } });
+        chores.runForAll(work, this::isCurrent, then);
+        return;
+      }
+      new VouchedDisk(context.state.markers(), chores)
+          .run(
+              new Effect.BesideWitness(CatalogObjects.copyKey(release.getBy()), work),
+              this::isCurrent,
+              result -> {
+                if (result instanceof Event.OtherDisk) {
+                  end(false);
+                } else {
+                  then.accept(result);
+                }
+              });
     }
 
     private void log(CatalogStep.Builder record, Runnable then) {

@@ -77,14 +77,17 @@ final class Summaries {
 
   /** On an older disk, a summary would vouch for objects that are not there. */
   private void onThisDisk(Effect.StorageWork work, Consumer<Event.ChoreResult> then) {
-    new VouchedDisk(context.state.markers(), chores).run(work, () -> true,
-        result -> {
-          if (result instanceof Event.OtherDisk) {
-            newest = 0;
-            busy = false;
-          } else {
-            then.accept(result);
-          }
-        });
+    new VouchedDisk(context.state.markers(), chores)
+        .run(
+            work,
+            () -> true,
+            result -> {
+              if (result instanceof Event.OtherDisk) {
+                newest = 0;
+                busy = false;
+              } else {
+                then.accept(result);
+              }
+            });
   }
 }

@@ -1,11 +1,12 @@
 package dev.mayfly.scheduler.core.leader.tables;
 
-import java.util.function.BooleanSupplier;
 import dev.mayfly.scheduler.core.Effect;
-import dev.mayfly.scheduler.core.state.Markers;
 import dev.mayfly.scheduler.core.Event;
-import java.util.function.Consumer;
 import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.state.Markers;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
 /** Keeps work on a disk that has the log's newest marker, however late the work reaches storage. */
 record VouchedDisk(Markers markers, Chores chores) {
   /**
@@ -19,7 +20,9 @@ record VouchedDisk(Markers markers, Chores chores) {
         new Effect.BesideWitness(witness, work),
         wanted,
         result -> {
-          if (result instanceof Event.OtherDisk && markers.era() == era && !newest().equals(witness)) {
+          if (result instanceof Event.OtherDisk
+              && markers.era() == era
+              && !newest().equals(witness)) {
             run(work, wanted, then);
           } else {
             then.accept(result);
