@@ -181,6 +181,8 @@ The testers are models.
 | [a-key-for-retried-tasks](a-key-for-retried-tasks.md) | With `--retry`, the log decides whether a key starts another job. Its loops among paths are **superseded** |
 | [which-versions-made-a-result](which-versions-made-a-result.md) | A retry is judged by the versions that jobs read and published |
 | [catalog-in-the-log](catalog-in-the-log.md) | A seal swaps tables' heads and spends a key, and a chain of copies in the bucket can rebuild both |
+| [deleting-the-files-of-tables](deleting-the-files-of-tables.md) | The log closes versions, the copies name the files, and no rebuild goes back across a release |
+| [commits-in-groups](commits-in-groups.md) | Waiting inserts offer their files to the one whose turn it is: 100 take 4 to 7 s, down from 68 s |
 | [receipts](receipts.md) | Each job leaves its key and sources in the bucket, so that a log that went back can learn them |
 | [what-makes-two-inputs-the-same](what-makes-two-inputs-the-same.md) | **Superseded.** A retry compared files by their bytes, and outputs by how they were made and what they hold |
 | [where-columns-come-from](where-columns-come-from.md) | **Undone.** A record of each result's columns, to tell a harmless late update from one that loses rows |

@@ -5,8 +5,6 @@ These are **open**, and have no test. Their authors and testers, which were mode
 | Gap | Cause | What could mend it |
 |---|---|---|
 | A user with no rights can spend any key | A key belongs to the whole catalog, and a write that has nothing to do spends it too | Keys for each user, but a retry by a colleague would then commit twice. The access log shows who spent one |
-| About 300 views of one user blocked another's `CREATE` | The catalog has one bound for all users | A share for each owner |
 | An old disk that comes and goes within a key's lookup hides its mark | The checks before and after both see the right disk. This is by reading | Nothing was tried |
-| Deleted rows stay in the bucket | Snapshots can't yet expire | `expire_snapshots` |
 
 [Trino's dialect](../../docs/trino-dialect.md) lists the answers that still differ.
