@@ -83,6 +83,7 @@ class OtherTypesTest {
     CAST(now() AS TIMESTAMP(9)) => 9 digits of a second is not supported
     CAST(X'ff' AS VARCHAR) => use from_utf8
     upper(X'ff') => Expected VARCHAR but got VARBINARY
+    try(date_add('year', 20000, now())) => outside the years
     year(TIME '10:00') => Expected a date or a timestamp
     now() AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo' => Expected TIMESTAMP
     at_timezone(now(), 'Oslo') => There is no time zone 'Oslo'

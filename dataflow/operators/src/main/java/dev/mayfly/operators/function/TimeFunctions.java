@@ -7,6 +7,7 @@ import static dev.mayfly.api.data.Type.TIMESTAMP;
 import static dev.mayfly.api.data.Type.VARCHAR;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.value.Times;
@@ -239,7 +240,7 @@ public final class TimeFunctions {
 
   static long inRange(long time) {
     if (time < EARLIEST || time > LATEST) {
-      throw new ArithmeticException("A date is outside the years -9999 to 19999");
+      throw new UnsupportedValueException("A date is outside the years -9999 to 19999");
     }
     return time;
   }
