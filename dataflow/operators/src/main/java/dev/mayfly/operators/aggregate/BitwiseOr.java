@@ -1,14 +1,12 @@
 package dev.mayfly.operators.aggregate;
 
-import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
-import dev.mayfly.operators.expression.Selection;
 import java.util.Arrays;
 import java.util.List;
 
 /** The bits that any of a group's values has. */
-final class BitwiseOr implements Accumulator {
+final class BitwiseOr implements SelfMerging {
   private long[] bits = {};
   private boolean[] seen = {};
 
@@ -34,18 +32,6 @@ final class BitwiseOr implements Accumulator {
     for (int row = 0; row < rows; row++) {
       bits[groups[row]] |= values.getLong(row);
       seen[groups[row]] |= !values.isNull(row);
-    }
-  }
-
-  @Override
-  public void merge(int[] groups, int rows, Batch states, int column) {
-    add(groups, rows, states.column(column));
-  }
-
-  @Override
-  public void writeStates(Selection groups, Batch states, int column) {
-    for (int index = 0; index < groups.size(); index++) {
-      writeResult(groups.rows()[index], states.column(column));
     }
   }
 

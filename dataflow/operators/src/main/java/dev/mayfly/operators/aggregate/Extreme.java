@@ -1,11 +1,9 @@
 package dev.mayfly.operators.aggregate;
 
-import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Words;
 import dev.mayfly.operators.expression.Comparing;
-import dev.mayfly.operators.expression.Selection;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,7 +11,7 @@ import java.util.List;
  * The least or the greatest value. Each improvement is appended to a vector, which is compacted
  * when most of it is out of date, so one piece of code serves text and numbers.
  */
-final class Extreme implements Accumulator {
+final class Extreme implements SelfMerging {
   private static final int SLACK_BYTES = 4096;
 
   private final Type type;
@@ -131,18 +129,6 @@ final class Extreme implements Accumulator {
     }
     values = current;
     compactAt = 2 * values.usedBytes() + places.length + SLACK_BYTES;
-  }
-
-  @Override
-  public void merge(int[] groups, int rows, Batch states, int column) {
-    add(groups, rows, states.column(column));
-  }
-
-  @Override
-  public void writeStates(Selection groups, Batch states, int column) {
-    for (int index = 0; index < groups.size(); index++) {
-      writeResult(groups.rows()[index], states.column(column));
-    }
   }
 
   @Override

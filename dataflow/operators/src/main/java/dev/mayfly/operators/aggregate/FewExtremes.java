@@ -1,12 +1,10 @@
 package dev.mayfly.operators.aggregate;
 
-import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Members;
 import dev.mayfly.api.data.NestedBuilder;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.operators.expression.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The greatest or the least few elements of arrays of rows. The first field of each says how many.
  */
-final class FewExtremes implements Accumulator {
+final class FewExtremes implements SelfMerging {
   /** What the heap takes for an element, and for a group, besides their bytes. */
   private static final int ELEMENT_OVERHEAD = 32;
 
@@ -103,18 +101,6 @@ final class FewExtremes implements Accumulator {
     // In an array, an element takes two bytes more than its own.
     if (sizes[group] - (ELEMENT_OVERHEAD - 2L) * heap.size() > NestedBuilder.MAX_BYTES) {
       throw new BadInputException("A group's histogram or extremes take more than 16 MiB");
-    }
-  }
-
-  @Override
-  public void merge(int[] groups, int rows, Batch states, int column) {
-    add(groups, rows, states.column(column));
-  }
-
-  @Override
-  public void writeStates(Selection groups, Batch states, int column) {
-    for (int index = 0; index < groups.size(); index++) {
-      writeResult(groups.rows()[index], states.column(column));
     }
   }
 
