@@ -55,7 +55,11 @@ public record ClusterSpec(
 
   public ClusterSpec {
     require(
-        schedulers == 1 || schedulers == 3, "a cluster has 1 or 3 schedulers, not " + schedulers);
+        List.of(1, 3, 5).contains(schedulers),
+        "a cluster has 1, 3 or 5 schedulers, not " + schedulers);
+    require(
+        schedulers < 5 || Ports.fitBesideFiveSchedulers(storageNodes, gateways),
+        "beside five schedulers, a local cluster has ports for 8 storage nodes and 7 gateways");
     require(hosts >= 1 && hosts <= MAX_HOSTS, "a cluster has 1 to 64 hosts, not " + hosts);
     require(
         gateways >= 0 && gateways <= MAX_GATEWAYS,
@@ -90,20 +94,27 @@ public record ClusterSpec(
 
   /** Whether both start the same processes in one folder, whose ports are fixed. */
   boolean runsAs(ClusterSpec other) {
-    return other.equals(
-        new ClusterSpec(
-            schedulers,
-            hosts,
-            gateways,
-            storageNodes,
-            storageHost,
-            storageFront,
-            externalStore,
-            tls,
-            other.basePort,
-            options,
-            javaOptions,
-            worker));
+    return other.equals(with(schedulers, other.basePort));
+  }
+
+  ClusterSpec withSchedulers(int count) {
+    return with(count, basePort);
+  }
+
+  private ClusterSpec with(int schedulerCount, int firstPort) {
+    return new ClusterSpec(
+        schedulerCount,
+        hosts,
+        gateways,
+        storageNodes,
+        storageHost,
+        storageFront,
+        externalStore,
+        tls,
+        firstPort,
+        options,
+        javaOptions,
+        worker);
   }
 
   /** The part that a folder's data depends on, and so cannot change, as an error says it. */

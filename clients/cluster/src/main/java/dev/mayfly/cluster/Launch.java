@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** One run of {@code up}: prepares a folder, or checks the one that is there, and starts it. */
 record Launch(Path folder, ClusterSpec spec) {
-  private static final String LOCK = "up.lock";
+  static final String LOCK = "up.lock";
   private static final String FIRST_LOCK = "first-up.lock";
   private static final RetryLimits EXTERNAL_STORE =
       new RetryLimits(Duration.ofSeconds(3), Duration.ofSeconds(5));
@@ -65,6 +65,12 @@ record Launch(Path folder, ClusterSpec spec) {
   }
 
   private void requireCompatible(Topology earlier) throws IOException {
+    if (earlier.spec().schedulers() == 3 && spec.schedulers() == 5) {
+      throw new IOException(
+          folder
+              + " holds a cluster of three schedulers; while it runs, 'mayfly member grow' adds"
+              + " two");
+    }
     if (!earlier.spec().shape().equals(spec.shape())) {
       throw new IOException(
           "%s holds the data of a cluster with %s; use another folder for one with %s"

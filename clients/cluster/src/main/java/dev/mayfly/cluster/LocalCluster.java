@@ -41,8 +41,8 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration ELECTION = Duration.ofSeconds(60);
 
   private final Path folder;
-  private final Topology topology;
-  private final Nodes nodes;
+  private volatile Topology topology;
+  private volatile Nodes nodes;
   private final Thread stopOnExit = new Thread(this::stopForExit, "stop-cluster");
   private @Nullable MayflyClient client;
   private @Nullable SchedulerApi members;
@@ -229,6 +229,19 @@ public final class LocalCluster implements AutoCloseable {
     return found.getFirst();
   }
 
+  /** Grows three schedulers to five, and returns when all five take part. Jobs go on meanwhile. */
+  public void grow() throws IOException {
+    try (CommandLock _ = CommandLock.take(folder.resolve(Launch.LOCK), "the cluster")) {
+      new LocalGrowth(this, Topology.read(folder).orElse(topology)).run();
+    }
+  }
+
+  void become(Topology grown) throws IOException {
+    grown.write(folder);
+    nodes = new Nodes(new CommandLines(Installation.find(), folder, grown));
+    topology = grown;
+  }
+
   /** Starts a stopped node, and returns when it listens. */
   public void start(String name) throws IOException {
     start(name, Map.of());
@@ -313,7 +326,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** A leader that was just deposed may not know it yet, so the highest term wins. */
-  private Optional<String> currentLeader() throws IOException {
+  Optional<String> currentLeader() throws IOException {
     return askMembers().stream()
         .filter(MemberStatus::leader)
         .max(Comparator.comparingLong(MemberStatus::term))
@@ -327,7 +340,7 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
-  private Optional<MemberStatus> ask(Node scheduler) throws IOException {
+  Optional<MemberStatus> ask(Node scheduler) throws IOException {
     if (nodes.process(scheduler).running().isEmpty()) {
       return Optional.empty();
     }

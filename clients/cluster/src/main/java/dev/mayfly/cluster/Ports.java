@@ -22,6 +22,11 @@ public record Ports(int base) {
   private static final int END = 32_768;
   private static final int TRIES = 200;
 
+  /**
+   * Where the ports of the fourth and fifth schedulers begin, between storage's and the gateways'.
+   */
+  private static final int ADDED = 18;
+
   /** A free block. Its last port is held, to keep others off until the nodes listen. */
   public record Claim(Ports ports, ServerSocket held) implements AutoCloseable {
     @Override
@@ -77,16 +82,25 @@ public record Ports(int base) {
     return base;
   }
 
+  static boolean fitBesideFiveSchedulers(int storageNodes, int gateways) {
+    Ports ports = new Ports(0);
+    return ports.storage(storageNodes) < ports.api(4) && ports.gateway(gateways) > ports.raft(5);
+  }
+
   int api(int scheduler) {
-    return base + scheduler;
+    return ofScheduler(scheduler, 0);
   }
 
   int workers(int scheduler) {
-    return base + 3 + scheduler;
+    return ofScheduler(scheduler, 1);
   }
 
   int raft(int scheduler) {
-    return base + 6 + scheduler;
+    return ofScheduler(scheduler, 2);
+  }
+
+  private int ofScheduler(int number, int kind) {
+    return base + (number <= 3 ? 3 * kind + number : ADDED + 2 * kind + number - 4);
   }
 
   /** They count down from the block's end, towards the storage nodes'. */

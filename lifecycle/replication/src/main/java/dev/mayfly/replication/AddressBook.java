@@ -63,6 +63,10 @@ final class AddressBook {
     return settings.self();
   }
 
+  Quorum quorum() {
+    return settings.quorum();
+  }
+
   List<Member> members() {
     return settings.members().stream().map(m -> latest(m).to()).toList();
   }
@@ -89,6 +93,27 @@ final class AddressBook {
     if (moved.containsKey(caller.name()) && !current.equals(caller)) {
       throw new IOException(
           caller.name() + " has been replaced by the one at " + current.address());
+    }
+  }
+
+  /** Keeps members of three and of five apart, since their majorities need not meet. */
+  void checkNames(List<Member> callersMembers) throws IOException {
+    List<String> names = callersMembers.stream().map(Member::name).sorted().toList();
+    if (!names.equals(settings.names())) {
+      throw new IOException("its members are " + settings.names() + ", not " + names);
+    }
+  }
+
+  /**
+   * One of five that missed a replacement would count the old member, and the others the new one.
+   */
+  void checkMoves(List<Member> callersMembers) throws IOException {
+    for (Move move : moved.values()) {
+      if (quorum().startsWithOneSilent() && !callersMembers.contains(move.to())) {
+        throw new IOException(
+            "it has %s at %s; repeat that replacement"
+                .formatted(move.to().name(), move.to().address()));
+      }
     }
   }
 

@@ -75,11 +75,15 @@ final class Delivery {
       if (stopped) {
         return;
       }
-      endLeadership(leadingTerm);
-      stop();
+      leave();
     }
     // Without the lock, so that the listener may close the log or exit from here.
     listener.failed(cause);
+  }
+
+  synchronized void leave() {
+    endLeadership(leadingTerm);
+    stop();
   }
 
   /** The listener gets no new call after this. */

@@ -3,7 +3,10 @@ package dev.mayfly.replication;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,12 +25,13 @@ final class FloorSearch {
   private final SelfReport self;
   private final List<Prober<History>> probers;
   private final Runnable parted;
-  private volatile String waitingFor = "waiting to hear from both other members";
+  private final Quorum quorum;
+  private volatile String waitingFor = "waiting to hear from the other members";
   private volatile boolean overridden;
   private volatile boolean caughtUp;
 
-  /** A member that waits with another history, which to this one is as if it had an empty disk. */
-  private @Nullable String outvoted;
+  /** Members that wait with another history, which to this one is as if they had empty disks. */
+  private Set<String> outvoted = Set.of();
 
   /**
    * @param parted is called if this member's folder is of a history that the cluster has given up
@@ -38,6 +42,7 @@ final class FloorSearch {
     this.parted = parted;
     floor = self.floor();
     raft = self.raft();
+    quorum = self.addresses().quorum();
   }
 
   /** Called over and over by one thread. */
@@ -58,18 +63,20 @@ final class FloorSearch {
             answer.name() + " (" + Objects.requireNonNull(answer.failure()).getMessage() + ")");
       }
     }
-    if (!silent.isEmpty() && (!settleForLess || heard.isEmpty())) {
+    boolean enough =
+        quorum.givesFloor(heard.size(), heard.values().stream().filter(History::caughtUp).count());
+    if (!enough && !(settleForLess && heard.size() >= quorum.supporters())) {
       waitingFor = "waiting to hear from " + String.join(" and ", silent);
       return;
     }
     if (floor.isKnown()) {
       heard
           .entrySet()
-          .removeIf(each -> each.getKey().equals(outvoted) && each.getValue().report().gated());
+          .removeIf(each -> outvoted.contains(each.getKey()) && each.getValue().report().gated());
     } else if (!settleHistory(heard)) {
       return;
     }
-    if (!silent.isEmpty()) {
+    if (!enough) {
       LOG.warn("On an operator's word, no longer waiting for {}", silent);
     }
     floor.learn(heard.values().stream().map(History::report).toList());
@@ -89,8 +96,8 @@ final class FloorSearch {
   }
 
   /**
-   * Returns whether this member may take its floor from {@code others}, after leaving out one that
-   * has another history than the two of them. A majority proves nothing, since it may be two old
+   * Returns whether this member may take its floor from {@code others}, after leaving out those
+   * that have another history than a majority. A majority proves nothing, since it may be all old
    * copies, so only a leader that is vouched for makes a member give up what it has.
    */
   private boolean settleHistory(SortedMap<String, History> others) {
@@ -104,6 +111,7 @@ final class FloorSearch {
     waitingFor =
         "the logs of %s have different histories. Put back every member's current folder, or empty the one to give up"
             .formatted(String.join(" and ", conflicts.getFirst()));
+    Set<String> dissenters = new TreeSet<>();
     for (var other : others.entrySet()) {
       List<Set<String>> own =
           conflicts.stream().filter(pair -> pair.contains(other.getKey())).toList();
@@ -111,16 +119,24 @@ final class FloorSearch {
         parted.run();
         return false;
       }
-      if (own.size() == 2 && conflicts.size() == 2 && other.getValue().report().gated()) {
-        outvoted = other.getKey();
-        others.remove(outvoted);
-        return true;
+      if (own.size() >= quorum.majority() && other.getValue().report().gated()) {
+        dissenters.add(other.getKey());
       }
     }
-    return false;
+    if (all.size() - dissenters.size() < quorum.majority()
+        || conflicts.stream().anyMatch(pair -> Collections.disjoint(pair, dissenters))) {
+      return false;
+    }
+    outvoted = dissenters;
+    others.keySet().removeAll(dissenters);
+    return true;
   }
 
-  private static List<Set<String>> conflicts(SortedMap<String, History> all) {
+  private List<Set<String>> conflicts(SortedMap<String, History> all) {
+    Map<Opening, Integer> seconded = new HashMap<>();
+    all.values()
+        .forEach(log -> log.openings().forEach(each -> seconded.merge(each, 1, Integer::sum)));
+    seconded.values().removeIf(holders -> holders < quorum.majority());
     List<Set<String>> pairs = new ArrayList<>();
     all.forEach(
         (one, log) ->
@@ -128,19 +144,14 @@ final class FloorSearch {
                 .forEach(
                     (other, otherLog) -> {
                       Set<String> pair = new TreeSet<>(List.of(one, other));
-                      List<Opening> third =
-                          all.entrySet().stream()
-                              .filter(each -> !pair.contains(each.getKey()))
-                              .flatMap(each -> each.getValue().openings().stream())
-                              .toList();
-                      if (pair.size() == 2 && log.conflictsWith(otherLog, third)) {
+                      if (pair.size() == 2 && log.conflictsWith(otherLog, seconded.keySet())) {
                         pairs.add(pair);
                       }
                     }));
     return pairs;
   }
 
-  /** Takes the floor from the one other member that answers. Without any there is no quorum. */
+  /** Takes the floor from those that answer, if they make a majority with this member. */
   void override() {
     overridden = true;
   }

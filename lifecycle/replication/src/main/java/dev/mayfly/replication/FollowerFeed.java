@@ -21,10 +21,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
-import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +44,25 @@ final class FollowerFeed extends LogAppenderBase {
   private final PeerTransport transport;
   private final PeerLink entryLink;
   private final PeerLink pulseLink;
+  private final Acknowledgements acknowledgements;
+
+  /** The next entry to send. Ratis's own figure is lost whenever an acknowledgement is dropped. */
+  private long next;
+
+  /** The round in which the follower was last sent entries. */
+  private long askedIn;
+
+  private record Answer(AppendEntriesReplyProto reply, long mark) {}
 
   FollowerFeed(
       RaftServer.Division server,
-      LeaderState state,
+      Acknowledgements acknowledgements,
       FollowerInfo follower,
       PeerTransport transport) {
-    super(server, state, follower);
+    super(server, acknowledgements.leader, follower);
+    this.acknowledgements = acknowledgements;
+    next = follower.getNextIndex();
+    acknowledgements.add(follower, signals::release);
     this.transport = transport;
     entryLink = transport.link(follower.getId().toString());
     pulseLink = transport.link(follower.getId().toString());
@@ -96,37 +106,44 @@ final class FollowerFeed extends LogAppenderBase {
   /** Returns after a pulse at the latest, so that followers learn what has been committed. */
   private void awaitEntries() throws InterruptedException {
     signals.drainPermits();
-    while (!hasAppendEntries() && signals.tryAcquire(PULSE.toMillis(), TimeUnit.MILLISECONDS)) {
+    while (next >= getRaftLog().getNextIndex()
+        && askedIn == acknowledgements.round()
+        && signals.tryAcquire(PULSE.toMillis(), TimeUnit.MILLISECONDS)) {
       signals.drainPermits();
     }
   }
 
   private void sendNext() throws IOException {
-    long next = getFollower().getNextIndex();
-    TermIndex previous = getPrevious(next);
-    if (previous == null && (next > 0 || getRaftLog().getStartIndex() != 0)) {
-      sendSnapshot(Objects.requireNonNull(getServer().getStateMachine().getLatestSnapshot()));
+    askedIn = acknowledgements.round();
+    LogMachine machine = (LogMachine) getServer().getStateMachine();
+    long overruled = machine.overruledIndex();
+    TermIndex previous = next - 1 > overruled ? getPrevious(next) : snapshotEndingAt(next - 1);
+    if (previous == null && (next > 0 || overruled >= 0 || getRaftLog().getStartIndex() != 0)) {
+      sendSnapshot(Objects.requireNonNull(machine.getLatestSnapshot()));
       return;
     }
     AppendEntriesRequestProto request = request(batchFrom(next), previous);
-    AppendEntriesReplyProto reply = send(entryLink, request, PeerLink.SLOW);
+    Answer answer = send(entryLink, request, PeerLink.SLOW);
+    AppendEntriesReplyProto reply = answer.reply();
     if (reply.getResult() == AppendResult.SUCCESS) {
       getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
-      getFollower().updateNextIndex(lastIndexOf(request) + 1);
-      if (getFollower().updateMatchIndex(lastIndexOf(request))) {
-        getLeaderState().onFollowerSuccessAppendEntries(getFollower());
-      }
+      next = lastIndexOf(request) + 1;
+      acknowledgements.count(getFollower(), lastIndexOf(request), answer.mark(), askedIn);
     } else {
       if (reply.getNextIndex() <= getFollower().getMatchIndex()) {
         FEED_LOG.warn(
             "{} has lost its entries from {} on; sending them again",
             getFollowerId(),
             reply.getNextIndex());
-        // The only method that lowers the match index.
-        getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        Acknowledgements.forget(getFollower());
       }
-      getFollower().setNextIndex(reply.getNextIndex());
+      next = reply.getNextIndex();
     }
+  }
+
+  private @Nullable TermIndex snapshotEndingAt(long index) {
+    SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
+    return snapshot != null && snapshot.getIndex() == index ? snapshot.getTermIndex() : null;
   }
 
   private List<LogEntryProto> batchFrom(long first) throws IOException {
@@ -160,7 +177,7 @@ final class FollowerFeed extends LogAppenderBase {
         throw new IOException("it refused the snapshot: " + reply.getResult());
       }
     }
-    getFollower().setSnapshotIndex(snapshot.getIndex());
+    next = snapshot.getIndex() + 1;
   }
 
   private void pulse() {
@@ -189,19 +206,20 @@ final class FollowerFeed extends LogAppenderBase {
         .build();
   }
 
-  private AppendEntriesReplyProto send(
-      PeerLink link, AppendEntriesRequestProto request, Duration limit) throws IOException {
+  private Answer send(PeerLink link, AppendEntriesRequestProto request, Duration limit)
+      throws IOException {
     transport.checkNotGivenWay(request.getLeaderTerm());
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
-    AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(link.call(PeerCall.APPEND, request.toByteArray(), limit));
+    StartMark.Reply marked =
+        StartMark.Reply.decode(link.call(PeerCall.APPEND, request.toByteArray(), limit));
+    AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(marked.body());
     if (reply.getResult() == AppendResult.NOT_LEADER) {
       onFollowerTerm(reply.getTerm());
       throw new IOException("it has moved on to term " + reply.getTerm());
     }
     getFollower().updateLastRpcResponseTime();
-    transport.noteFollowed();
-    return reply;
+    transport.noteFollowed(getFollowerId().toString());
+    return new Answer(reply, marked.mark());
   }
 
   /**

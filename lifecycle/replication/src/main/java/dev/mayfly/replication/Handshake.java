@@ -9,6 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.KeyManager;
@@ -28,11 +32,11 @@ final class Handshake {
   private static final int VERSION = 2;
 
   private static final int NONCE_BYTES = 32;
-  private static final int MAX_BYTES = 1024;
+  private static final int MAX_BYTES = 4096;
   private static final String HMAC = "HmacSHA256";
 
-  /** A connection from a member that has proved itself. */
-  record Caller(Member member, Wire wire) {}
+  /** A connection from a member that has proved itself, and the members as it knew them then. */
+  record Caller(Member member, List<Member> members, Wire wire) {}
 
   private final SecureRandom random = new SecureRandom();
   private final Member self;
@@ -46,12 +50,16 @@ final class Handshake {
     tls = stores == null ? null : context(stores);
   }
 
-  Wire dial(Socket socket, Member target) throws IOException {
+  Wire dial(Socket socket, Member target, List<Member> members) throws IOException {
     socket.connect(new InetSocketAddress(target.host(), target.port()));
     Wire wire =
         new Wire(tls == null ? socket : Tls.secure(tls, socket, target.host(), target.port()));
     byte[] myNonce = nonce();
-    byte[] me = AddressBook.format(self).getBytes(StandardCharsets.UTF_8);
+    byte[] me =
+        Stream.concat(Stream.of(self), members.stream())
+            .map(AddressBook::format)
+            .collect(Collectors.joining("\n"))
+            .getBytes(StandardCharsets.UTF_8);
     wire.send(VERSION, myNonce);
     byte[] theirNonce = wire.receive(MAX_BYTES).body();
     wire.send(0, me);
@@ -75,7 +83,11 @@ final class Handshake {
       byte[] caller = wire.receive(MAX_BYTES).body();
       check(wire.receive(MAX_BYTES).body(), proof("caller", self, hello.body(), myNonce, caller));
       wire.send(0, proof("callee", self, hello.body(), myNonce, caller));
-      return new Caller(AddressBook.parse(new String(caller, StandardCharsets.UTF_8)), wire);
+      List<Member> named = new ArrayList<>();
+      for (String line : new String(caller, StandardCharsets.UTF_8).split("\n", -1)) {
+        named.add(AddressBook.parse(line));
+      }
+      return new Caller(named.getFirst(), named.subList(1, named.size()), wire);
     } catch (IOException e) {
       wire.sendFailure(String.valueOf(e.getMessage()));
       throw e;

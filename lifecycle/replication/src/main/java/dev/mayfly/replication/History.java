@@ -16,23 +16,31 @@ import java.util.TreeMap;
  * What a member tells another that is starting.
  *
  * @param vouchedFor as {@link LogListener#isVouchedFor}
+ * @param caughtUp whether it has its floor, and its log has reached that
  * @param committed the last entry that it knows to be committed
  * @param openings those of its snapshot and its log, oldest first. Past {@link #MOST_OPENINGS} the
  *     oldest but one are forgotten
  * @param moved the members that it knows to have been replaced, at their new addresses
  */
 record History(
-    Report report, boolean vouchedFor, long committed, List<Opening> openings, List<Move> moved) {
+    Report report,
+    boolean vouchedFor,
+    boolean caughtUp,
+    long committed,
+    List<Opening> openings,
+    List<Move> moved) {
   static final int MOST_OPENINGS = 10_000;
 
   /**
    * Whether two logs can't both be of one history, so that Raft would mix them or overwrite
    * committed entries.
    *
-   * @param third the openings of the remaining member, since one that two hold counts as committed
+   * @param seconded the openings that a majority holds, which count as committed
    */
-  boolean conflictsWith(History other, List<Opening> third) {
-    return hasOtherLeadersThan(other) || wentPast(other, third) || other.wentPast(this, third);
+  boolean conflictsWith(History other, Set<Opening> seconded) {
+    return hasOtherLeadersThan(other)
+        || wentPast(other, seconded)
+        || other.wentPast(this, seconded);
   }
 
   private boolean hasOtherLeadersThan(History other) {
@@ -43,9 +51,8 @@ record History(
   }
 
   /** Whether it lacks an opening that the other has committed, and is not merely behind. */
-  private boolean wentPast(History other, List<Opening> third) {
+  private boolean wentPast(History other, Set<Opening> seconded) {
     Set<Opening> own = Set.copyOf(openings);
-    Set<Opening> seconded = Set.copyOf(third);
     return other.openings.stream()
         .filter(each -> each.at().index() <= other.committed || seconded.contains(each))
         .filter(each -> !own.contains(each))
@@ -77,6 +84,7 @@ record History(
     DataOutputStream out = new DataOutputStream(bytes);
     out.write(report.encode());
     out.writeBoolean(vouchedFor);
+    out.writeBoolean(caughtUp);
     out.writeLong(committed);
     Opening.write(openings, out);
     for (Move move : moved) {
@@ -90,12 +98,13 @@ record History(
     DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
     Report report = Report.decode(in.readNBytes(Report.BYTES));
     boolean vouchedFor = in.readBoolean();
+    boolean caughtUp = in.readBoolean();
     long committed = in.readLong();
     List<Opening> openings = Opening.read(in);
     List<Move> moved = new ArrayList<>();
     while (in.available() > 0) {
       moved.add(new Move(AddressBook.parse(in.readUTF()), in.readInt()));
     }
-    return new History(report, vouchedFor, committed, openings, moved);
+    return new History(report, vouchedFor, caughtUp, committed, openings, moved);
   }
 }

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /** This process's Ratis server, and the few things that the log asks of it. Thread-safe. */
 final class LocalRaft implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalRaft.class);
-  private static final RaftGroupId GROUP =
+  static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("6d617966-6c79-4000-8000-000000000001"));
 
   private final ClientId client = ClientId.valueOf(UUID.randomUUID());
@@ -54,14 +54,10 @@ final class LocalRaft implements AutoCloseable {
       throws IOException {
     // Otherwise Ratis ends the process on some disk errors, without a word to the listener.
     ExitUtils.disableSystemExit();
-    List<RaftPeer> peers =
-        settings.members().stream()
-            .map(m -> RaftPeer.newBuilder().setId(m.name()).build())
-            .toList();
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(settings.name()))
-            .setGroup(RaftGroup.valueOf(GROUP, peers))
+            .setGroup(RaftGroup.valueOf(GROUP, peers(settings)))
             .setStateMachine(machine)
             .setProperties(RatisOptions.of(settings))
             .setParameters(transport.asParameters())
@@ -74,6 +70,12 @@ final class LocalRaft implements AutoCloseable {
       server.close();
       throw e;
     }
+  }
+
+  static List<RaftPeer> peers(LogSettings settings) {
+    return settings.names().stream()
+        .map(name -> RaftPeer.newBuilder().setId(name).build())
+        .toList();
   }
 
   RaftServer server() {

@@ -2,7 +2,6 @@ package dev.mayfly.replication;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -10,8 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
-import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.slf4j.Logger;
@@ -38,7 +36,7 @@ final class LogFolder implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new IOException("another process is using it");
       }
-      checkOwner();
+      StoredMembers.check(settings);
       Segments segments = recover();
       openings = segments.openings;
       measure();
@@ -59,16 +57,6 @@ final class LogFolder implements AutoCloseable {
     return settings.dir().resolve("probe");
   }
 
-  private void checkOwner() throws IOException {
-    Path file = settings.dir().resolve("owner");
-    String owner = settings.name() + " of " + names() + " in format 1";
-    if (!Files.exists(file)) {
-      SyncedFiles.replace(file, owner.getBytes(StandardCharsets.UTF_8));
-    } else if (!Files.readString(file).equals(owner)) {
-      throw new IOException("it belongs to " + Files.readString(file) + ", not " + owner);
-    }
-  }
-
   private Segments recover() throws IOException {
     List<Path> files = SyncedFiles.tree(ratisDir(settings));
     long covered = SnapshotStore.latestOf(files).map(SnapshotInfo::getIndex).orElse(-1L);
@@ -77,7 +65,14 @@ final class LogFolder implements AutoCloseable {
       if (file.endsWith("raft-meta.conf") && !listsTheMembers(file, segments.last)) {
         LOG.warn("Deleting {}, which does not match the members or the log", file);
         Files.delete(file);
+      } else if (file.endsWith("raft-meta.bootstrap")) {
+        // Ratis's copy of the members that it was last started with. It refuses to start with
+        // others.
+        Files.delete(file);
       }
+    }
+    for (LogSegmentPath segment : segments.ofOtherMembers) {
+      StoredMembers.listIn(segment, settings);
     }
     // After kill -9 the last entries may be only in the page cache, yet Ratis counts them synced.
     SyncedFiles.syncTree(ratisDir(settings));
@@ -95,23 +90,10 @@ final class LogFolder implements AutoCloseable {
   private boolean listsTheMembers(Path file, long last) throws IOException {
     try {
       LogEntryProto entry = LogEntryProto.parseFrom(Files.readAllBytes(file));
-      List<RaftPeerProto> peers = entry.getConfigurationEntry().getPeersList();
-      return entry.getIndex() <= last
-          && peers.stream()
-              .allMatch(
-                  peer -> peer.getPriority() == 0 && peer.getStartupRole() != RaftPeerRole.LISTENER)
-          && peers.stream()
-              .map(peer -> peer.getId().toStringUtf8())
-              .sorted()
-              .toList()
-              .equals(names());
+      return entry.getIndex() <= last && StoredMembers.areListedIn(entry, settings);
     } catch (InvalidProtocolBufferException e) {
       return false;
     }
-  }
-
-  private List<String> names() {
-    return settings.members().stream().map(Member::name).sorted().toList();
   }
 
   /** Empties the log of a member that has stopped, and returns where what it held is kept. */

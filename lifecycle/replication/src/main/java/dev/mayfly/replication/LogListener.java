@@ -20,7 +20,7 @@ public interface LogListener {
   /** Replaces the whole state: at start-up, or when this member has fallen far behind. */
   void restore(InputStream snapshot) throws IOException;
 
-  /** Drops the whole state, which came from a history that the cluster has given up. */
+  /** Drops the whole state, since the log is about to be opened again. */
   void reset() throws IOException;
 
   /**

@@ -49,6 +49,7 @@ final class LogMachine extends BaseStateMachine {
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile long snapshotBytes;
   private volatile long configurationTerm;
+  private volatile long loadedIndex = -1;
   private volatile boolean paused;
   private volatile boolean snapshotting;
   private volatile List<Opening> openings = List.of();
@@ -112,6 +113,16 @@ final class LogMachine extends BaseStateMachine {
       next.remove(1);
     }
     openings = next;
+  }
+
+  /**
+   * The log's entries up to this one may never have been committed. Ratis keeps a segment that
+   * reaches past a snapshot that it installs, and a snapshot that was found at the start may have
+   * been installed.
+   */
+  long overruledIndex() {
+    SingleFileSnapshotInfo loading = paused ? snapshots.getLatestSnapshot() : null;
+    return loading == null ? loadedIndex : loading.getIndex();
   }
 
   /** Whether it is writing or loading a snapshot, and so applies nothing. */
@@ -231,6 +242,7 @@ final class LogMachine extends BaseStateMachine {
       }
       entriesSinceSnapshot.set(0);
       bytesSinceSnapshot.set(0);
+      loadedIndex = snapshot.getIndex();
       reached(snapshot.getTerm(), snapshot.getIndex());
     }
   }

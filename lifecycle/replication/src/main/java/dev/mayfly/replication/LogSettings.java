@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What one member needs to start.
  *
  * @param name which of {@code members} this is
- * @param members all members, one or three, the same on each of them
+ * @param members all members, one, three or five, the same on each of them. A folder of three of
+ *     the five grows once all five run with these
  * @param dir a folder for this member alone; created if missing
  * @param bindHost the address to listen on, at this member's port
  * @param secret shared by the members; it is never sent
@@ -25,9 +26,9 @@ public record LogSettings(
   public LogSettings {
     members = List.copyOf(members);
     List<String> names = members.stream().map(Member::name).distinct().toList();
-    if (names.size() != members.size() || (names.size() != 1 && names.size() != 3)) {
+    if (names.size() != members.size() || !List.of(1, 3, 5).contains(names.size())) {
       throw new IllegalArgumentException(
-          "the log needs one member or three, with different names: " + members);
+          "the log needs one member, three or five, with different names: " + members);
     }
     if (!names.contains(name)) {
       throw new IllegalArgumentException(name + " is not among the members " + names);
@@ -40,6 +41,19 @@ public record LogSettings(
   /** Returns the member that these settings start. */
   public Member self() {
     return members.stream().filter(member -> member.name().equals(name)).findAny().orElseThrow();
+  }
+
+  List<String> names() {
+    return members.stream().map(Member::name).sorted().toList();
+  }
+
+  Quorum quorum() {
+    return new Quorum(members.size());
+  }
+
+  LogSettings among(List<String> names) {
+    List<Member> some = members.stream().filter(member -> names.contains(member.name())).toList();
+    return new LogSettings(name, some, dir, bindHost, secret, tls, tuning);
   }
 
   /** Leaves the secret out. */

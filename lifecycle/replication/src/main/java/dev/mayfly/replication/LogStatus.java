@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader's name, if one is known
  * @param gatedBecause what a restarted member is waiting for before it votes freely, or why a
  *     member must not lead, if either applies
+ * @param members those that it runs with, which are three until it has grown
+ * @param growthWaitsFor the members that are not ready, if its settings list five and it runs as
+ *     one of three
  */
 public record LogStatus(
     Role role,
@@ -16,7 +19,8 @@ public record LogStatus(
     long term,
     long appliedIndex,
     @Nullable String gatedBecause,
-    List<Member> members) {
+    List<Member> members,
+    @Nullable String growthWaitsFor) {
 
   /** A member's part in the cluster. */
   public enum Role {

@@ -7,5 +7,6 @@ enum PeerCall {
   APPEND,
   SNAPSHOT,
   MOVE,
-  HISTORY
+  HISTORY,
+  GROWTH
 }

@@ -63,7 +63,7 @@ final class PeerLink implements AutoCloseable {
       if (closed) {
         throw new IOException("the link to " + name + " is closed");
       }
-      wire = Wire.within(QUICK, socket, _ -> handshake.dial(socket, target));
+      wire = Wire.within(QUICK, socket, _ -> handshake.dial(socket, target, addresses.members()));
       dialled = target;
     }
     return wire;

@@ -20,8 +20,11 @@ final class PeerRequests implements PeerServer.Handler {
   private final AddressBook addresses;
   private final Succession succession;
   private final SelfReport self;
+  private final Growth growth;
+  private final StartMark mark = new StartMark();
 
-  PeerRequests(SelfReport self, Succession succession) {
+  PeerRequests(SelfReport self, Succession succession, Growth growth) {
+    this.growth = growth;
     this.self = self;
     raft = self.raft();
     floor = self.floor();
@@ -30,13 +33,29 @@ final class PeerRequests implements PeerServer.Handler {
   }
 
   @Override
+  public void admit(Handshake.Caller caller, PeerCall call) throws IOException {
+    if (call == PeerCall.GROWTH) {
+      return;
+    }
+    addresses.checkNames(caller.members());
+    addresses.checkCurrent(caller.member());
+    // These two are how a member learns of a replacement.
+    if (call != PeerCall.HISTORY && call != PeerCall.MOVE) {
+      addresses.checkMoves(caller.members());
+    }
+  }
+
+  @Override
   public byte[] answer(Member caller, PeerCall call, byte[] request) throws IOException {
-    addresses.checkCurrent(caller);
     return switch (call) {
       case REPORT -> self.report().encode();
-      case HISTORY -> self.history().encode();
-      case VOTE -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray();
-      case APPEND -> append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
+      case HISTORY -> {
+        mark.heard(caller.name(), request);
+        yield self.history().encode();
+      }
+      case GROWTH -> growth.answer(request, raft.last());
+      case VOTE -> mark.addTo(vote(RequestVoteRequestProto.parseFrom(request)).toByteArray());
+      case APPEND -> mark.addTo(append(AppendEntriesRequestProto.parseFrom(request)).toByteArray());
       case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray();
       case MOVE -> {
         addresses.move(AddressBook.parse(new String(request, StandardCharsets.UTF_8)));
@@ -92,7 +111,8 @@ final class PeerRequests implements PeerServer.Handler {
     if (raft.machine().getLifeCycleState() == LifeCycle.State.PAUSED) {
       throw new IOException("it is still loading the last snapshot");
     }
-    // The members never change. Ratis would store their list from this thread too, through the same
+    // To Ratis the members never change. It would store their list from this thread too, through
+    // the same
     // temporary file as the thread that applies entries, which stops if its write fails.
     return raft.server()
         .installSnapshot(request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
@@ -100,7 +120,7 @@ final class PeerRequests implements PeerServer.Handler {
 
   private boolean follows(long leaderTerm) throws IOException {
     if (!floor.isKnown()) {
-      throw new IOException("it is waiting to hear from both other members");
+      throw new IOException("it is waiting to hear from the other members");
     }
     return floor.allowsLeader(leaderTerm);
   }

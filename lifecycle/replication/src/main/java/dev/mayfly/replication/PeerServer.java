@@ -23,6 +23,9 @@ final class PeerServer implements AutoCloseable {
 
   /** What is done with the calls of members that have proved themselves. */
   interface Handler {
+    /** Throws if this caller may not make this call. */
+    void admit(Handshake.Caller caller, PeerCall call) throws IOException;
+
     byte[] answer(Member caller, PeerCall call, byte[] request) throws IOException;
 
     void hungUp(Member caller);
@@ -103,7 +106,9 @@ final class PeerServer implements AutoCloseable {
     Wire.Frame request = caller.wire().receiveRequest();
     byte[] answer;
     try {
-      answer = handler.answer(caller.member(), PeerCall.values()[request.kind()], request.body());
+      PeerCall call = PeerCall.values()[request.kind()];
+      handler.admit(caller, call);
+      answer = handler.answer(caller.member(), call, request.body());
     } catch (IOException | RuntimeException e) {
       caller.wire().sendFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));
       return;

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -25,6 +27,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ratis's way out to the other members. It stands in for Ratis's gRPC transport, which has no hook
@@ -51,13 +54,16 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
   private final VoteFloor floor;
   private final Fitness fitness;
   private final AtomicLong moves = new AtomicLong();
-  private volatile long lastFollowedNanos = System.nanoTime();
+  private final Map<String, Long> followedNanos = new ConcurrentHashMap<>();
+  private @Nullable Ballot ballot;
+  private @Nullable Acknowledgements acknowledgements;
 
   PeerTransport(AddressBook addresses, Handshake handshake, VoteFloor floor, Fitness fitness) {
     this.fitness = fitness;
     this.addresses = addresses;
     this.handshake = handshake;
     this.floor = floor;
+    addresses.otherNames().forEach(this::noteFollowed);
   }
 
   Parameters asParameters() {
@@ -81,13 +87,15 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  void noteFollowed() {
-    lastFollowedNanos = System.nanoTime();
+  void noteFollowed(String follower) {
+    followedNanos.put(follower, System.nanoTime());
   }
 
-  /** Returns how long ago another member last took this one for its leader. */
-  Duration sinceFollowed() {
-    return Duration.ofNanos(System.nanoTime() - lastFollowedNanos);
+  /** Whether a majority has taken this member for its leader within that time. */
+  boolean wasFollowedWithin(Duration time) {
+    long since = System.nanoTime() - time.toNanos();
+    return followedNanos.values().stream().filter(at -> at - since >= 0).count()
+        >= addresses.quorum().supporters();
   }
 
   /** A candidate whose own floor refuses it asks nobody, so its vote for itself never counts. */
@@ -101,16 +109,28 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     if (problem != null) {
       throw new IOException("this member does not stand: " + problem);
     }
-    try (PeerLink link = link(request.getServerRequest().getReplyId().toStringUtf8())) {
-      return RequestVoteReplyProto.parseFrom(
-          link.call(PeerCall.VOTE, request.toByteArray(), PeerLink.SLOW));
+    String voter = request.getServerRequest().getReplyId().toStringUtf8();
+    try (PeerLink link = link(voter)) {
+      return ballot(request.getCandidateTerm()).ask(voter, link, request);
     }
   }
 
+  private synchronized Ballot ballot(long term) throws IOException {
+    if (ballot == null || ballot.term < term) {
+      ballot = new Ballot(term, addresses.quorum());
+    } else if (ballot.term > term) {
+      throw new IOException("the election has ended");
+    }
+    return ballot;
+  }
+
   @Override
-  public LogAppender newLogAppender(
+  public synchronized LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    return new FollowerFeed(server, state, follower, this);
+    if (acknowledgements == null || !acknowledgements.leader.equals(state)) {
+      acknowledgements = new Acknowledgements(server, state, addresses.quorum());
+    }
+    return new FollowerFeed(server, acknowledgements, follower, this);
   }
 
   @Override

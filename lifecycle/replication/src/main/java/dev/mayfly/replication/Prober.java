@@ -23,13 +23,15 @@ final class Prober<T> implements AutoCloseable {
   }
 
   private final PeerCall question;
+  private final byte[] request;
   private final Decoder<T> decoder;
   private final String name;
   private final PeerLink link;
   private final ExecutorService thread = LogThreads.single("log-probe");
   private @Nullable CompletableFuture<Answer<T>> waiting;
 
-  Prober(String name, PeerLink link, PeerCall question, Decoder<T> decoder) {
+  Prober(String name, PeerLink link, PeerCall question, byte[] request, Decoder<T> decoder) {
+    this.request = request;
     this.question = question;
     this.decoder = decoder;
     this.name = name;
@@ -64,8 +66,7 @@ final class Prober<T> implements AutoCloseable {
 
   private Answer<T> call() {
     try {
-      return new Answer<>(
-          name, decoder.decode(link.call(question, new byte[0], PeerLink.QUICK)), null);
+      return new Answer<>(name, decoder.decode(link.call(question, request, PeerLink.QUICK)), null);
     } catch (IOException e) {
       return new Answer<>(name, null, e);
     }

@@ -3,10 +3,12 @@ package dev.mayfly.replication;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,7 @@ final class RatisLog implements ReplicatedLog {
   private final LogThreads.Loop upkeep = new LogThreads.Loop();
   private final LogThreads.Loop elections = new LogThreads.Loop();
   private final LogThreads.Loop compaction = new LogThreads.Loop();
+  private final LogThreads.Loop growing = new LogThreads.Loop();
   private final VoteFloor floor = new VoteFloor();
   private final LogSettings settings;
   private final LogFolder folder;
@@ -37,9 +40,11 @@ final class RatisLog implements ReplicatedLog {
   private final List<Prober<Report>> probers;
   private final List<Prober<History>> historians;
   private final FloorSearch floorSearch;
+  private final Growth growth;
   private boolean closed;
 
   private RatisLog(
+      LogSettings wanted,
       LogSettings settings,
       LogListener listener,
       LogFolder folder,
@@ -59,29 +64,33 @@ final class RatisLog implements ReplicatedLog {
     appends = new Appends(raft, delivery);
     stalls = new StallWatch(settings, raft, transport, appends, delivery, fitness);
     self = new SelfReport(raft, floor, addresses, folder, delivery);
-    probers = probers(PeerCall.REPORT, Report::decode);
-    historians = probers(PeerCall.HISTORY, History::decode);
+    probers = probers(PeerCall.REPORT, new byte[0], Report::decode);
+    historians = probers(PeerCall.HISTORY, StartMark.newStart(), History::decode);
     floorSearch = new FloorSearch(self, historians, parted);
+    growth = new Growth(wanted, settings, handshake);
   }
 
-  private <T> List<Prober<T>> probers(PeerCall question, Prober.Decoder<T> decoder) {
+  private <T> List<Prober<T>> probers(
+      PeerCall question, byte[] request, Prober.Decoder<T> decoder) {
     return addresses.otherNames().stream()
-        .map(name -> new Prober<>(name, transport.link(name), question, decoder))
+        .map(name -> new Prober<>(name, transport.link(name), question, request, decoder))
         .toList();
   }
 
   /**
    * @param parted is called if the folder turns out to be of another history than the others'
+   * @param grow is called when one of three should be opened again as one of five
    */
-  static RatisLog open(LogSettings settings, LogListener listener, Runnable parted)
+  static RatisLog open(LogSettings wanted, LogListener listener, Runnable parted, Runnable grow)
       throws IOException {
+    LogSettings settings = StoredMembers.active(wanted);
     Handshake handshake = new Handshake(settings);
     PeerServer port = new PeerServer(settings, handshake);
     LogFolder folder = null;
     try {
       folder = new LogFolder(settings);
-      RatisLog log = new RatisLog(settings, listener, folder, port, handshake, parted);
-      log.start();
+      RatisLog log = new RatisLog(wanted, settings, listener, folder, port, handshake, parted);
+      log.start(grow);
       return log;
     } catch (IOException | RuntimeException e) {
       port.close();
@@ -92,12 +101,12 @@ final class RatisLog implements ReplicatedLog {
     }
   }
 
-  private void start() {
+  private void start(Runnable grow) {
     if (probers.isEmpty()) {
       floor.learn(List.of());
     }
     Succession succession = new Succession(settings.name(), raft, floor, probers, elections::wake);
-    port.start(new PeerRequests(self, succession));
+    port.start(new PeerRequests(self, succession, growth));
     stalls.start();
     elections.start(
         "log-elections",
@@ -108,6 +117,16 @@ final class RatisLog implements ReplicatedLog {
         });
     upkeep.start("log-upkeep", STEP.multipliedBy(2), this::watch);
     compaction.start("log-compaction", STEP.multipliedBy(2), this::compact);
+    if (growth.isPending()) {
+      growing.start(
+          "log-growth",
+          STEP.multipliedBy(4),
+          () -> {
+            if (growth.isDue()) {
+              grow.run();
+            }
+          });
+    }
   }
 
   private void watch() {
@@ -131,8 +150,7 @@ final class RatisLog implements ReplicatedLog {
     }
     // Ratis checks for followers only while no appends arrive.
     Duration patience = settings.tuning().electionTimeout().multipliedBy(LONELY_TIMEOUTS);
-    boolean lonely =
-        believed == term && !probers.isEmpty() && transport.sinceFollowed().compareTo(patience) > 0;
+    boolean lonely = believed == term && !transport.wasFollowedWithin(patience);
     if (raft.leads(term) && (lonely || appends.isAbandoned(term))) {
       raft.resign();
     }
@@ -169,8 +187,8 @@ final class RatisLog implements ReplicatedLog {
 
   /**
    * Ratis's linearizable read skips its quorum check while the commit index stands still, which is
-   * just the state of a deposed leader. So this asks the others itself. If one of them and this
-   * member are both still in the term, no later leader existed when the call began.
+   * just the state of a deposed leader. So this asks the others itself. If a majority, with this
+   * member, is still in the term, no later leader existed when the call began.
    */
   @Override
   public CompletableFuture<Boolean> readBarrier() {
@@ -192,12 +210,21 @@ final class RatisLog implements ReplicatedLog {
     if (probers.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
-    CompletableFuture<Boolean> first = confirmedBy(probers.getFirst(), term);
-    CompletableFuture<Boolean> second = confirmedBy(probers.getLast(), term);
-    CompletableFuture<Boolean> either = first.thenCombine(second, Boolean::logicalOr);
-    return first
-        .applyToEither(second, yes -> yes)
-        .thenCompose(yes -> yes ? CompletableFuture.completedFuture(true) : either);
+    Quorum quorum = settings.quorum();
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    AtomicInteger toConfirm = new AtomicInteger(quorum.supporters());
+    AtomicInteger toDeny = new AtomicInteger(quorum.majority());
+    for (Prober<Report> prober : probers) {
+      var _ =
+          confirmedBy(prober, term)
+              .thenAccept(
+                  yes -> {
+                    if ((yes ? toConfirm : toDeny).decrementAndGet() == 0) {
+                      outcome.complete(yes);
+                    }
+                  });
+    }
+    return outcome;
   }
 
   private static CompletableFuture<Boolean> confirmedBy(Prober<Report> prober, long term) {
@@ -222,7 +249,8 @@ final class RatisLog implements ReplicatedLog {
         raft.term(),
         raft.machine().appliedIndex(),
         stopped ? null : problem != null ? problem : floorSearch.gatedBecause(),
-        addresses.members());
+        addresses.members(),
+        growth.waitingFor());
   }
 
   private boolean gaveWay() {
@@ -268,6 +296,7 @@ final class RatisLog implements ReplicatedLog {
 
   private void move(Member replacement) throws IOException {
     addresses.move(replacement);
+    List<String> untold = new ArrayList<>();
     for (String name : addresses.otherNames()) {
       if (!name.equals(replacement.name())) {
         try (PeerLink link = transport.link(name)) {
@@ -276,13 +305,21 @@ final class RatisLog implements ReplicatedLog {
               AddressBook.format(replacement).getBytes(StandardCharsets.UTF_8),
               PeerLink.SLOW);
         } catch (IOException e) {
-          throw new IOException(
-              "%s has stored the new address, but %s has not (%s); repeat this when it is up"
-                  .formatted(settings.name(), name, e.getMessage()),
-              e);
+          untold.add(name + " has not (" + e.getMessage() + ")");
         }
       }
     }
+    if (!untold.isEmpty()) {
+      throw new IOException(
+          "%s has stored the new address, but %s; repeat this when it is up"
+              .formatted(settings.name(), String.join(" and ", untold)));
+    }
+  }
+
+  /** As {@link #close}, for a listener that lives on, and so must hear that it no longer leads. */
+  void leave() {
+    delivery.leave();
+    close();
   }
 
   @Override
@@ -292,7 +329,7 @@ final class RatisLog implements ReplicatedLog {
     }
     closed = true;
     delivery.stop();
-    List.of(upkeep, elections, compaction).forEach(LogThreads.Loop::close);
+    List.of(upkeep, elections, compaction, growing).forEach(LogThreads.Loop::close);
     port.close();
     stalls.close();
     probers.forEach(Prober::close);

@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens the log again, empty, if its folder turns out to be from a history that the other two
- * members have given up. That is found before it votes or takes an entry, so to them it has lost
- * its disk.
+ * Opens the log again, empty, if its folder turns out to be from a history that the other members
+ * have given up. That is found before it votes or takes an entry, so to them it has lost its disk.
+ * It also opens the log again, whole, when three members grow to five.
  */
 final class ReopeningLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReopeningLog.class);
@@ -33,7 +33,22 @@ final class ReopeningLog implements ReplicatedLog {
   }
 
   private synchronized void openFolder() throws IOException {
-    log = RatisLog.open(settings, listener, this::startAfresh);
+    log = RatisLog.open(settings, listener, this::startAfresh, this::grow);
+  }
+
+  private synchronized void grow() {
+    if (closed || log().status().growthWaitsFor() == null) {
+      return;
+    }
+    try {
+      LOG.info("Growing to the members {}", settings.names());
+      log().leave();
+      StoredMembers.store(settings);
+      listener.reset();
+      openFolder();
+    } catch (IOException e) {
+      listener.failed("cannot grow the log in " + settings.dir() + ": " + e.getMessage());
+    }
   }
 
   private synchronized void startAfresh() {

@@ -55,9 +55,9 @@ public interface ReplicatedLog extends AutoCloseable {
   void overrideWait();
 
   /**
-   * Gives one of the other members a new address. Call it on either member that stays, then start
-   * that member there, with its disk or an empty one. It fails with an {@link IOException} that
-   * says why.
+   * Gives one of the other members a new address. Call it on any member that stays, then start that
+   * member there, with its disk or an empty one. It fails with an {@link IOException} that says
+   * why.
    */
   CompletableFuture<Void> replaceMember(Member replacement);
 

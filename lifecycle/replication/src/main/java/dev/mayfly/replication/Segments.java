@@ -35,6 +35,9 @@ final class Segments {
   /** Segments that end before the snapshot does. */
   final List<Path> outdated = new ArrayList<>();
 
+  /** Segments that still list the members from before the cluster grew. */
+  final List<LogSegmentPath> ofOtherMembers = new ArrayList<>();
+
   /** The last entry of the snapshot or the log. */
   long last;
 
@@ -42,6 +45,7 @@ final class Segments {
   private final class Reading {
     long next;
     long bytes;
+    boolean listsOthers;
 
     Reading(LogSegmentPath segment) {
       next = number(segment, 1);
@@ -66,6 +70,7 @@ final class Segments {
       int size = entry.getSerializedSize();
       bytes += bytes == 0 ? SegmentedRaftLogFormat.getHeaderLength() : 0;
       bytes += (long) CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
+      listsOthers |= StoredMembers.haveOutgrown(entry, settings);
       if (next++ > covered) {
         Opening.of(entry).ifPresent(openings::add);
       }
@@ -135,6 +140,8 @@ final class Segments {
     }
     if (reading.next - 1 < covered) {
       outdated.add(file);
+    } else if (reading.listsOthers) {
+      ofOtherMembers.add(segment);
     }
   }
 
@@ -156,7 +163,7 @@ final class Segments {
   }
 
   /**
-   * A power cut can leave any part of the last write, which was never acknowledged. Of three
+   * A power cut can leave any part of the last write, which was never acknowledged. Of several
    * members, the others supply again whatever else is cut off.
    */
   private void cutTornEnd(Path segment, long length) throws IOException {

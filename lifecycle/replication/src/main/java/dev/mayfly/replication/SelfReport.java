@@ -22,13 +22,15 @@ record SelfReport(
     Map<Long, Opening> byIndex = new TreeMap<>();
     // Those that its log held at the start may not have been applied yet.
     folder.openings().stream()
-        .filter(each -> raft.holds(each.at()))
+        .filter(
+            each -> each.at().index() > raft.machine().overruledIndex() && raft.holds(each.at()))
         .forEach(each -> byIndex.put(each.at().index(), each));
     raft.machine().openings().forEach(each -> byIndex.put(each.at().index(), each));
 
     return new History(
         report,
         delivery.isVouchedFor(),
+        !report.gated() && !report.last().isBefore(floor.last()),
         committed,
         List.copyOf(byIndex.values()),
         addresses.moved());

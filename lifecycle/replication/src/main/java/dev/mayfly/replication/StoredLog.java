@@ -42,6 +42,8 @@ public final class StoredLog {
       List<byte[]> later = new ArrayList<>();
       read(
           segment,
+          // A torn write can only be at the end of the open segment.
+          Segments.isOpen(segment) ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
           entry -> {
             if (entry.getIndex() > covered && entry.hasStateMachineLogEntry()) {
               LogMachine.unwrap(entry).ifPresent(later::add);
@@ -53,15 +55,15 @@ public final class StoredLog {
     }
   }
 
-  /** A torn write can only be at the end of the open segment. */
-  private static void read(LogSegmentPath segment, Consumer<LogEntryProto> entries)
+  static void read(
+      LogSegmentPath segment, CorruptionPolicy onDamage, Consumer<LogEntryProto> entries)
       throws IOException {
     try {
       LogSegment.readSegmentFile(
           segment.getPath().toFile(),
           segment.getStartEnd(),
           RatisOptions.MAX_RECORD,
-          Segments.isOpen(segment) ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
+          onDamage,
           null,
           entries);
     } catch (IOException e) {

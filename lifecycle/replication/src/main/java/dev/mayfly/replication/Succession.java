@@ -46,7 +46,7 @@ final class Succession {
   private boolean settle() {
     long term = raft.term();
     Position mine = raft.last();
-    boolean hasVoter = false;
+    int voters = 0;
     boolean best = floor.allowsVote(term + 1, mine, false);
     for (Prober.Answer<Report> answer : Prober.askAll(probers)) {
       Report report = answer.report();
@@ -58,14 +58,15 @@ final class Succession {
         int order = mine.compareTo(report.last());
         best &=
             report.term() <= term && (order != 0 ? order > 0 : self.compareTo(answer.name()) < 0);
-        hasVoter |= !report.gated();
+        voters += report.gated() ? 0 : 1;
       }
     }
     if (raft.info().isLeader()) {
       return true;
     }
+    boolean hasVoters = voters > 0 && voters >= new Quorum(probers.size() + 1).supporters();
     // A last entry of an earlier term means that an election has been tried since.
-    if (!best || !hasVoter || mine.term() != term || !raft.info().isFollower()) {
+    if (!best || !hasVoters || mine.term() != term || !raft.info().isFollower()) {
       return false;
     }
     try {

@@ -27,11 +27,15 @@ final class SyncedFiles {
     Path partial = file.resolveSibling(file.getFileName() + ".partial");
     try {
       contents.write(partial);
-      sync(partial);
-      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+      moveOver(file, partial);
     } finally {
       Files.deleteIfExists(partial);
     }
+  }
+
+  static void moveOver(Path file, Path partial) throws IOException {
+    sync(partial);
+    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     sync(file.resolveSibling(""));
   }
 

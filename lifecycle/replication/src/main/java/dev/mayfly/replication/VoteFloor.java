@@ -11,8 +11,9 @@ import org.apache.ratis.server.protocol.TermIndex;
  * What a started member must assume it had promised before, since its disk may be old or empty.
  *
  * <p>Any vote that it gave is known to the candidate, and any entry that it acknowledged is in the
- * leader's log. So the highest term and last entry of the other two members bound both.
- * Thread-safe, and public so that the simulator decides votes with it.
+ * leader's log. So the highest term and last entry of the other members bound both. For one of five
+ * that is silent, see {@link Rounds}. Thread-safe, and public so that the simulator decides votes
+ * with it.
  */
 public final class VoteFloor {
   private boolean known;

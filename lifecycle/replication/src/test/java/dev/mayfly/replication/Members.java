@@ -24,6 +24,9 @@ import java.util.function.BooleanSupplier;
 final class Members implements AutoCloseable {
   static final LogTuning TUNING = new LogTuning(Duration.ofMillis(400), 100_000, 256 << 10, 0);
 
+  /** For tests in which a busy machine must cause no election. */
+  static final LogTuning PATIENT = new LogTuning(Duration.ofSeconds(3), 100_000, 256 << 10, 0);
+
   /** A running member. */
   record Node(String name, ReplicatedLog log, Ledger ledger) {}
 
@@ -70,6 +73,10 @@ final class Members implements AutoCloseable {
     relays.get(List.of(from, to)).cut();
   }
 
+  void heal(String from, String to) {
+    relays.get(List.of(from, to)).heal();
+  }
+
   void isolate(String name) {
     relays.keySet().stream()
         .filter(ends -> ends.contains(name))
@@ -109,6 +116,21 @@ final class Members implements AutoCloseable {
     return start(settings(name));
   }
 
+  /** Starts a member whose settings list only a, b and c. */
+  Node startAmongThree(String name) throws IOException {
+    return start(settings(name).among(List.of("a", "b", "c")));
+  }
+
+  void awaitFloor(String name) {
+    await(name + "'s floor", () -> node(name).log().status().role() != LogStatus.Role.GATED);
+  }
+
+  void awaitGated(String name, String reason) {
+    await(
+        name + " to say: " + reason,
+        () -> String.valueOf(node(name).log().status().gatedBecause()).contains(reason));
+  }
+
   void startAll() throws IOException {
     for (Member member : addresses) {
       start(member.name());
@@ -131,8 +153,9 @@ final class Members implements AutoCloseable {
   }
 
   Node leader() {
-    await("a leader", () -> currentLeader().isPresent());
-    return currentLeader().orElseThrow();
+    List<Node> found = new ArrayList<>();
+    await("a leader", () -> found.addAll(currentLeader().stream().toList()));
+    return found.getFirst();
   }
 
   List<String> followers() {

@@ -44,7 +44,8 @@ class PeerRequestsTest {
         var requests =
             new PeerRequests(
                 new SelfReport(raft, floor, addresses, folder, delivery),
-                new Succession("a", raft, floor, List.of(), () -> {}));
+                new Succession("a", raft, floor, List.of(), () -> {}),
+                new Growth(settings, settings, new Handshake(settings)));
         RaftGroupId group = raft.server().getGroupIds().iterator().next();
         Member leader = addresses.other("b");
 

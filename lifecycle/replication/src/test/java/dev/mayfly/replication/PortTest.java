@@ -108,7 +108,7 @@ class PortTest {
         // A full backlog would delay the next by a second, and the first would time out.
         Thread.sleep(3);
       }
-      assertThat(b.dial(socket, a)).isNotNull();
+      assertThat(b.dial(socket, a, members.addresses)).isNotNull();
     } finally {
       strangers.forEach(Wire::close);
     }

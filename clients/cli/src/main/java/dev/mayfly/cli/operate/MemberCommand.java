@@ -16,8 +16,13 @@ import picocli.CommandLine.Parameters;
 
 /** {@code mayfly member}. */
 @Command(
-    description = "Repair the group of schedulers.",
-    subcommands = {MemberCommand.Replace.class, MemberCommand.OverrideWait.class})
+    description = "Repair or grow the group of schedulers.",
+    subcommands = {
+      MemberCommand.Replace.class,
+      MemberCommand.OverrideWait.class,
+      GrowCommand.class,
+      MemberCommand.Certify.class
+    })
 public final class MemberCommand {
   @Command(
       name = "replace",
@@ -41,20 +46,45 @@ public final class MemberCommand {
       String host = address.substring(0, colon).replaceAll("^\\[(.*)]$", "$1");
       api.replaceMember(survivor, name, host, port);
       terminal().print(name + " is now expected at " + address + "; start it there");
-      Secrets.certify(folder(), name, host).ifPresent(keystore -> explain(host, keystore));
+      Secrets.certify(folder(), name, host)
+          .ifPresent(keystore -> terminal().printLines(steps(name, host, keystore)));
       return true;
     }
+  }
 
-    private void explain(String host, Path keystore) {
+  private static String steps(String name, String host, Path keystore) {
+    return """
+    The cluster's certificate does not cover %s, so %s has one of its own:
+      1. Copy %s to each scheduler and host, and its trust.p12 to each analyst.
+      2. Start %2$s with %s=%s
+      3. Restart the other schedulers, one at a time, and the hosts.
+    """
+        .formatted(host, name, keystore.getParent(), Tls.KEYSTORE, keystore);
+  }
+
+  @Command(name = "certify", description = "Make a TLS certificate for a new member's host.")
+  static final class Certify extends Subcommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The member's id.")
+    private String name;
+
+    @Parameters(index = "1", paramLabel = "HOST", description = "Its host name or address.")
+    private String host;
+
+    @Override
+    protected boolean run() throws IOException {
+      if (!name.matches("\\w[\\w.-]*") || !host.matches("[\\w.:-]+")) {
+        throw new IllegalArgumentException(
+            "'" + name + " " + host + "' is not a member's name and host");
+      }
       terminal()
           .printLines(
-              """
-              The cluster's certificate does not cover %s, so %s has one of its own:
-                1. Copy %s to each scheduler and host, and its trust.p12 to each analyst.
-                2. Start %2$s with %s=%s
-                3. Restart the other schedulers, one at a time, and the hosts.
-              """
-                  .formatted(host, name, keystore.getParent(), Tls.KEYSTORE, keystore));
+              Secrets.certify(folder(), name, host)
+                  .map(keystore -> steps(name, host, keystore))
+                  .orElse(
+                      "nothing to do: the cluster's certificate covers "
+                          + host
+                          + ", or this folder has none that Mayfly made"));
+      return true;
     }
   }
 

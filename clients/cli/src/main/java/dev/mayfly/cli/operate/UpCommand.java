@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
     description = "Start a cluster on this machine, and return when it is ready.",
     sortOptions = false)
 public final class UpCommand extends ReportingCommand {
-  @Option(names = "--schedulers", paramLabel = "N", description = "1 or 3 (default: 3).")
+  @Option(names = "--schedulers", paramLabel = "N", description = "1, 3 or 5 (default: 3).")
   private @Nullable Integer schedulers;
 
   @Option(names = "--hosts", paramLabel = "N", description = "Host agents (default: 1).")

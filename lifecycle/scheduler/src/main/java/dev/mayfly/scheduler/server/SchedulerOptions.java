@@ -47,7 +47,7 @@ final class SchedulerOptions {
       names = "--member",
       required = true,
       paramLabel = "NAME=HOST:RAFTPORT:WORKERPORT:HTTPPORT",
-      description = "Once for each of the one or three members, the same on all of them.")
+      description = "Once for each of the 1, 3 or 5 members, the same on all of them.")
   List<MemberAddress> members;
 
   @Option(names = "--bind", description = "The address to listen on.")

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -42,10 +42,14 @@ public record Trails(Map<String, List<JsonNode>> members) {
     return new Trails(members);
   }
 
-  /** Reads the trails that a run's three members write to its folder. */
+  /** Reads the trails that a run's members write to its folder. */
   public static Trails in(Path folder) throws IOException {
+    // Only a run that grows has a fourth and a fifth.
+    int members = Files.exists(folder.resolve("scheduler-4.audit.jsonl")) ? 5 : 3;
     return read(
-        Stream.of(1, 2, 3).map(n -> folder.resolve("scheduler-" + n + ".audit.jsonl")).toList());
+        IntStream.rangeClosed(1, members)
+            .mapToObj(n -> folder.resolve("scheduler-" + n + ".audit.jsonl"))
+            .toList());
   }
 
   /** Makes one log of them. Every run of every member must agree on each record and its outcome. */

@@ -24,10 +24,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 
-/** Faults of the schedulers' processes and disks. Each ends with all three members caught up. */
+/** Faults of the schedulers' processes and disks. Each ends with all members caught up. */
 public final class SchedulerFaults {
-  private static final List<String> MEMBERS = List.of("scheduler-1", "scheduler-2", "scheduler-3");
-
   private SchedulerFaults() {}
 
   public static void killLeader(Rig rig) throws IOException, InterruptedException {
@@ -53,7 +51,8 @@ public final class SchedulerFaults {
     Profile admin = rig.cluster().profile();
     long sent = rig.history().now();
     rig.strike(kind, leader, () -> blow.apply(leader));
-    List<String> others = MEMBERS.stream().filter(member -> !member.equals(leader)).toList();
+    List<String> others =
+        rig.names(Role.SCHEDULER).stream().filter(member -> !member.equals(leader)).toList();
     rig.await(
         "the workers to reach a new leader",
         () -> {
@@ -72,14 +71,17 @@ public final class SchedulerFaults {
   }
 
   public static void restartAll(Rig rig) throws IOException, InterruptedException {
-    rig.strike("all members killed", "at once", () -> together(MEMBERS, rig.cluster()::kill));
-    together(MEMBERS, rig.cluster()::start);
+    rig.strike(
+        "all members killed",
+        "at once",
+        () -> together(rig.names(Role.SCHEDULER), rig.cluster()::kill));
+    together(rig.names(Role.SCHEDULER), rig.cluster()::start);
     awaitCaughtUp(rig);
   }
 
   /** A member comes back with the disk that it had some seconds ago. */
   public static void oldDisk(Rig rig) throws IOException, InterruptedException {
-    String member = rig.anyOf(MEMBERS);
+    String member = rig.anyOf(rig.names(Role.SCHEDULER));
     Path copy = copyDisk(rig, member);
     rig.rest(2000, 4000);
     rig.strike("old disk", member, () -> rig.cluster().kill(member));
@@ -89,7 +91,7 @@ public final class SchedulerFaults {
   }
 
   public static void emptyDisk(Rig rig) throws IOException, InterruptedException {
-    String member = rig.anyOf(MEMBERS);
+    String member = rig.anyOf(rig.names(Role.SCHEDULER));
     rig.strike("empty disk", member, () -> rig.cluster().kill(member));
     Folders.empty(rig.cluster().folder(member));
     rig.cluster().start(member);
@@ -106,7 +108,11 @@ public final class SchedulerFaults {
     Path copy = copyDisk(rig, followers.getFirst());
     String b = followers.getFirst();
     String c = followers.getLast();
-    String a = MEMBERS.stream().filter(m -> !followers.contains(m)).findFirst().orElseThrow();
+    String a =
+        rig.names(Role.SCHEDULER).stream()
+            .filter(m -> !followers.contains(m))
+            .findFirst()
+            .orElseThrow();
     cluster.kill(c);
     rig.await("a job to be acknowledged without " + c, submit(rig)::isDone);
     rig.strike(
@@ -122,6 +128,81 @@ public final class SchedulerFaults {
         () -> followers.stream().allMatch(member -> takesPart(rig, member)));
     rig.freeze("only current member paused", a);
     awaitCaughtUp(rig);
+  }
+
+  /** Three members grow to five, unless they have, and then meet {@code next}. */
+  public static Rig.Fault amongFive(Rig.Fault next) {
+    return rig -> {
+      if (rig.cluster().spec().schedulers() == 3) {
+        rig.rest(3000, 5000);
+        Path copy = copyDisk(rig, "scheduler-1");
+        rig.strike("grown to five", "all members", rig.cluster()::grow);
+        rig.strike(
+            "disk from before the growth", "scheduler-1", () -> rig.cluster().kill("scheduler-1"));
+        Folders.copy(copy, rig.cluster().folder("scheduler-1"));
+        rig.cluster().start("scheduler-1");
+        awaitCaughtUp(rig);
+      }
+      next.inject(rig);
+    };
+  }
+
+  /**
+   * The leader of five and another die. A job is acknowledged, and both come back with bad disks.
+   */
+  public static void loseTwo(Rig rig) throws IOException, InterruptedException {
+    String old = followers(rig).getFirst();
+    Path copy = copyDisk(rig, old);
+    String emptied = leaderOrOtherThan(rig, old);
+    List<String> both = List.of(old, emptied);
+    rig.rest(1000, 2000);
+    rig.strike("two members killed", both.toString(), () -> together(both, rig.cluster()::kill));
+    rig.await("a job to be acknowledged without " + both, submit(rig)::isDone);
+    Folders.copy(copy, rig.cluster().folder(old));
+    Folders.empty(rig.cluster().folder(emptied));
+    together(both, rig.cluster()::start);
+    awaitCaughtUp(rig);
+  }
+
+  /**
+   * While the leader of five is paused, another comes back with an old disk, and then an empty one.
+   */
+  public static void badDisksBesideASilentMember(Rig rig) throws IOException, InterruptedException {
+    String member = followers(rig).getFirst();
+    Path copy = copyDisk(rig, member);
+    String silent = leaderOrOtherThan(rig, member);
+    rig.rest(1000, 2000);
+    try {
+      rig.strike(
+          "old disk beside a silent member",
+          member + " beside " + silent,
+          () -> {
+            rig.cluster().pause(silent);
+            rig.cluster().kill(member);
+          });
+      Folders.copy(copy, rig.cluster().folder(member));
+      rejoin(rig, member);
+      rig.strike("empty disk beside a silent member", member, () -> rig.cluster().kill(member));
+      Folders.empty(rig.cluster().folder(member));
+      rejoin(rig, member);
+    } finally {
+      rig.cluster().resume(silent);
+    }
+    awaitCaughtUp(rig);
+  }
+
+  private static void rejoin(Rig rig, String member) throws IOException, InterruptedException {
+    rig.cluster().start(member);
+    rig.await(member + " to take part", () -> takesPart(rig, member));
+    rig.await("a job to be acknowledged", submit(rig)::isDone);
+  }
+
+  private static String leaderOrOtherThan(Rig rig, String member) throws IOException {
+    String leader = rig.cluster().leader();
+    return leader.equals(member)
+        ? rig.anyOf(
+            rig.names(Role.SCHEDULER).stream().filter(name -> !name.equals(member)).toList())
+        : leader;
   }
 
   /** Every write to a member's files fails, as on a full disk, until it is restarted. */
@@ -177,7 +258,7 @@ public final class SchedulerFaults {
   /** The promises cover one bad disk at a time, so the next fault waits for this. */
   private static void awaitCaughtUp(Rig rig) throws IOException, InterruptedException {
     long applied = describe(rig, rig.cluster().leader()).map(MemberStatus::appliedIndex).orElse(0L);
-    for (String member : MEMBERS) {
+    for (String member : rig.names(Role.SCHEDULER)) {
       rig.await(
           member + " to catch up",
           () ->

@@ -40,7 +40,9 @@ final class MemberRoutes {
         status.term(),
         status.appliedIndex(),
         status.gatedBecause(),
-        System.currentTimeMillis());
+        System.currentTimeMillis(),
+        status.members().size(),
+        status.growthWaitsFor());
   }
 
   SignedIn signedIn(Call call) {

@@ -1,0 +1,17 @@
+# A leader sent entries that had never been committed, and its followers' state differed from its own
+
+**Found by** a run of `PartitionTest`'s random faults on five members, with one more cut off in each round. In one run of two, an
+emptied member did not catch up in 30 s. The log showed a leader that had been deposed, and had then been sent a snapshot.
+
+**How it showed.** A test that stages this on three members gave worse than a stall: two members applied a deposed leader's
+entries in place of 30 acknowledged ones. The code was that of 0.4.0.
+
+**Cause.** Raft has a member drop its whole log if a snapshot that it installs conflicts with it. Ratis drops only the segments that end
+by the snapshot. A deposed leader's long tail stays, and is later cut only after the snapshot. Once that member leads again, it
+sends the rest to a follower that is behind. The stall was probably the same entries, whose term at the snapshot's index matches no follower's.
+
+**Fix.** `FollowerFeed` never sends or names an entry up to the last snapshot that this member loaded, and sends the snapshot. Snapshots that it
+took since don't count, or a follower that is one batch behind would be sent the whole state. `SelfReport` leaves out the openings
+among those entries too. Deleting them was not tried, since Ratis has no call for it.
+
+**Test.** `OverruledEntriesTest`.
