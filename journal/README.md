@@ -25,6 +25,7 @@ The testers are models.
 
 | Entry | Decision |
 |---|---|
+| [five-schedulers](five-schedulers.md) | A mark on each reply keeps a forgotten one from counting, and three grow to five by refusing each other |
 | [vote-floor](vote-floor.md) | A restarted member asks the others how far its log must reach before it votes |
 | [log-transport](log-transport.md) | Ratis runs over a transport of our own |
 | [log-failover](log-failover.md) | The election timeout is long, and a closed connection starts an election at once |

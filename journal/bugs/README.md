@@ -350,6 +350,7 @@ An entry may name more tests than this one.
 | [A repeat was refused while the log's disk was low](repeat-refused-on-a-low-disk.md) | `JobLifecycleTest.aNearlyFullDiskRefusesNewJobsButFinishesAcceptedOnes` |
 | [A repeated header became a row if a name was unusual](repeated-header-read-as-a-row.md) | `MisleadingFilesTest.aRepeatedHeaderIsSkippedWhateverItsNames` |
 | [A repeated key failed once its input was gone](repeated-key-fails-once-its-input-is-gone.md) | `KeyedSubmitTest.aRepeatReturnsItsJobOnceItsInputIsGone` |
+| [A leader sent entries that had never been committed](overruled-entries-are-sent.md) | `OverruledEntriesTest` |
 | [A space in the address of `member replace` kept a healthy scheduler from starting](replace-with-a-space-stops-a-member.md) | `OperatorTest.anAddressThatCouldNotBeReadBackIsRefused` |
 | [A replaced member was let back in by members that had lost their disks](replaced-member-is-let-back-in.md) | `OperatorTest.aMemberIsReplacedAtANewAddressAndTheOldOneIsKeptOut` |
 | [A roll-back under the running bundled store was never noticed](restore-under-a-running-store-unnoticed.md) | `DamageTest.aFolderThatWentBackIsNeitherListedNorChanged` |
