@@ -89,6 +89,11 @@ final class Pipeline {
     for (Map.Entry<String, String> each : step.parameters().entrySet()) {
       sql = sql.replace("$" + each.getKey(), "'" + each.getValue() + "'");
     }
+    // DuckDB's MERGE leaves out some inserts unless this source, which reads the target, is stored.
+    sql =
+        sql.replaceAll(
+            "(?s)(MERGE INTO .* USING) \\((.*)\\) s ON",
+            "CREATE OR REPLACE TABLE s AS $2; $1 s ON");
     reference.execute(
         sql.replaceAll(
             "INSERT OVERWRITE events (.*)\n(.*);",
