@@ -10,16 +10,21 @@ import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.Upkeep;
 import dev.mayfly.tables.commit.Retention;
+import dev.mayfly.tables.scan.SnapshotIndex;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.junit.jupiter.api.Test;
@@ -178,7 +183,7 @@ class UpkeepTest {
       int high = low + random.nextInt(4);
       switch (random.nextInt(11)) {
         case 0 -> {
-          expire(Duration.ZERO, 1 + random.nextInt(12));
+          expireAllBut(_ -> random.nextInt(3) == 0, 1 + random.nextInt(12));
           assertOwnsExactlyWhatItsSnapshotsHave();
         }
         case 10 -> {
@@ -213,9 +218,42 @@ class UpkeepTest {
     assertOwnsExactlyWhatItsSnapshotsHave();
   }
 
+  /** Dates these snapshots ahead and the others back, so that any of them can outlive any other. */
+  private void expireAllBut(LongPredicate young, int last) throws IOException {
+    long tomorrow = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    String head =
+        Pattern.compile("(\"snapshot-id\":(\\d+),[^{}]*\"timestamp-ms\":)\\d+(?=,\"summary\")")
+            .matcher(lake.text(lake.head("t").key()))
+            .replaceAll(
+                each -> each.group(1) + (young.test(Long.parseLong(each.group(2))) ? tomorrow : 0));
+    lake.store("t", head.getBytes(ISO_8859_1));
+    expire(Duration.ofHours(1), last);
+  }
+
+  @Test
+  void aBranchThatHasLostItsRootTakesNoLiveFileWithIt() throws IOException {
+    createWithSixFiles();
+    long second = lake.lastSnapshot("t");
+    lake.insert("t", "VALUES (8, 8)");
+    lake.insert("t", "VALUES (9, 9)");
+    long fourth = lake.lastSnapshot("t");
+    lake.alter("t", new TableChange.RollBack(second));
+    expireAllBut(id -> id == fourth, 5);
+    assertThat(lake.described("t", "snapshots")).hasSize(3);
+
+    expire(Duration.ZERO, 5);
+
+    assertOwnsExactlyWhatItsSnapshotsHave();
+  }
+
   private void rollBackOneCommit(List<Row> snapshots) throws IOException {
-    Object parent = snapshots.getLast().get("parent_id");
-    lake.store("t", lake.table("t").withHistory().alter(new TableChange.RollBack((Long) parent)));
+    Map<Object, Object> parents = new HashMap<>();
+    snapshots.forEach(each -> parents.put(each.get("snapshot_id"), each.get("parent_id")));
+    Table table = lake.table("t").withHistory();
+    Object parent = parents.get(((SnapshotIndex) table.scan().index()).identity().snapshot());
+    if (parents.containsKey(parent)) {
+      lake.store("t", table.alter(new TableChange.RollBack((Long) parent)));
+    }
   }
 
   private void assertOwnsExactlyWhatItsSnapshotsHave() throws IOException {

@@ -1,6 +1,5 @@
 package dev.mayfly.tables.commit;
 
-import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.ReleaseLists;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TableCommit;
@@ -36,9 +35,6 @@ import org.apache.iceberg.util.SnapshotUtil;
 final class Expiry {
   private static final int CONCURRENT_READS = 32;
 
-  /** The commit is one step, which must fit in a worker's life. */
-  private static final int MOST_AT_ONCE = 30_000;
-
   private final TableMetadata table;
   private final MetadataFiles storage;
 
@@ -69,16 +65,8 @@ final class Expiry {
     List<Snapshot> kept = table.snapshots().stream().filter(stays).toList();
     List<Snapshot> expired = table.snapshots().stream().filter(stays.negate()).toList();
 
-    if (expired.size() > MOST_AT_ONCE) {
-      throw new BadInputException(
-          "%d snapshots would expire, and one statement may expire %d. Start with retain_last => %d."
-              .formatted(
-                  expired.size(), MOST_AT_ONCE, table.snapshots().size() - MOST_AT_ONCE / 2));
-    }
-
-    List<Snapshot> borders = onBorders(kept, expired);
     Set<ManifestFile> needed =
-        listed(borders).flatMap(each -> each.manifests().stream()).collect(Collectors.toSet());
+        listed(kept).flatMap(each -> each.manifests().stream()).collect(Collectors.toSet());
     release(expired, needed, released);
 
     DeletedEntries traces = new DeletedEntries(table, storage, staying);
@@ -97,7 +85,11 @@ final class Expiry {
 
   private void release(List<Snapshot> expired, Set<ManifestFile> needed, Set<String> released) {
     // All files of a snapshot that an append follows are in that one too.
-    Set<Long> appendedTo = parentsOf(table.snapshots(), DataOperations.APPEND::equals);
+    Set<Long> appendedTo =
+        table.snapshots().stream()
+            .filter(each -> each.operation().equals(DataOperations.APPEND))
+            .map(Snapshot::parentId)
+            .collect(Collectors.toCollection(HashSet::new));
     Set<ManifestFile> lastToHaveFiles = new HashSet<>();
     for (Iterator<Listed> each = listed(expired).iterator(); each.hasNext(); ) {
       Listed next = each.next();
@@ -110,31 +102,6 @@ final class Expiry {
       }
     }
     released.addAll(filesOnlyIn(List.copyOf(lastToHaveFiles), List.copyOf(needed)));
-  }
-
-  /**
-   * The kept snapshots that have all that any kept one shares with an expired one. A manifest or a
-   * file passes only from parent to child, but for a file that an undone compaction brings back.
-   */
-  private static List<Snapshot> onBorders(List<Snapshot> kept, List<Snapshot> expired) {
-    Set<Long> ids =
-        kept.stream().map(Snapshot::snapshotId).collect(Collectors.toCollection(HashSet::new));
-    Set<Long> parents = parentsOf(expired, _ -> true);
-    parents.addAll(parentsOf(kept, DataOperations.REPLACE::equals));
-    return kept.stream()
-        .filter(
-            each ->
-                !ids.contains(each.parentId())
-                    || parents.contains(each.snapshotId())
-                    || each.operation().equals(DataOperations.REPLACE))
-        .toList();
-  }
-
-  private static Set<Long> parentsOf(List<Snapshot> snapshots, Predicate<String> operation) {
-    return snapshots.stream()
-        .filter(each -> operation.test(each.operation()))
-        .map(Snapshot::parentId)
-        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private Set<Long> staying(Retention retention) {
