@@ -173,6 +173,8 @@ The testers are models.
 | [committing-with-icebergs-library](committing-with-icebergs-library.md) | Only the commit stage loads the library, which commits to memory |
 | [other-engines-tables](other-engines-tables.md) | Scans apply delete files, secrets live in the bucket, and the REST catalog gives no keys |
 | [one-day-of-a-million-files](one-day-of-a-million-files.md) | Manifests have 2 MiB, since a scan decodes a whole one |
+| [table-upkeep](table-upkeep.md) | A writer undoes a compaction, an expiry erases bounds too, and old snapshots leave the head |
+| [scripts-and-transactions](scripts-and-transactions.md) | A transaction is one job with several results, and whoever waits makes a detached statement's next try |
 | [writing-partitions](writing-partitions.md) | Rows are exchanged and sorted by partition, and a change of rows is one plan |
 | [tables-and-outputs](tables-and-outputs.md) | An append names the version that it read, and files hide the outputs among them |
 | [owners-of-folders](owners-of-folders.md) | A folder of outputs has an owner, and a removal publishes a tombstone |

@@ -19,8 +19,10 @@ The input was 16 million rows in 881 MB of CSV, half of them in one day.
 | The same, measured so that the large day is cut from the start | 10.7 and 10.9 s | |
 | The nightly result, 1.4 million rows by day and 100 buckets | 3.7 s | About one for each partition |
 
-The whole command took 4.5 s with no partitions, against 16 s with them. So the exchange and the sort cost over twice what parsing and writing do, and
-there is room. Two things have not been tried: merging runs of equal keys whole, and skipping both steps where the partition is a constant.
+The whole command took 4.5 s with no partitions, against 16 s with them. The first guess was the merge, which copied rows one by one.
+Taking stretches of a run at once left it at 7.4 s against 19.3 s, under `--profile aws` and without faults. The job's 216 writes showed the real cause: the sort sent
+every run to storage, though all fitted in memory. Keeping them gave 6.2 s against 8.3 s, with 66 writes. The machine's load also changed between those runs: the scan
+alone went from 4.9 to 2.3 s. Skipping both steps where the partition is a constant has not been tried.
 
 ## Changing rows
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only changes were planned again after a conflict.
 
-**Fix.** The command and `Statements.query` plan a query again too, up to 10 times. A detached query, which Python starts, still has one try.
+**Fix.** The command and `Statements.query` plan a query again too, up to 10 times. A detached query, which Python starts, is planned again by whoever waits for it.
 
 **Test.** `DefinitionsTest.aQueryWhoseTableIsReplacedAsItIsPlannedIsPlannedAgain`.
