@@ -37,8 +37,9 @@ public final class Rights {
    * One step on the way through views.
    *
    * @param passedOn whether the rows go on to someone other than the reader
+   * @param stored whether a materialized view on the way already holds them
    */
-  private record Reading(Principal reader, CatalogEntry entry, boolean passedOn) {}
+  private record Reading(Principal reader, CatalogEntry entry, boolean passedOn, boolean stored) {}
 
   private final Catalog catalog;
   private final Principal user;
@@ -66,7 +67,22 @@ public final class Rights {
     return denialToRead(transaction.reads())
         .or(
             () ->
-                transaction.writes().stream().flatMap(write -> denial(write).stream()).findFirst());
+                transaction.writes().stream().flatMap(write -> denial(write).or(() -> denialToStore(write, transaction.reads())).stream()).findFirst());
+  }
+
+  /** Whoever refreshes a materialized view, its owner gets the rows. */
+  private Optional<String> denialToStore(Write write, List<Read> reads) {
+    CatalogEntry view = write.id() == null ? null : catalog.byId(write.id());
+    if (view == null
+        || view.kind() != EntryKind.MATERIALIZED_VIEW
+        || write.action() != Write.Action.COMMIT
+        || view.owner().equalsIgnoreCase(user.name())) {
+      return Optional.empty();
+    }
+    return unless(
+        new Rights(catalog, new Caller(view.owner(), false)).denialToRead(reads).isEmpty(),
+        "can't refresh %s, since its owner has not been granted all that it reads"
+            .formatted(view.name()));
   }
 
   private Optional<String> denial(Write write) {
@@ -160,7 +176,7 @@ public final class Rights {
 
   /** It does not recurse, since users choose how deep their views go. */
   private boolean mayRead(CatalogEntry first, Set<String> reached, Set<String> opened) {
-    Deque<Reading> pending = new ArrayDeque<>(List.of(new Reading(user, first, false)));
+    Deque<Reading> pending = new ArrayDeque<>(List.of(new Reading(user, first, false, false)));
     while (!pending.isEmpty()) {
       Reading step = pending.pop();
       CatalogEntry entry = step.entry();
@@ -169,11 +185,16 @@ public final class Rights {
       }
       reached.add(entry.id());
       boolean passedOn = step.passedOn() || !step.reader().actsAs(entry.owner());
-      if (opened.add(entry.id() + " " + passedOn)) {
+      boolean stored = step.stored() || entry.kind() == EntryKind.MATERIALIZED_VIEW;
+      if (opened.add(entry.id() + " " + passedOn + " " + stored)) {
+        List<CatalogEntry> sources = named(entry.viewReads());
+        // Otherwise renaming or dropping a table would undo a REVOKE.
+        if (stored && passedOn && sources.size() < entry.viewReads().size()) {
+          return false;
+        }
         Principal owner =
             owners.computeIfAbsent(entry.owner(), name -> new Principal(catalog, name, false));
-        named(entry.viewReads())
-            .forEach(inner -> pending.push(new Reading(owner, inner, passedOn)));
+        sources.forEach(inner -> pending.push(new Reading(owner, inner, passedOn, stored)));
       }
     }
     return true;

@@ -73,6 +73,16 @@ class RightsTest implements Rights.Catalog {
     return put(new EntryName(owner, name), EntryKind.VIEW, owner, List.of(reads), grants);
   }
 
+  private CatalogEntry materialized(String owner, CatalogEntry reads, Grant... grants) {
+    return put(
+        new EntryName(owner, "stored"), EntryKind.MATERIALIZED_VIEW, owner, List.of(reads), grants);
+  }
+
+  private static Transaction refresh(CatalogEntry view, CatalogEntry table) {
+    return new Transaction(
+        List.of(Read.of(view), Read.of(table)), List.of(Write.commit(view, List.of())), null);
+  }
+
   private Rights of(String user) {
     return new Rights(this, new Caller(user, user.equals("root")));
   }
@@ -172,6 +182,29 @@ class RightsTest implements Rights.Catalog {
     CatalogEntry outer = view("outer", "bo", inner, new Grant("public", SELECT, false));
 
     assertThat(readers(outer, inner, orders)).containsExactly("bo");
+  }
+
+  @Test
+  void storedRowsAreNotPassedOnOnceTheirTableHasLostItsName() {
+    orders(new Grant("bo", SELECT, false), new Grant("cy", SELECT, false));
+    var toAll = new Grant("public", SELECT, false);
+    CatalogEntry direct = materialized("bo", orders, toAll);
+    CatalogEntry throughAView = materialized("cy", view("some", "cy", orders), toAll);
+
+    entries.remove(orders.id());
+
+    assertThat(readers(direct)).containsExactly("bo");
+    assertThat(readers(throughAView)).containsExactly("cy");
+  }
+
+  @Test
+  void anAdministratorsRefreshStoresOnlyWhatTheOwnerMayRead() {
+    Transaction ofBos = refresh(materialized("bo", orders), orders);
+
+    assertThat(of("root").denial(ofBos)).isPresent();
+    assertThat(allowed(refresh(materialized("root", orders), orders))).isEmpty();
+    orders(new Grant("bo", SELECT, false));
+    assertThat(allowed(ofBos)).containsExactly("bo");
   }
 
   @Test
