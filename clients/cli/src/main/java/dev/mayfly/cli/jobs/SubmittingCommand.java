@@ -1,5 +1,6 @@
 package dev.mayfly.cli.jobs;
 
+import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.CommitText;
 import dev.mayfly.cli.text.Errors;
 import dev.mayfly.cli.text.JobText;
@@ -263,7 +264,12 @@ public abstract class SubmittingCommand extends FollowingCommand {
     if (!job.stages().isEmpty()) {
       noteAccepted(job);
     }
-    return await(client, job.id());
+    JobStatus ended = await(client, job.id());
+    long bad = ended.counts().badRecords();
+    if (ended.state() == JobState.SUCCEEDED && bad > 0) {
+      terminal().note("job " + job.id() + " set aside " + Amounts.count(bad, "bad record"));
+    }
+    return ended;
   }
 
   private void noteAccepted(JobStatus job) {

@@ -93,10 +93,7 @@ public final class ResultPages {
     } else if (after < files.size()) {
       return new Page(content, new Cursor.Reading(at.id(), at.manifest(), after, 0));
     }
-    long bad = manifest.badRecordCount();
-    return new Page(
-        bad == 0 ? content : content.warning("Bad records of the input that were left out: " + bad),
-        null);
+    return new Page(content.withBadRecords(manifest.badRecordCount()), null);
   }
 
   /**

@@ -150,10 +150,11 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     }
     results.content(
         Content.ofChange(
-            cursor.updateType(),
-            commit == null ? null : commit.rows(),
-            commit == null ? null : commit.job(),
-            outcome == CommitStatus.Outcome.REPEAT));
+                cursor.updateType(),
+                commit == null ? null : commit.rows(),
+                commit == null ? null : commit.job(),
+                outcome == CommitStatus.Outcome.REPEAT)
+            .withBadRecords(job.counts().badRecords()));
     return Optional.empty();
   }
 

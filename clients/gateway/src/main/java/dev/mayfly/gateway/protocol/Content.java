@@ -3,6 +3,7 @@ package dev.mayfly.gateway.protocol;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +54,13 @@ public record Content(
     return new Content(List.of(), null, type, null, headers, List.of());
   }
 
-  /** The same, with a warning. */
-  public Content warning(String text) {
-    return new Content(columns, rows, updateType, updateCount, headers, List.of(text));
+  /** The same, with a warning if its job has set any records aside. */
+  public Content withBadRecords(long count) {
+    return count == 0 ? this : warning("Bad records of the input that were left out: " + count);
+  }
+
+  private Content warning(String text) {
+    List<String> all = Stream.concat(warnings.stream(), Stream.of(text)).toList();
+    return new Content(columns, rows, updateType, updateCount, headers, all);
   }
 }

@@ -108,6 +108,24 @@ class TrinoClientsTest {
   }
 
   @Test
+  void aWriteWarnsOfTheRecordsThatItLeftOut() throws Exception {
+    cluster.store().put("dirty/a.csv", "n\n1\nx\ny\n".getBytes(UTF_8));
+    admin.run(
+        "CREATE SCHEMA dirty",
+        "CREATE EXTERNAL TABLE dirty.files (n integer) LOCATION 'dirty' OPTIONS (max_bad_records"
+            + " 2)");
+
+    try (Connection connection = admin.connect()) {
+      var write = connection.createStatement();
+      write.execute("CREATE MATERIALIZED VIEW dirty.clean AS SELECT n FROM dirty.files");
+
+      assertThat((Throwable) write.getWarnings()).hasMessageEndingWith("left out: 2");
+    } finally {
+      admin.run("DROP SCHEMA dirty CASCADE");
+    }
+  }
+
+  @Test
   void theOtherTypesGoThroughATableAndTheSessionGivesItsZone() throws Exception {
     UUID id = UUID.fromString("f79c3e09-677c-4bbd-a479-3f349cb785e7");
     try (Connection connection = ana.connect()) {

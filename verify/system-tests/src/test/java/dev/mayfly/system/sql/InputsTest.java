@@ -49,6 +49,11 @@ class InputsTest {
               + " SELECT count(id) FROM t";
       assertThat(Command.run(cluster.folder(), "sql", printed).err())
           .contains("set aside 2 bad records");
+
+      Command.run(cluster.folder(), "sql", "CREATE SCHEMA s").assertSucceeded();
+      String stored = printed.replace("SELECT", "CREATE TABLE s.counted (n) AS SELECT");
+      assertThat(Command.run(cluster.folder(), "sql", stored).err())
+          .contains("set aside 2 bad records");
     }
   }
 

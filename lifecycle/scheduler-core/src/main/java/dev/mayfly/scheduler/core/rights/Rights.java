@@ -67,7 +67,13 @@ public final class Rights {
     return denialToRead(transaction.reads())
         .or(
             () ->
-                transaction.writes().stream().flatMap(write -> denial(write).or(() -> denialToStore(write, transaction.reads())).stream()).findFirst());
+                transaction.writes().stream()
+                    .flatMap(
+                        write ->
+                            denial(write)
+                                .or(() -> denialToStore(write, transaction.reads()))
+                                .stream())
+                    .findFirst());
   }
 
   /** Whoever refreshes a materialized view, its owner gets the rows. */
