@@ -20,6 +20,7 @@ The testers are models.
 | [the-starting-point](the-starting-point.md) | 0.2.0 at 40 TB, where the work on 0.3.0 began |
 | [forty-terabytes](forty-terabytes.md) | 0.3.0 at 40 TB, on smaller fleets, and against 0.2.0 |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | 0.4.0 against 0.3.0 |
+| [what-the-features-cost](what-the-features-cost.md) | Tables and types against 0.4.0 |
 
 ## The log and the schedulers
 
