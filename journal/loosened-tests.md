@@ -258,3 +258,16 @@ A model that wrote none of these changes judged them. A verdict rests on reading
 | `MemberTest`'s replacement | As strict about its subject. No assertion changed, and remedies have no part in replacing a member |
 | `FilesTest`, `LargeTablesTest` | As strict. They now write the mark that a real seal writes, as 0.4.0's did. The refusal with no mark is required in `LargeTablesTest` and `LocationsTest` |
 | `StoredOutputsTest.onlyAFolderOfFilesIsMarkedAsOne` | As strict. Its old folder had both files and outputs, which is now left unmarked on purpose, and a new case requires that |
+
+## Changed for the other types, functions and the store's rate
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| Rows of `RefusalTest`, `NestedSqlTest` and `TrinoDialectTest` whose SQL now runs | As strict. Each became another refusal, or gave way to recorded answers. Timestamps' precision is now compared too |
+| Maps keep their entries' order in `NestedSqlTest`, and `NestedTypesTest` sorts them first | As strict for the new rule. New rows require that groups and windows take two orders as one key |
+| `INTERVAL` replaces `TIME` as the type that can't be read | As strict |
+| `PruningTest` draws from more types | Wider, with fewer trials for each old type |
+| `check_tables.py` skips infinite `REAL` filters, and expects no bounds for a `UUID` | Only new types are affected |
+| `ReadBudgetTest`'s first three tests set the rate | **Weaker for the default.** Trying a higher rate costs some workers, and the new tests allow the bill 1.25 times its least |
