@@ -38,6 +38,7 @@ final class Scenario {
     MERGES,
     FAILOVER,
     DISKS,
+    FIVE,
     STORAGE,
     RESTORES,
     REFUSALS,
@@ -87,6 +88,7 @@ final class Scenario {
       case MERGES -> merges();
       case FAILOVER -> failover();
       case DISKS -> disks();
+      case FIVE -> five();
       case RESTORES -> restores();
       case STORAGE -> storage();
       case REFUSALS -> refusals();
@@ -210,6 +212,26 @@ final class Scenario {
         "forgetful majority",
         "writes failing",
         "submits put off for disk space",
+        "snapshots restored");
+  }
+
+  private void five() {
+    spec.schedulerOption("snapshot-entries", "100");
+    series.add(
+        Stream.<Fault>of(
+                SchedulerFaults::loseTwo,
+                SchedulerFaults::badDisksBesideASilentMember,
+                SchedulerFaults::killLeader,
+                SchedulerFaults::restartAll)
+            .map(SchedulerFaults::amongFive)
+            .toList());
+    expect(
+        "grown to five",
+        "disk from before the growth",
+        "two members killed",
+        "old disk beside a silent member",
+        "empty disk beside a silent member",
+        "all members killed",
         "snapshots restored");
   }
 
