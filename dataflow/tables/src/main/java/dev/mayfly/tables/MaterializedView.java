@@ -18,6 +18,7 @@ import dev.mayfly.operators.reuse.StoredParts;
 import dev.mayfly.operators.reuse.TableUse;
 import dev.mayfly.tables.commit.ViewCommit;
 import dev.mayfly.tables.commit.ViewProperties;
+import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.write.DataFileSink;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -114,6 +116,19 @@ public final class MaterializedView {
     return new Refresh(job, tried.getLast().uses(), tried.getLast().changesNothing());
   }
 
+  /**
+   * The head that a refresh commits if it changes nothing. Its key must end in {@code
+   * .metadata.json}.
+   */
+  public byte[] confirmedHead() {
+    return Draft.json(
+        TableMetadata.buildFrom(table.metadata)
+            .setPreviousFileLocation(null)
+            .setProperties(Map.of(ViewProperties.CONFIRMATION, UUID.randomUUID().toString()))
+            .discardChanges()
+            .build());
+  }
+
   private Destination destination(Circumstances now, StoredParts parts) {
     TableMetadata metadata = table.metadata;
     boolean isNew = metadata.currentSnapshot() == null;
@@ -129,6 +144,8 @@ public final class MaterializedView {
                 definition,
                 ViewProperties.RELEASE,
                 now.release(),
+                ViewProperties.CONFIRMATION,
+                metadata.property(ViewProperties.CONFIRMATION, ""),
                 ViewProperties.TIME_ZONE,
                 now.timeZone().getId()),
             parts,

@@ -214,6 +214,14 @@ final class Binder {
   private Plan rowsOf(TableReference table) throws IOException {
     TableName name = table.name();
     if (catalog.system().has(name) && table.asOf() == null) {
+      if (script.statement() instanceof Statement.CreateMaterializedView
+          || script.statement() instanceof Statement.RefreshMaterializedView) {
+        throw table
+            .place()
+            .error(
+                Code.NOT_SUPPORTED,
+                "A materialized view can't read '" + name + "', whose rows depend on who asks");
+      }
       return catalog.system().scan(name);
     }
     CatalogEntry entry =

@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.submit.HeadUpload;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
@@ -54,28 +55,37 @@ final class Refreshes {
 
   Draft refresh(Target target) throws IOException {
     Planned planned = plan(target);
-    // Only the scheduler knows whether anybody else may refresh it.
-    return planned.refresh().changesNothing() && catalog.isOwn(planned.entry())
-        ? Draft.NOTHING
-        : Draft.ofRows(Write.commit(planned.entry(), List.of()), planned.refresh().job());
+    if (planned.refresh().changesNothing()) {
+      byte[] confirmed = MaterializedView.of(catalog.table(planned.entry())).confirmedHead();
+      return Draft.storing(
+          new HeadUpload(confirmed, "metadata.json"), head -> Write.alter(planned.entry(), head));
+    }
+    return Draft.ofRows(Write.commit(planned.entry(), List.of()), planned.refresh().job());
   }
 
   /** A row for each scan that a refresh would now make. */
   Plan explain(Target target) throws IOException {
     MaterializedView.Refresh refresh = plan(target).refresh();
-    boolean concealed = binder.readsOthersThroughViews();
+    if (binder.readsOthersThroughViews()) {
+      throw target
+          .place()
+          .error(
+              SqlException.Code.PERMISSION_DENIED,
+              "Only an administrator can explain this refresh, since its plan tells of another"
+                  + " user's tables behind a view");
+    }
     List<Row> rows =
         refresh.uses().stream()
             .map(use -> refresh.changesNothing() ? use.unread() : use)
             .map(
                 use ->
                     Row.of(
-                        concealed ? null : use.table(),
+                        use.table(),
                         (long) use.reused(),
                         (long) use.read(),
                         (long) use.dropped(),
-                        concealed ? null : use.bytes(),
-                        concealed ? null : use.note()))
+                        use.bytes(),
+                        use.note()))
             .toList();
     catalog.storage().willRead(rows);
     return new Plan.Values(EXPLANATION, rows);

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.reuse;
 
+import dev.mayfly.api.data.Binary;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.plan.Plan;
 import java.lang.reflect.RecordComponent;
@@ -56,11 +57,11 @@ final class Fingerprint {
       case null -> word("null");
       case Plan.Shared shared -> add(isNew(shared) ? shared.input() : null);
       case Plan.Origin origin -> add(isNew(origin));
-      case String _, Number _, Boolean _, Enum<?> _, Temporal _, UUID _ -> {
+      case String _, Number _, Boolean _, Enum<?> _, Temporal _, UUID _, Binary _ -> {
         word(value.getClass().getName());
         word(value.toString());
       }
-      case byte[] bytes -> word("bytes " + HexFormat.of().formatHex(bytes));
+
       case Row row -> addAll("row", row.values());
       case List<?> list -> addAll("list", list);
       case Map<?, ?> map -> {

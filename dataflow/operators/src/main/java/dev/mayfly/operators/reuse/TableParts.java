@@ -1,6 +1,7 @@
 package dev.mayfly.operators.reuse;
 
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.listing.FileDigest;
 import dev.mayfly.operators.planner.PlanInputs;
@@ -83,7 +84,12 @@ record TableParts(int depth, List<Part> parts) {
             files.stream()
                 .filter(isRaw.negate())
                 .sorted(Comparator.comparing(InputFile::key))
-                .toList()));
+                .toList()),
+        // Each listing numbers the scopes in the order in which it happens to meet them.
+        value ->
+            value instanceof Amendments.Keys keys
+                ? List.of(keys.file(), keys.key(), keys.sequence())
+                : value);
   }
 
   private static int depthOf(List<InputFile> files) {

@@ -157,6 +157,18 @@ class RefreshTest {
   }
 
   @Test
+  void binaryAndNestedConstantsLeavePartsReusable() throws IOException {
+    ViewLake.View view =
+        views.view(
+            "SELECT max(CASE WHEN n > 0 THEN X'00' END), max(CASE WHEN n > 0 THEN ARRAY[DATE"
+                + " '2027-01-01'] END) FROM t");
+    view.refresh();
+    addDay(3);
+
+    assertThat(view.refresh().uses().getFirst().reused()).isEqualTo(2);
+  }
+
+  @Test
   void aSubqueryMayChooseThePartitionsOfATable() throws IOException {
     views.lake.createAs("stored", views.query("SELECT * FROM t"), "day");
     ViewLake.View view =
@@ -230,15 +242,42 @@ class RefreshTest {
     assertThat(view.refresh().uses().getFirst().reused()).isEqualTo(3);
   }
 
-  @Test
-  void anOlderRefreshNeverReplacesANewerOne() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"positions", "equality"})
+  void anotherEnginesDeleteFilesChangeTheirParts(String name) throws IOException {
+    SparkTables spark = new SparkTables();
+    for (String key : spark.keys("spark/", "")) {
+      views.lake.store.put(key, spark.store.get(key));
+    }
+    ViewLake.View view = views.view("SELECT part, count(*), max(note) FROM theirs GROUP BY part");
+    for (String result : spark.keys("expected/" + name + "/", "")) {
+      String snapshot = result.replaceAll(".*/|\\.parquet", "");
+      views.files.put(
+          "theirs",
+          snapshot.equals("now")
+              ? spark.table(name).scan()
+              : spark.table(name).scanVersion(Long.parseLong(snapshot)));
+      assertThat(notes(view.refresh()).getFirst()).contains("parts reused");
+      assertThat(view.refresh().changesNothing()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderRefreshNeverReplacesANewerOne(boolean newerIsIdle) throws IOException {
     ViewLake.View view = views.view("SELECT id, count(*) FROM t WHERE n = 3 GROUP BY id");
     view.refresh();
     addDay(3);
     MaterializedView.Refresh older = view.plan();
-    addDay(4);
+    if (newerIsIdle) {
+      views.lake.store.delete(List.of("t/day=3/a.csv"));
+    } else {
+      addDay(4);
+    }
     view.keepsReleased = true;
-    view.refresh();
+    assertThat(view.refresh().changesNothing()).isEqualTo(newerIsIdle);
+    // The older job would have read this before it was deleted.
+    addDay(3);
 
     assertThat(view.run(older)).isInstanceOf(TableCommit.Conflict.class);
   }

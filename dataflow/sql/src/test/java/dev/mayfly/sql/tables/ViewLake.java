@@ -142,6 +142,9 @@ final class ViewLake {
       read.clear();
       if (!planned.changesNothing()) {
         assertThat(run(planned)).isInstanceOf(TableCommit.NewHeads.class);
+      } else {
+        lake.store("view", MaterializedView.of(table()).confirmedHead());
+        base = new TableCommit.Base("view", base.version() + 1, lake.head("view"));
       }
       assertThat(lake.rows(table().scan())).as(sql).isEqualTo(lake.rows(query(sql)));
       return planned;

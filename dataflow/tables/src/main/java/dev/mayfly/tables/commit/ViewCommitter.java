@@ -60,7 +60,9 @@ final class ViewCommitter {
             ? TableMetadataParser.fromJson(commit.created())
             : storage.readHead(Objects.requireNonNull(current.head()), commit.bucket());
     Snapshot old = base.currentSnapshot();
-    if (!Objects.equals(commit.snapshot(), old == null ? null : old.snapshotId())) {
+    if (!Objects.equals(commit.snapshot(), old == null ? null : old.snapshotId())
+        || !base.property(ViewProperties.CONFIRMATION, "")
+            .equals(commit.properties().get(ViewProperties.CONFIRMATION))) {
       return new TableCommit.Conflict(
           "while the statement ran, " + commit.view() + " was refreshed");
     }

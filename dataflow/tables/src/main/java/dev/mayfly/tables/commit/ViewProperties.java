@@ -17,5 +17,8 @@ public final class ViewProperties {
   /** The keys of that index and of its parts, one a line, so that any release can delete them. */
   public static final String OBJECTS = "mayfly.view.objects";
 
+  /** Changes whenever a refresh finds nothing to do, so that no older one commits after it. */
+  public static final String CONFIRMATION = "mayfly.view.confirmation";
+
   private ViewProperties() {}
 }

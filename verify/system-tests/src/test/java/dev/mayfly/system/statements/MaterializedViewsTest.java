@@ -96,7 +96,7 @@ class MaterializedViewsTest {
     Analyst sql = withTables("nights");
     Outcome.Finished first = sql.run(CREATE);
     assertThat(first.rows()).isEqualTo(6);
-    assertThat(sql.run(REFRESH).job()).isNull();
+    assertThat(stagesOf(sql.run(REFRESH).job())).isEqualTo("[change the catalog]");
 
     sql = addDay(sql, 4);
     sql.run("UPDATE billing SET rate = rate + 1");
@@ -169,6 +169,8 @@ class MaterializedViewsTest {
     }
     sql.assertRefused("REFRESH MATERIALIZED VIEW t", "is a table");
     sql.assertRefused(
+        "CREATE MATERIALIZED VIEW i AS SELECT * FROM information_schema.views", "who asks");
+    sql.assertRefused(
         "CREATE OR REPLACE MATERIALIZED VIEW m AS SELECT * FROM m", "would read itself");
     assertThat(sql.rows("SHOW TABLES")).containsExactly("m", "t");
     sql.run("COMMENT ON COLUMN m.b IS 'most'");
@@ -200,6 +202,11 @@ class MaterializedViewsTest {
       ana.assertRefused("EXPLAIN " + REFRESH, "ana");
       owner.run("GRANT SELECT ON SCHEMA rights TO ana");
       ana.assertRefused(REFRESH, "ana");
+
+      owner.run("CREATE VIEW days AS SELECT day FROM clicks");
+      owner.run("CREATE SCHEMA hers AUTHORIZATION ana");
+      ana.run("CREATE MATERIALIZED VIEW hers.m AS SELECT max(day) AS latest FROM days");
+      ana.assertRefused("EXPLAIN REFRESH MATERIALIZED VIEW hers.m", "behind a view");
     }
   }
 }
