@@ -115,6 +115,7 @@ The testers are models.
 | Entry | Decision |
 |---|---|
 | [table-statements](table-statements.md) | Changes of rows are composed as queries, and values are stored exactly or not at all |
+| [the-next-night](the-next-night.md) | A materialized view keeps each day's partial states, below the joins, as segments of the next night's exchange |
 | [questions-about-the-catalog](questions-about-the-catalog.md) | `information_schema` is queried by the real engine, in the caller's process |
 | [zones-and-other-types](zones-and-other-types.md) | The clock counts as an input, and an instant keeps its zone in a second word |
 | [trinos-dialect](trinos-dialect.md) | Trino's dialect binds only listed names, and is checked against a real Trino |
