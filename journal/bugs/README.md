@@ -89,6 +89,8 @@ An entry may name more tests than this one.
 | [A plan told of rows that its user could not read](rights-judged-after-planning.md) | `TrinoClientsTest.eachRightIsDeniedToTheWrongUser` |
 | [A REVOKE in another letter case did nothing](revoke-in-another-case-does-nothing.md) | `TrinoClientsTest.aTeamOwnsASchemaThroughARole` |
 | [A query failed if its table was replaced as it was planned](query-fails-beside-a-replace.md) | `DefinitionsTest.aQueryWhoseTableIsReplacedAsItIsPlannedIsPlannedAgain` |
+| [A transaction of inserts doubled other jobs' rows](transaction-doubles-its-riders.md) | `OffersTest.aTransactionOfAppendsReportsTheOffersThatItTakes` |
+| [A second expiry after a roll-back deleted live files](expiry-after-a-roll-back-deletes-live-files.md) | `UpkeepTest.aBranchThatHasLostItsRootTakesNoLiveFileWithIt` |
 | [Lists, structs and JSON were taken for their text](nested-values-taken-for-text.md) | `NestedAsTextTest` |
 | [A glob or a folder that has lost its files reads outputs](empty-export-turns-a-glob-into-an-output.md) | `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput` |
 | [Eleven ways in which 0.4.0 misread or refused a file](../what-a-file-says.md) | `WrappedFilesTest`, `WideValuesTest`, `DeclaredOptionsTest` |
