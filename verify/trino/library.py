@@ -34,7 +34,12 @@ EXPRESSIONS = [
     *calls("json_format is_json_scalar json_array_length", "{value}"),
     *("json_array_get({list}, {small})", "json_array_contains({list}, {small})"),
     *(f"json_array_contains({{list}}, {value})" for value in ("2.0", "'a'", "true")),
-    *("json_extract_scalar({value}, '$[1]')", "{value} = JSON '1'", "JSON '1' = '1'", "try(json_parse({json}))"),
+    *(
+        "json_extract_scalar({value}, '$[1]')",
+        "{value} = JSON '1'",
+        "JSON '1' = '1'",
+        "try(json_parse({json}))",
+    ),
     *("CAST({value} AS {type})", "TRY_CAST({value} AS {type})", "CAST({value} AS {shape})"),
     *("TRY_CAST({value} AS {shape})", "CAST({any} AS JSON)", "TRY_CAST({text} AS JSON)"),
     *("CAST({ints} AS JSON)", "CAST(MAP(ARRAY[9, 10], ARRAY[{value}, NULL]) AS JSON)"),
