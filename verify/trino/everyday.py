@@ -22,12 +22,13 @@ Connection = trino.dbapi.Connection
 
 
 def run(connection: Connection, query: str) -> tuple[list[str], list[object]]:
-    """The types and the rows, which are sorted unless the query orders them."""
+    """The types, with no lengths of texts, and the rows, sorted unless the query orders them."""
     cursor = connection.cursor(legacy_primitive_types=True)
     rows = cursor.execute(query).fetchall()
     if not re.search(r"ORDER BY [^()]*$", query):
         rows.sort(key=partial(json.dumps, sort_keys=True))
-    return [column.type_code for column in cursor.description or []], rows
+    types = [column.type_code for column in cursor.description or []]
+    return [re.sub(r"varchar\(\d+\)", "varchar", each) for each in types], rows
 
 
 def same(left: object, right: object, tolerance: float) -> bool:
