@@ -89,7 +89,7 @@ public final class QueryResults {
           columns
               .addObject()
               .put("name", column.name())
-              .put("type", TrinoTypeNames.name(type))
+              .put("type", TrinoTypeNames.inResult(type))
               .putObject("typeSignature"));
     }
     if (content.rows() != null) {

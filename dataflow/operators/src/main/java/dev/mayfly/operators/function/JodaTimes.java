@@ -114,7 +114,7 @@ final class JodaTimes {
     var fields =
         new DateTimeParserBucket(
             0, chosen.getChronology(), Locale.ENGLISH, null, chosen.getDefaultYear());
-    long micros = Math.multiplyExact(fields.parseMillis(chosen.getParser(), text), 1000);
+    long micros = TimeUnits.MILLISECOND.add(0, fields.parseMillis(chosen.getParser(), text));
     Integer offset = fields.getOffsetInteger();
     if (offset != null) {
       out.appendZoned(micros, zones.key(DateTimeZone.forOffsetMillis(offset).getID()));

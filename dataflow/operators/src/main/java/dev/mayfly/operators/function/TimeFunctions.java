@@ -240,8 +240,12 @@ public final class TimeFunctions {
 
   static long inRange(long time) {
     if (time < EARLIEST || time > LATEST) {
-      throw new UnsupportedValueException("A date is outside the years -9999 to 19999");
+      throw outOfRange();
     }
     return time;
+  }
+
+  static UnsupportedValueException outOfRange() {
+    return new UnsupportedValueException("A date is outside the years -9999 to 19999");
   }
 }

@@ -21,7 +21,8 @@ public final class Canonical {
     return type.isNested() && hasSeveralForms(type);
   }
 
-  private static boolean hasSeveralForms(Type type) {
+  /** Whether a type has equal values that a function can tell apart. */
+  public static boolean hasSeveralForms(Type type) {
     return holds(type, part -> part.kind() == Type.Kind.MAP || part.isFloating() || part.isZoned());
   }
 

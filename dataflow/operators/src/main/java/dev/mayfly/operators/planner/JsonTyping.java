@@ -313,7 +313,7 @@ public final class JsonTyping {
       case Plan.Shared p -> columns(p.input());
       case Plan.Unnest p -> {
         List<Json> columns = new ArrayList<>(concat(columns(p.input()), List.of(Json.NONE)));
-        columns.set(0, Json.ALL);
+        columns.set(0, p.input().schema().type(0).isNested() ? Json.NONE : Json.ALL);
         yield columns;
       }
       case Plan.Project p -> p.exprs().stream().map(each -> of(each, columns(p.input()))).toList();

@@ -9,8 +9,17 @@ public final class TrinoTypeNames {
   private TrinoTypeNames() {}
 
   public static String name(Type type) {
+    return spell(type, ",");
+  }
+
+  /** The type of a result's column, where Trino puts a space before a decimal's scale. */
+  public static String inResult(Type type) {
+    return spell(type, ", ");
+  }
+
+  private static String spell(Type type, String beforeScale) {
     return switch (type.kind()) {
-      case DECIMAL -> "decimal(" + type.precision() + "," + type.scale() + ")";
+      case DECIMAL -> "decimal(" + type.precision() + beforeScale + type.scale() + ")";
       case TIME, TIMESTAMP -> rawName(type) + "(" + type.precision() + ")";
       case TIMESTAMP_WITH_TIME_ZONE -> "timestamp(" + type.precision() + ") with time zone";
       case ARRAY, MAP, ROW ->
@@ -18,7 +27,7 @@ public final class TrinoTypeNames {
               .map(
                   field ->
                       (type.kind() == Type.Kind.ROW ? fieldName(field.name()) : "")
-                          + name(field.type()))
+                          + spell(field.type(), beforeScale))
               .collect(Collectors.joining(", ", rawName(type) + "(", ")"));
       default -> rawName(type);
     };

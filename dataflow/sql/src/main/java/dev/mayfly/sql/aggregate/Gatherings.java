@@ -25,7 +25,7 @@ final class Gatherings {
     return switch (name) {
       case "histogram" ->
           new Rule(
-              1, 1, (in, _) -> frequencies(in.getFirst(), Integer.MAX_VALUE).then(Canonical::of));
+              1, 1, (in, _) -> histogram(in.getFirst()));
       case "approx_most_frequent" ->
           new Rule(
               3,
@@ -55,6 +55,12 @@ final class Gatherings {
                       .then(bits -> Scalars.apply("bitwise_not", bits)));
       default -> null;
     };
+  }
+
+  /** Its keys are sorted, except instants, which would lose their zones by that. */
+  private static Call histogram(Expr value) {
+    Call counts = frequencies(value, Integer.MAX_VALUE);
+    return value.type().isZoned() ? counts : counts.then(Canonical::of);
   }
 
   private static Call anyBits(Expr value) {

@@ -5,6 +5,7 @@ import static dev.mayfly.sql.subquery.Relations.concat;
 import static dev.mayfly.sql.subquery.Relations.inline;
 import static dev.mayfly.sql.subquery.Relations.shift;
 
+import java.util.ArrayList;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -16,7 +17,6 @@ import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.planner.JsonTyping;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.operators.scalar.Scalars;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,17 +69,30 @@ final class Decorrelation {
     this.outer = outer;
     this.read = outer.readBy(subquery);
     Plan selected = Plans.select(outerPlan, read);
-    List<Expr> keys = concat(columns(selected), zonesIn(columns(selected)));
-    this.domain = Relations.aggregate(selected, keys, List.of());
+    List<Expr> keys = concat(columns(selected), formsOf(columns(selected)));
+    this.domain = inOwnForms(Relations.aggregate(selected, keys, List.of()), read.size());
     this.domainKeys = keys.stream().map(key -> Plans.renumber(key, read::get)).toList();
   }
 
-  /** Keys that differ where equal instants have other zones, as the subquery's result may. */
-  private static List<Expr> zonesIn(List<Expr> columns) {
+  /** Keys that differ where equal values have other forms, as the subquery's result may. */
+  private static List<Expr> formsOf(List<Expr> columns) {
     return columns.stream()
-        .filter(column -> Canonical.holds(column.type(), Type::isZoned))
+        .filter(column -> Canonical.hasSeveralForms(column.type()))
         .<Expr>map(column -> new Expr.Call("pack pair", List.of(Exprs.TRUE, column), Type.VARCHAR))
         .toList();
+  }
+
+  /** A group's key may be shown in any form, so each is taken from its {@link #formsOf} key. */
+  private static Plan inOwnForms(Plan groups, int width) {
+    List<Expr> columns = new ArrayList<>(columns(groups));
+    int form = width;
+    for (int at = 0; at < width; at++) {
+      Type type = columns.get(at).type();
+      if (Canonical.hasSeveralForms(type)) {
+        columns.set(at, new Expr.Call("unpack pair", List.of(columns.get(form++)), type));
+      }
+    }
+    return form == width ? groups : Relations.project(groups, columns);
   }
 
   Lifted lift(Plan plan) {
