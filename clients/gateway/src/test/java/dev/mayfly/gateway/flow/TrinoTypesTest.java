@@ -62,7 +62,7 @@ class TrinoTypesTest {
           Sql.plans(recorded.get(1).asString(), settings, (_, _) -> Optional.empty())
               .findFirst()
               .orElseThrow();
-      String ours = spelled(TrinoTypeNames.name(plan.schema().type(0)), values(plan));
+      String ours = spelled(TrinoTypeNames.inResult(plan.schema().type(0)), values(plan));
       boolean same =
           recorded.size() > 2 && ours.equals(spelled(recorded.get(2).asString(), recorded.get(3)));
       return same ? Optional.empty() : Optional.of(ours);
@@ -85,7 +85,7 @@ class TrinoTypesTest {
                 .map(each -> each.isNumber() ? (Object) (float) each.asDouble() : each)
                 .toList()
             : given;
-    return type.replaceAll("varchar\\(\\d+\\)", "varchar").replace(", ", ",") + " " + values;
+    return type.replaceAll("varchar\\(\\d+\\)", "varchar") + " " + values;
   }
 
   private static JsonNode values(Plan plan) throws IOException {

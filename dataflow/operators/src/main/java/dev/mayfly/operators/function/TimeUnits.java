@@ -90,11 +90,11 @@ public enum TimeUnits {
   /** Adding months keeps the day of the month, or takes the last if there is no such day. */
   long add(long time, long count) {
     try {
-    if (months == 0) {
-      return Math.addExact(time, Math.multiplyExact(count, micros));
-    }
-    LocalDate date = dateOf(time).plusMonths(Math.toIntExact(count) * (long) months);
-    return midnight(date) + Math.floorMod(time, DAY.micros);
+      if (months == 0) {
+        return Math.addExact(time, Math.multiplyExact(count, micros));
+      }
+      LocalDate date = dateOf(time).plusMonths(Math.toIntExact(count) * (long) months);
+      return midnight(date) + Math.floorMod(time, DAY.micros);
     } catch (ArithmeticException _) {
       throw TimeFunctions.outOfRange();
     }

@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
 final class TrinoSpellings {
   private static final String DIGITS = "[-+]?(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][-+]?\\d+)?";
   private static final String HEXADECIMAL =
- "(?<hex>[-+]?0[xX](?:\\p{XDigit}+(?:\\.\\p{XDigit}*)?|\\.\\p{XDigit}+)[pP][-+]?\\d+)";
+      "(?<hex>[-+]?0[xX](?:\\p{XDigit}+(?:\\.\\p{XDigit}*)?|\\.\\p{XDigit}+)[pP][-+]?\\d+)";
   private static final String DAY = "([-+]?\\d{1,9})-(\\d\\d?)-(\\d\\d?)";
   private static final String TIME = "(?: (\\d\\d?):(\\d\\d?)(?::(\\d\\d?)(\\.\\d+)?)?)?";
 
@@ -55,7 +55,8 @@ final class TrinoSpellings {
       case TIME -> trimmed("([\\d:.]+)");
       case TINYINT, SMALLINT, INTEGER, BIGINT -> "([-+]?\\p{Nd}+)";
       case DECIMAL -> "(" + DIGITS + ")";
-      case REAL, DOUBLE -> trimmed("([-+]?(?:NaN|Infinity)(?!\\w)|" + DIGITS + "|" + HEXADECIMAL + ")[dDfF]?");
+      case REAL, DOUBLE ->
+          trimmed("([-+]?(?:NaN|Infinity)(?!\\w)|" + DIGITS + "|" + HEXADECIMAL + ")[dDfF]?");
       case DATE -> trimmed(DAY);
       case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE ->
           trimmed("((?=[-+]?\\d{4})" + DAY + TIME + ")\\s*(?<zone>\\S.*?)??");
@@ -74,7 +75,8 @@ final class TrinoSpellings {
     } else if (kind == Type.Kind.TIMESTAMP_WITH_TIME_ZONE) {
       return text.group(1) + " " + Objects.requireNonNullElse(text.group("zone"), "");
     } else if (text.namedGroups().containsKey("hex") && text.group("hex") != null) {
-      throw new UnsupportedValueException("The hexadecimal number '" + text.group() + "' is not supported");
+      throw new UnsupportedValueException(
+          "The hexadecimal number '" + text.group() + "' is not supported");
     } else if (kind != Type.Kind.DATE) {
       return text.group(1);
     }

@@ -5,6 +5,7 @@ import static dev.mayfly.operators.expression.ScalarFunction.strict;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.operators.expression.ScalarFunction;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -78,26 +79,23 @@ public enum NestedFunction {
   public Expr call(Type result, List<Expr> operands) {
     boolean needsForm =
         comparesElements() && Canonical.isNeededBy(operands.getFirst().type().field(0));
-    return new Expr.Call(
-        PREFIX + name(),
-        needsForm ? operands.stream().map(Canonical::of).toList() : operands,
-        result);
+    List<Expr> given = new ArrayList<>(operands);
+    if (needsForm) {
+      given.subList(choosesElements() ? 1 : 0, given.size()).replaceAll(Canonical::of);
+    }
+    return new Expr.Call(PREFIX + name(), List.copyOf(given), result);
   }
 
   private boolean comparesElements() {
     return switch (this) {
-      case CONTAINS,
-          CONTAINS_SEQUENCE,
-          POSITION,
-          OVERLAP,
-          MIN,
-          MAX,
-          DISTINCT,
-          INTERSECT,
-          EXCEPT,
-          REMOVE,
-          SORT ->
-          true;
+      case CONTAINS, CONTAINS_SEQUENCE, POSITION, OVERLAP -> true;
+      default -> choosesElements();
+    };
+  }
+
+  private boolean choosesElements() {
+    return switch (this) {
+      case MIN, MAX, DISTINCT, INTERSECT, EXCEPT, REMOVE, SORT -> true;
       default -> false;
     };
   }
@@ -108,6 +106,11 @@ public enum NestedFunction {
 
   public boolean isCalledBy(Expr expr) {
     return expr instanceof Expr.Call call && call.name().equals(PREFIX + name());
+  }
+
+  private static ScalarFunction choosing(Expr.Call call, ScalarFunction.OfRow choice) {
+    Type element = call.arguments().getFirst().type().field(0);
+    return strict(Canonical.isNeededBy(element) ? new OwnForms(call, choice) : choice);
   }
 
   /** The code for a call. */
@@ -130,11 +133,11 @@ public enum NestedFunction {
       case POSITION -> strict(lookups::position);
       case OVERLAP -> strict(arrays::overlap);
       case MIN, MAX ->
-          strict((in, row, out) -> lookups.extreme(in, row, out, this == MAX ? 1 : -1));
+          choosing(call, (in, row, out) -> lookups.extreme(in, row, out, this == MAX ? 1 : -1));
       case DISTINCT, EXCEPT, INTERSECT ->
-          strict((in, row, out) -> arrays.distinct(in, row, out, this == INTERSECT));
-      case REMOVE -> strict(lookups::remove);
-      case SORT -> strict(arrays::sort);
+          choosing(call, (in, row, out) -> arrays.distinct(in, row, out, this == INTERSECT));
+      case REMOVE -> choosing(call, lookups::remove);
+      case SORT -> choosing(call, arrays::sort);
       case REVERSE -> strict(arrays::reverse);
       case SLICE -> strict(arrays::slice);
       case CONCAT -> strict(arrays::concat);

@@ -23,9 +23,7 @@ final class Gatherings {
 
   static @Nullable Rule find(String name) {
     return switch (name) {
-      case "histogram" ->
-          new Rule(
-              1, 1, (in, _) -> histogram(in.getFirst()));
+      case "histogram" -> new Rule(1, 1, (in, _) -> histogram(in.getFirst()));
       case "approx_most_frequent" ->
           new Rule(
               3,

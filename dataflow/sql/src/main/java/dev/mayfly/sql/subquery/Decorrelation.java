@@ -5,7 +5,6 @@ import static dev.mayfly.sql.subquery.Relations.concat;
 import static dev.mayfly.sql.subquery.Relations.inline;
 import static dev.mayfly.sql.subquery.Relations.shift;
 
-import java.util.ArrayList;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -17,6 +16,7 @@ import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.planner.JsonTyping;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.operators.scalar.Scalars;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
