@@ -120,6 +120,7 @@ The testers are models.
 | [zones-and-other-types](zones-and-other-types.md) | The clock counts as an input, and an instant keeps its zone in a second word |
 | [trinos-dialect](trinos-dialect.md) | Trino's dialect binds only listed names, and is checked against a real Trino |
 | [trinos-functions](trinos-functions.md) | JSON, `try` and statistics; TPC-H and TPC-DS in Trino's text; times beside Trino |
+| [everyday-queries](everyday-queries.md) | 96 of 100 model-written queries ran at first, and one refusal was a serious bug |
 | [sql-front-end](sql-front-end.md) | Calcite builds the algebra, and sees no value or type |
 | [checkpointing-operators](checkpointing-operators.md) | Operators are pulled a batch at a time, and keep large state in spools |
 | [exact-sums](exact-sums.md) | Sums do not depend on their order |
