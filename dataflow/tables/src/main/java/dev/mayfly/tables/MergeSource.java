@@ -35,6 +35,9 @@ record MergeSource(Plan changes, Plan keys) {
           Type.Kind.TIMESTAMP,
           Type.Kind.VARCHAR);
 
+  /** The source's and the table's side of an equality. Their types may differ. */
+  private record Key(Expr left, Expr right) {}
+
   /** Gives nothing unless all the table's rows reach the result through one join with such keys. */
   static Optional<MergeSource> of(Plan changes) {
     return switch (changes) {
@@ -51,19 +54,19 @@ record MergeSource(Plan changes, Plan keys) {
   }
 
   private static Optional<MergeSource> ofJoin(Plan.Join join) {
-    List<Plan.JoinKey> keys =
+    List<Key> keys =
         equalities(join)
             .filter(key -> ORDERED.contains(key.left().type().kind()))
             .filter(key -> Plans.cannotFail(key.left()))
             .toList();
     OverScan target =
-        OverScan.of(join.right(), keys.stream().map(Plan.JoinKey::right).toList()).orElse(null);
+        OverScan.of(join.right(), keys.stream().map(Key::right).toList()).orElse(null);
     if (keys.isEmpty() || target == null || !hasRowIds(target.scan())) {
       return Optional.empty();
     }
     Plan source = Planner.computedOnce(filteredSource(join));
     List<Aggregation> bounds = new ArrayList<>();
-    for (Plan.JoinKey key : keys) {
+    for (Key key : keys) {
       bounds.add(Aggregation.of(Aggregation.Function.MIN, key.left()));
       bounds.add(Aggregation.of(Aggregation.Function.MAX, key.left()));
     }
@@ -74,11 +77,12 @@ record MergeSource(Plan changes, Plan keys) {
             new Plan.FlatMap(
                 new Plan.Aggregate(
                     source, List.of(), bounds, Collections.nCopies(bounds.size(), "bound")),
-                new SourceKeys(target.values()),
+                new SourceKeys(
+                    target.values(), keys.stream().map(key -> key.left().type()).toList()),
                 Schema.of(new Schema.Column("condition", Type.VARCHAR)))));
   }
 
-  private static Stream<Plan.JoinKey> equalities(Plan.Join join) {
+  private static Stream<Key> equalities(Plan.Join join) {
     int width = join.left().schema().size();
     return Exprs.conjuncts(join.condition()).stream()
         .flatMap(
@@ -89,11 +93,10 @@ record MergeSource(Plan changes, Plan keys) {
                     : Stream.of());
   }
 
-  private static Stream<Plan.JoinKey> key(Expr ofSource, Expr ofTable, int width) {
+  private static Stream<Key> key(Expr ofSource, Expr ofTable, int width) {
     return Exprs.columns(List.of(ofSource)).length() <= width
             && Exprs.columns(List.of(ofTable)).nextSetBit(0) >= width
-            && ofSource.type().equals(ofTable.type())
-        ? Stream.of(new Plan.JoinKey(ofSource, Plans.renumber(ofTable, at -> at - width), false))
+        ? Stream.of(new Key(ofSource, Plans.renumber(ofTable, at -> at - width)))
         : Stream.of();
   }
 

@@ -1,6 +1,7 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.RowFunction;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
  *
  * @param keys the table's side of each key, over the columns of its scan
  */
-public record SourceKeys(List<Expr> keys) implements RowFunction {
+public record SourceKeys(List<Expr> keys, List<Type> sourceTypes) implements RowFunction {
   private static final int MOST_CHARACTERS = 60_000;
 
   @Override
@@ -36,7 +37,7 @@ public record SourceKeys(List<Expr> keys) implements RowFunction {
             new Expr.Compare(
                 index % 2 == 0 ? Expr.Comparison.GREATER_OR_EQUAL : Expr.Comparison.LESS_OR_EQUAL,
                 key,
-                new Expr.Literal(bound, key.type())));
+                new Expr.Literal(bound, sourceTypes.get(index / 2))));
       }
     }
     String encoded =
