@@ -1,5 +1,6 @@
 package dev.mayfly.formats;
 
+import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.ahead.ReadAhead;
@@ -46,6 +47,7 @@ final class Prefetcher implements AutoCloseable {
   private final ReadAhead queue;
   private final List<FileRange> ranges;
   private final PageBuffers buffers = new PageBuffers();
+  private final Sieve sieve;
   private final Tails tails = new Tails();
 
   /** Files whose data is queued. */
@@ -73,7 +75,9 @@ final class Prefetcher implements AutoCloseable {
       Findings findings,
       FileSource source,
       ReadAhead queue,
-      List<FileRange> ranges) {
+      List<FileRange> ranges,
+ Sieve sieve) {
+ this.sieve = sieve;
     this.findings = findings;
     this.format = format;
     this.source = source;
@@ -170,7 +174,7 @@ final class Prefetcher implements AutoCloseable {
       }
       if (i == footers.size()) {
         footers.addLast(
-            new ParquetReader(range, storedFormat(range.file()), findings, queue, buffers, tails));
+            new ParquetReader(range, storedFormat(range.file()), findings, queue, buffers, tails, sieve));
       }
       before += range.file().size();
     }

@@ -65,8 +65,8 @@ final class Readers {
         findings.found(format.declared().name(column));
       }
     }
-    RowReader reader = folders.addTo(stored.apply(folders.rest()));
-    return format.options().maxBadRecords().isShare() ? counting(reader, range, findings) : reader;
+    RowReader reader = stored.apply(folders.rest());
+    return folders.addTo(format.options().maxBadRecords().isShare() ? counting(reader, range, findings) : reader);
   }
 
   /** A manifest tells what the text of a published column stands for. */
@@ -89,7 +89,7 @@ final class Readers {
       @Override
       public boolean read(Batch batch, int maxRows) throws IOException {
         boolean more = stored.read(batch, maxRows);
-        findings.read(range.file(), batch.size());
+        findings.read(range.file(), stored.chosen(batch).among());
         return more;
       }
     };

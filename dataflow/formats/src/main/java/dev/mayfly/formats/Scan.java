@@ -1,5 +1,8 @@
 package dev.mayfly.formats;
 
+import java.util.Set;
+import dev.mayfly.formats.file.RowTest;
+import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
@@ -41,6 +44,7 @@ public final class Scan implements Closeable {
   private final Supplier<Prefetcher> prefetch;
   private final Findings findings;
   private final Batch batch;
+  private final Sieve sieve = new Sieve();
   private Prefetcher readers;
 
   /** Whether the readers have been told to read past the end, which has moved since. */
@@ -110,7 +114,7 @@ public final class Scan implements Closeable {
                     source,
                     speeds.bytesPerRead(planned.readers()),
                     ReadAhead.windowFor(bytesInALife)),
-                unreadRanges(source, lifetime, planned.share()));
+                unreadRanges(source, lifetime, planned.share()), sieve);
     this.readers = prefetch.get();
     catchUp();
   }
@@ -153,6 +157,15 @@ public final class Scan implements Closeable {
       start += file.size();
     }
     return ranges;
+  }
+
+  /** Lets readers leave out the rows that fail a test of some of the batches' columns. */
+  public void offer(List<Integer> columns, RowTest test) {
+    List<String> names = format.neededNames();
+    // Readers know the columns by their names.
+    if (Set.copyOf(names).size() == names.size()) {
+      sieve.add(columns.stream().map(names::get).toList(), test);
+    }
   }
 
   /**

@@ -119,6 +119,15 @@ public record TableFormat(
         state);
   }
 
+  /** The names of the needed columns. */
+  public List<String> neededNames() {
+    List<String> names = new ArrayList<>();
+    for (int column : needed) {
+      names.add(declared.name(column));
+    }
+    return names;
+  }
+
   /** An empty batch of the needed columns. */
   public Batch newBatch() {
     List<Type> types = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.mayfly.formats.deletes;
 
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.formats.FileSource;
@@ -94,10 +95,11 @@ public final class LiveRows {
       if (kept.length < all.size()) {
         kept = new int[all.size()];
       }
-      long first = stored.cursor() - all.size();
+      Chosen read = stored.chosen(all);
+ long first = stored.cursor() - read.among();
       int count = 0;
       for (int row = 0; row < all.size(); row++) {
-        if (!isDeleted(row, first + row)) {
+        if (!isDeleted(row, first + read.place(row))) {
           kept[count++] = row;
         }
       }

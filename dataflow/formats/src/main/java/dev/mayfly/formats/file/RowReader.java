@@ -13,6 +13,11 @@ public interface RowReader extends Closeable {
    */
   boolean read(Batch batch, int maxRows) throws IOException;
 
+  /** The last batch's rows among those that were read for it, some of which a test may drop. */
+  default Chosen chosen(Batch last) {
+    return Chosen.all(last.size());
+  }
+
   /** Before the first step of a resumed reader, fetches what an earlier attempt had in memory. */
   default void catchUp() throws IOException {}
 

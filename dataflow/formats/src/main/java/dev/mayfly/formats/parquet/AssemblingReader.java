@@ -1,5 +1,6 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
@@ -79,15 +80,25 @@ abstract class AssemblingReader implements FieldReader {
 
   @Override
   public void read(int count, Vector out) throws IOException {
-    for (int row = 0; row < count; row++) {
+    readSome(0, Chosen.all(count), out);
+  }
+
+  @Override
+  public void readSome(long first, Chosen rows, Vector out) throws IOException {
+    for (int row = 0, next = 0; row < rows.count(); row++) {
       try {
+        int place = rows.place(row);
+        for (boolean there = place == next; !there; ) {
+          there = skipTo(first + place);
+        }
         appendNext(out);
+        next = place + 1;
       } catch (BadValueException e) {
         // A leaf decodes a block ahead, so this is only the earliest row that can be at fault.
         out.resize(row);
         throw e;
       }
     }
-    rowsAtOnce = Batch.rowsThatFit(out.usedBytes(), count);
+    rowsAtOnce = Batch.rowsThatFit(out.usedBytes(), rows.among());
   }
 }

@@ -1,5 +1,7 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one stored column of one row group after another, holding a page and a dictionary. In a
  * leaf of a nested field, what this calls a row is an entry, and a row may have many.
+ *
+ * <p>A page stays in the stream, with only its header read, until one of its values is wanted.
  */
 final class ColumnReader implements FieldReader {
   static final int LARGEST_PAGE = 256 << 20;
@@ -37,10 +41,8 @@ final class ColumnReader implements FieldReader {
 
   static final int SKIP_STEP_BYTES = 1 << 20;
 
-  /** Decoding this many bytes takes as long as fetching one may. */
-  private static final int DECODED_PER_FETCHED = 16;
-
-  private static final int SKIP_BATCH_ROWS = 8192;
+  /** A dictionary's page as it is stored. */
+  private record Packed(PageHeader header, ByteBuffer stored) {}
 
   private final Field field;
   private final Conversion conversion;
@@ -60,6 +62,19 @@ final class ColumnReader implements FieldReader {
   private Pages left = Pages.all(new Range(0, 0), 0);
 
   private int leftInPage;
+  private PageHeader header = new PageHeader();
+
+  /** The page once it is decompressed. */
+  private ByteBuffer expanded = ByteBuffer.allocate(0);
+
+  private boolean pageIsInStream;
+
+  /** How many rows of the page were skipped that its decoders have yet to pass. */
+  private int behind;
+
+  /** The dictionary, if no row has needed it yet. */
+  private @Nullable Packed packed;
+
   private @Nullable RunLengthDecoder definitions;
   private @Nullable RunLengthDecoder repetitions;
   private Decoder values = (_, _) -> {};
@@ -107,6 +122,8 @@ final class ColumnReader implements FieldReader {
     rowsBegun = pages.rowsBefore();
     left = pages;
     leftInPage = 0;
+    pageIsInStream = false;
+    packed = null;
   }
 
   void close() throws IOException {
@@ -133,34 +150,87 @@ final class ColumnReader implements FieldReader {
     long work = 0;
     while (row < target && work < SKIP_STEP_BYTES) {
       if (leftInPage == 0) {
-        work += nextPage(target - row);
+        work += nextPage(false);
       } else {
-        Vector skipped = new Vector(type());
-        read((int) Math.min(target - row, Math.min(SKIP_BATCH_ROWS, available())), skipped);
-        work += skipped.usedBytes() / DECODED_PER_FETCHED;
+        work += skip((int) Math.min(target - row, leftInPage));
       }
     }
     return row == target;
   }
 
+  /** Skips rows of the page, and returns how many bytes that took from the stream. */
+  private int skip(int count) throws IOException {
+    leftInPage -= count;
+    row += count;
+    behind += count;
+    return leftInPage == 0 && pageIsInStream ? takePage().remaining() : 0;
+  }
+
+  /** As {@link #available}, but decodes no dictionary, and so does not bound the rows' text. */
+  int leftInPage() throws IOException {
+    while (leftInPage == 0) {
+      nextPage(false);
+    }
+    return leftInPage;
+  }
+
   @Override
   public int available() throws IOException {
     while (leftInPage == 0) {
-      nextPage(0);
+      nextPage(true);
+    }
+    if (packed != null) {
+      readDictionary(packed);
     }
     return Math.clamp(MOST_TEXT_IN_A_BATCH / dictionary.longestEntry(), 1, leftInPage);
   }
 
   @Override
-  public void read(int count, Vector out) {
-    leftInPage -= count;
-    row += count;
-    if (definitions == null || definitions.skipIfAll(field.definition(), count)) {
-      values.fill(count, out);
+  public void read(int count, Vector out) throws IOException {
+    readSome(row, Chosen.all(count), out);
+  }
+
+  @Override
+  public void readSome(long first, Chosen rows, Vector out) throws IOException {
+    if (rows.count() > 0) {
+      load();
+      leftInPage -= rows.among();
+      row += rows.among();
+      decode(rows, out);
+    }
+  }
+
+  private void decode(Chosen rows, Vector out) {
+    if (definitions == null || definitions.skipIfAll(field.definition(), rows.among())) {
+      values.fill(rows, out);
       return;
     }
-    nulls.read(definitions, count);
-    appendDefined(count, out);
+    nulls.read(definitions, rows.among());
+    appendDefined(rows, out);
+  }
+
+  /** Brings the decoders to the next row. */
+  void load() throws IOException {
+    var _ = available();
+    if (pageIsInStream) {
+      expandPage();
+      startPage();
+    }
+    if (behind > 0) {
+      Vector nothing = new Vector(type());
+      for (; behind > 0; behind -= Math.min(behind, Batch.ROWS)) {
+        nothing.clear();
+        decode(Chosen.none(Math.min(behind, Batch.ROWS)), nothing);
+      }
+    }
+  }
+
+  /** Undoes the last read, which covered this many rows. */
+  void goBack(int count) throws IOException {
+    leftInPage += count;
+    row -= count;
+    behind = rowsInPage() - leftInPage;
+    startPage();
   }
 
   /** How many rows of its group have an entry before the next. */
@@ -174,7 +244,7 @@ final class ColumnReader implements FieldReader {
   }
 
   long retainedBytes() {
-    return page.length + dictionary.retainedBytes();
+    return page.length + dictionary.retainedBytes() + (packed == null ? 0 : packed.stored().capacity());
   }
 
   boolean hasEntries() {
@@ -182,7 +252,8 @@ final class ColumnReader implements FieldReader {
   }
 
   /** As {@link #read}, with each entry's levels. An entry without a value is null. */
-  void readEntries(int count, Vector out, int[] definitionLevels, int[] repetitionLevels) {
+  void readEntries(int count, Vector out, int[] definitionLevels, int[] repetitionLevels) throws IOException {
+ load();
     leftInPage -= count;
     row += count;
     if (definitions != null) {
@@ -198,14 +269,14 @@ final class ColumnReader implements FieldReader {
       }
     }
     nulls.take(definitionLevels, count);
-    appendDefined(count, out);
+    appendDefined(Chosen.all(count), out);
   }
 
   /** Decodes the values in one go, and then spreads them among the nulls. */
-  private void appendDefined(int count, Vector out) {
-    int present = nulls.countValues();
+  private void appendDefined(Chosen rows, Vector out) {
+    Chosen present = nulls.narrow(rows);
     try {
-      if (present > 0) {
+      if (present.among() > 0) {
         values.fill(present, out);
       }
     } catch (BadValueException e) {
@@ -216,53 +287,74 @@ final class ColumnReader implements FieldReader {
       }
       throw e;
     }
-    if (present < count) {
+    if (present.count() < rows.count()) {
       nulls.spread(out);
     }
   }
 
-  /** Reads a page and returns its size. One of at most {@code unwanted} rows is not decoded. */
-  private int nextPage(long unwanted) throws IOException {
+  /** Reads a page's header, and returns how many bytes it took after that. */
+  private int nextPage(boolean needsDictionary) throws IOException {
     long offset = left.body().end() - chunk.left();
-    PageHeader header = Util.readPageHeader(chunk);
-    int size = header.getUncompressed_page_size();
-    if (Math.max(size, header.getCompressed_page_size()) > LARGEST_PAGE) {
+    header = Util.readPageHeader(chunk);
+    if (Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size()) > LARGEST_PAGE) {
       throw new IOException("a page is over the limit of 256 MiB");
     }
-    ByteBuffer stored = chunk.take(header.getCompressed_page_size());
-    verify(header, stored);
-    DataPageHeader first = header.getData_page_header();
-    DataPageHeaderV2 second = header.getData_page_header_v2();
-    int rows = first != null ? first.getNum_values() : second != null ? second.getNum_values() : 0;
-    if (rows > 0) {
-      left = left.from(offset, row, rowsBegun());
-    }
-    if (header.isSetDictionary_page_header()) {
-      byte[] room = buffers.forDictionary(size + PageCodecs.SPARE_BYTES);
-      int entries = header.getDictionary_page_header().getNum_values();
-      dictionary =
-          StoredDictionary.read(expand(codec, stored, 0, size, room), entries, decoders, type());
-    } else if (rows < 0) {
+    int rows = header.isSetDictionary_page_header() ? 0 : rowsInPage();
+    if (rows < 0) {
       throw new IOException("a page has a negative number of rows");
-    } else if (rows <= unwanted) {
-      row += rows;
-    } else if (first != null) {
-      if ((field.definition() > 0 && first.getDefinition_level_encoding() != Encoding.RLE)
-          || (field.repetition() > 0 && first.getRepetition_level_encoding() != Encoding.RLE)) {
-        throw new IOException("only RLE is supported for levels");
-      }
-      ByteBuffer in = expand(codec, stored, 0, size, page(size));
-      repetitions = levels(in, field.repetition() > 0 ? in.getInt() : 0, field.repetition());
-      startPage(rows, in, field.definition() > 0 ? in.getInt() : 0, first.getEncoding());
-    } else if (second != null) {
-      int repeats = second.getRepetition_levels_byte_length();
-      int levels = second.getDefinition_levels_byte_length();
-      CompressionCodec used = second.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED;
-      ByteBuffer in = expand(used, stored, repeats + levels, size, page(size));
-      repetitions = levels(in, repeats, field.repetition());
-      startPage(rows, in, levels, second.getEncoding());
+    } else if (field.repetition() == 0 && rows > left.end() - row) {
+      // Nothing else checks the count of a page that is passed over.
+      throw new IOException("a column's pages have more rows than its row group");
+    } else if (rows > 0) {
+      left = left.from(offset, row, rowsBegun());
+      leftInPage = rows;
+      behind = 0;
+      pageIsInStream = true;
+      return 0;
+    }
+    ByteBuffer stored = takePage();
+    if (header.isSetDictionary_page_header() && needsDictionary) {
+      readDictionary(new Packed(header, stored));
+    } else if (header.isSetDictionary_page_header()) {
+      int room = stored.remaining() + PageCodecs.SPARE_BYTES;
+      packed = new Packed(header, ByteBuffer.allocate(room).put(stored).flip());
     }
     return header.getCompressed_page_size();
+  }
+
+  private int rowsInPage() {
+    DataPageHeader first = header.getData_page_header();
+    DataPageHeaderV2 second = header.getData_page_header_v2();
+    return first != null ? first.getNum_values() : second != null ? second.getNum_values() : 0;
+  }
+
+  private ByteBuffer takePage() throws IOException {
+    pageIsInStream = false;
+    return chunk.take(header.getCompressed_page_size());
+  }
+
+  private void readDictionary(Packed from) throws IOException {
+    packed = null;
+    verify(from.header(), from.stored());
+    int size = from.header().getUncompressed_page_size();
+    byte[] room = buffers.forDictionary(size + PageCodecs.SPARE_BYTES);
+    int entries = from.header().getDictionary_page_header().getNum_values();
+    dictionary =
+        StoredDictionary.read(expand(codec, from.stored(), 0, size, room), entries, decoders, type());
+  }
+
+  private void expandPage() throws IOException {
+    ByteBuffer stored = takePage();
+    verify(header, stored);
+    int size = header.getUncompressed_page_size();
+    if (header.isSetData_page_header()) {
+      expanded = expand(codec, stored, 0, size, page(size));
+    } else {
+      DataPageHeaderV2 second = header.getData_page_header_v2();
+      int levels = second.getRepetition_levels_byte_length() + second.getDefinition_levels_byte_length();
+      CompressionCodec used = second.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED;
+      expanded = expand(used, stored, levels, size, page(size));
+    }
   }
 
   private static void verify(PageHeader header, ByteBuffer stored) throws IOException {
@@ -292,11 +384,24 @@ final class ColumnReader implements FieldReader {
     return ByteBuffer.wrap(into, 0, size).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private void startPage(int rows, ByteBuffer in, int levelBytes, Encoding encoding)
-      throws IOException {
-    definitions = levels(in, levelBytes, field.definition());
-    values = decoders.open(encoding, in, dictionary);
-    leftInPage = rows;
+  /** Puts the decoders at the page's first row. */
+  private void startPage() throws IOException {
+    ByteBuffer in = expanded.rewind();
+    DataPageHeader first = header.getData_page_header();
+    if (first != null) {
+      if ((field.definition() > 0 && first.getDefinition_level_encoding() != Encoding.RLE)
+          || (field.repetition() > 0 && first.getRepetition_level_encoding() != Encoding.RLE)) {
+        throw new IOException("only RLE is supported for levels");
+      }
+      repetitions = levels(in, field.repetition() > 0 ? in.getInt() : 0, field.repetition());
+      definitions = levels(in, field.definition() > 0 ? in.getInt() : 0, field.definition());
+      values = decoders.open(first.getEncoding(), in, dictionary);
+    } else {
+      DataPageHeaderV2 second = header.getData_page_header_v2();
+      repetitions = levels(in, second.getRepetition_levels_byte_length(), field.repetition());
+      definitions = levels(in, second.getDefinition_levels_byte_length(), field.definition());
+      values = decoders.open(second.getEncoding(), in, dictionary);
+    }
   }
 
   private static @Nullable RunLengthDecoder levels(ByteBuffer in, int length, int highest) {

@@ -1,5 +1,6 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.RowFilter.Bounds;
 import java.io.IOException;
@@ -27,4 +28,17 @@ interface FieldReader {
 
   /** Fills an empty vector, whose rows stay valid until the next call. */
   void read(int count, Vector out) throws IOException;
+
+  /**
+   * As {@link #read}, for only some of the rows, or none. It may leave the last of the others to
+   * {@link #skipTo}.
+   *
+   * @param first the row of the group at which it stands
+   */
+  default void readSome(long first, Chosen rows, Vector out) throws IOException {
+    if (rows.count() > 0) {
+      read(rows.among(), out);
+      rows.keepIn(out);
+    }
+  }
 }

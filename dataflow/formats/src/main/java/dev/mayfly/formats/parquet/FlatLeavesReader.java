@@ -47,7 +47,7 @@ record FlatLeavesReader(List<LeafCursor> cursors, Vector.Source source) implemen
   }
 
   @Override
-  public void read(int count, Vector out) {
+  public void read(int count, Vector out) throws IOException {
     for (LeafCursor cursor : cursors) {
       cursor.load(count);
     }

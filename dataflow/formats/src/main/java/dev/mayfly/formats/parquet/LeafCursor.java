@@ -131,7 +131,7 @@ final class LeafCursor {
   }
 
   /** Replaces the block of entries with the next ones, which the column has available. */
-  void load(int count) {
+  void load(int count) throws IOException {
     values.clear();
     next = 0;
     column.readEntries(count, values, definitions, repetitions);

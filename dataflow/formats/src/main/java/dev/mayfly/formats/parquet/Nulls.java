@@ -1,5 +1,6 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Dictionary;
 import java.util.Arrays;
@@ -17,6 +18,10 @@ final class Nulls {
   private int count;
   private int words;
   private int[] ints = {};
+  private int[] valuePlaces = {};
+
+  /** How many values come before each word's. */
+  private int[] before = {};
 
   Nulls(int defined) {
     this.defined = defined;
@@ -58,6 +63,40 @@ final class Nulls {
       values += Long.bitCount(present[word]);
     }
     return values;
+  }
+
+  /** Forgets all but some entries, and returns which of the stored values they have. */
+  Chosen narrow(Chosen entries) {
+    if (entries.isAll()) {
+      return Chosen.all(countValues());
+    }
+    if (before.length < words) {
+      before = new int[words];
+      valuePlaces = new int[words * Long.SIZE];
+    }
+    int stored = 0;
+    for (int word = 0; word < words; word++) {
+      before[word] = stored;
+      stored += Long.bitCount(present[word]);
+    }
+    count = entries.count();
+    words = Math.ceilDiv(count, Long.SIZE);
+    int[] places = entries.places();
+    int found = 0;
+    for (int word = 0; word < words; word++) {
+      long kept = 0;
+      int end = Math.min(count, (word + 1) * Long.SIZE);
+      for (int index = word * Long.SIZE; index < end; index++) {
+        int entry = places[index];
+        long upToEntry = present[entry >>> 6] << ~entry;
+        valuePlaces[found] = before[entry >>> 6] + Long.bitCount(upToEntry) - 1;
+        found += (int) (upToEntry >>> 63);
+        kept |= (upToEntry >>> 63) << index;
+      }
+      // Every later entry lies in a later word.
+      present[word] = kept;
+    }
+    return new Chosen(stored, valuePlaces, found);
   }
 
   private int oneIfValue(int entry) {

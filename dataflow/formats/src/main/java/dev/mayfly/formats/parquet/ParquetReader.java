@@ -1,5 +1,7 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.formats.file.Sieve;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
@@ -56,6 +58,7 @@ public final class ParquetReader implements RowReader {
   /** The stored columns that those read. */
   private final List<ColumnReader> leaves = new ArrayList<>();
 
+  private final Sieve sieve;
   private final Chunks chunks;
   private final PageBuffers buffers;
 
@@ -64,11 +67,13 @@ public final class ParquetReader implements RowReader {
 
   private @Nullable Exception failure;
   private @Nullable RowPositions positions;
+  private @Nullable Survivors survivors;
   private long startRow;
   private int nextGroup;
   private @Nullable Group group;
   private long cursor;
   private long batchStart;
+  private Chosen chosen = Chosen.all(0);
 
   /** Queues the file's tail. */
   public ParquetReader(
@@ -77,7 +82,9 @@ public final class ParquetReader implements RowReader {
       Findings findings,
       ReadAhead queue,
       PageBuffers buffers,
-      Tails tails) {
+      Tails tails,
+ Sieve sieve) {
+ this.sieve = sieve;
     this.findings = findings;
     this.buffers = buffers;
     this.range = range;
@@ -103,6 +110,7 @@ public final class ParquetReader implements RowReader {
 
   @Override
   public boolean read(Batch batch, int maxRows) {
+    chosen = Chosen.all(0);
     return inGroup(current -> readRows(current, batch, maxRows));
   }
 
@@ -113,7 +121,7 @@ public final class ParquetReader implements RowReader {
         _ -> {
           for (ColumnReader leaf : leaves) {
             if (leaf.hasEntries()) {
-              var _ = leaf.available();
+              leaf.load();
             }
           }
         });
@@ -141,7 +149,7 @@ public final class ParquetReader implements RowReader {
       refuseIfTooWide();
       throw e;
     } catch (BadValueException e) {
-      // It came from the rows that are decoded only to be passed, or from a block ahead.
+      // It came from a nested column, whose leaves decode a block at a time.
       throw error("in the row group of row " + (cursor + 1) + ", " + e.getMessage());
     } catch (IOException
         | IndexOutOfBoundsException
@@ -341,33 +349,18 @@ public final class ParquetReader implements RowReader {
   }
 
   private void readRows(Group current, Batch batch, int maxRows) throws IOException {
-    int count = (int) Math.min(maxRows, current.endRow() - cursor);
-    for (FieldReader column : columns) {
-      if (column != null) {
-        if (!column.skipTo(cursor - current.firstRow())) {
-          return;
-        }
-        count = Math.min(count, column.available());
-      }
+    if (survivors == null) {
+      survivors = new Survivors(columns, format.neededNames(), sieve, this::placeAmongAll);
     }
     batchStart = cursor;
-    for (int index = 0; index < columns.size(); index++) {
-      FieldReader column = columns.get(index);
-      Vector vector = batch.column(index);
-      try {
-        if (column != null) {
-          column.read(count, vector);
-        }
-      } catch (BadValueException e) {
-        throw new BadInputException(
-            place(Math.min(count - 1, vector.size())) + ": " + e.getMessage());
-      }
-      for (int row = 0; column == null && row < count; row++) {
-        vector.appendNull();
-      }
-    }
-    batch.setSize(count);
-    cursor += count;
+    int most = (int) Math.min(maxRows, current.endRow() - cursor);
+    cursor += survivors.read(cursor - current.firstRow(), most, batch);
+    chosen = survivors.chosen();
+  }
+
+  @Override
+  public Chosen chosen(Batch last) {
+    return chosen;
   }
 
   private BadInputException error(String problem) {
@@ -386,6 +379,10 @@ public final class ParquetReader implements RowReader {
 
   @Override
   public String place(int row) {
+    return placeAmongAll(chosen.place(row));
+  }
+
+  private String placeAmongAll(int row) {
     return range.file().name() + " row " + (batchStart + row + 1);
   }
 

@@ -1,5 +1,6 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Utf8;
 import dev.mayfly.formats.value.Words;
@@ -16,7 +17,8 @@ final class PlainText {
   private PlainText() {}
 
   /** Fills an empty vector with strings that each follow their length, unless any is damaged. */
-  static boolean fill(ByteBuffer in, int count, Vector out) {
+  static boolean fill(ByteBuffer in, Chosen strings, Vector out) {
+ int count = strings.count();
     byte[] page = Bits.array(in);
     out.resize(count);
     int[] offsets = out.offsets();
@@ -24,7 +26,11 @@ final class PlainText {
     int limit = in.limit();
     int at = in.position();
     int end = 0;
-    for (int row = 0; row < count; row++) {
+    int next = 0;
+    for (int row = 0; row < count; row++, next++) {
+      for (int place = strings.place(row); next < place; next++) {
+        at = after(page, at, limit);
+      }
       int length = (int) Words.at(page, at);
       at += Integer.BYTES;
       if (length < 0 || length > limit - at) {
@@ -44,8 +50,19 @@ final class PlainText {
       out.clear();
       return false;
     }
+    for (; next < strings.among(); next++) {
+      at = after(page, at, limit);
+    }
     in.position(at);
     return true;
+  }
+
+  private static int after(byte[] page, int at, int limit) {
+    int length = (int) Words.at(page, at);
+    if (length < 0 || length > limit - at - Integer.BYTES) {
+      throw new IllegalArgumentException("a value runs past the end of its page");
+    }
+    return at + Integer.BYTES + length;
   }
 
   private static void copy(byte[] source, int from, byte[] target, int to, int length) {

@@ -1,10 +1,14 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.formats.file.Chosen;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Reads the mix of repeated and bit-packed runs that holds null flags and dictionary indexes. */
 final class RunLengthDecoder {
+  /** Unpacking about this many values in a row takes as long as seeking one. */
+  private static final int UNPACKED_PER_SOUGHT = 12;
+
   private final ByteBuffer in;
   private final int width;
   private long left;
@@ -40,6 +44,33 @@ final class RunLengthDecoder {
       }
       left -= taken;
       done += taken;
+    }
+  }
+
+  /** Passes some values, and puts the chosen ones first in an array that has room for all. */
+  void read(int[] out, Chosen values) {
+    if (values.count() > values.among() / UNPACKED_PER_SOUGHT) {
+      read(out, values.among());
+      values.keepIn(out);
+      return;
+    }
+    int at = 0;
+    for (int index = 0; index < values.count(); index++) {
+      skip(values.place(index) - at);
+      at = values.place(index);
+      startRunIfNeeded();
+      out[index] = packed ? (int) Bits.unpack(Bits.array(in), bit, width) : repeated;
+    }
+    skip(values.among() - at);
+  }
+
+  private void skip(int count) {
+    for (long rest = count; rest > 0; ) {
+      startRunIfNeeded();
+      long taken = Math.min(left, rest);
+      bit += taken * width;
+      left -= taken;
+      rest -= taken;
     }
   }
 

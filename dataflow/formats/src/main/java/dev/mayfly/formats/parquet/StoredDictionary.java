@@ -1,5 +1,6 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.parquet.ValueDecoders.Decoder;
@@ -49,7 +50,7 @@ final class StoredDictionary {
     }
     page.mark();
     try {
-      decoders.plain(page).fill(size, entries);
+      decoders.plain(page).fill(Chosen.all(size), entries);
       return new StoredDictionary(entries, Map.of());
     } catch (BadValueException e) {
       return readOneByOne(decoders.plain(page.reset()), size, type);
@@ -63,7 +64,7 @@ final class StoredDictionary {
     for (int entry = 0; entry < size; entry++) {
       one.clear();
       try {
-        decoder.fill(1, one);
+        decoder.fill(Chosen.all(1), one);
         entries.appendFrom(one, 0);
       } catch (BadValueException e) {
         problems.put(entry, e.getMessage());

@@ -1,5 +1,7 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.formats.value.Words;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.BadValueException;
 import java.io.IOException;
@@ -12,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a decoder for each page of one column. They share its scratch arrays. */
 final class ValueDecoders {
-  /** Decodes the next values of a page that are not null, into an empty vector. */
+  /**
+   * Passes the next values of a page that are not null, and decodes the chosen ones into an empty
+   * vector. The others are not converted, so they need not fit the column.
+   */
   interface Decoder {
-    void fill(int count, Vector out);
+    void fill(Chosen values, Vector out);
   }
 
   private final Type physical;
@@ -65,63 +70,96 @@ final class ValueDecoders {
   Decoder plain(ByteBuffer in) {
     String mismatch = conversion.mismatch();
     if (mismatch != null) {
-      return (count, _) -> {
-        if (count > 0) {
+      return (values, _) -> {
+        if (values.count() > 0) {
           throw new BadValueException(mismatch);
         }
       };
     }
     return switch (physical) {
       case BOOLEAN -> new Flags(in);
-      case INT32, FLOAT ->
-          (count, out) -> {
-            in.asIntBuffer().get(ints(count), 0, count);
-            Bits.skip(in, (long) count * Integer.BYTES);
-            fillFromInts(count, out);
-          };
-      case INT64, DOUBLE ->
-          (count, out) -> {
-            in.asLongBuffer().get(longs(count, out), 0, count);
-            Bits.skip(in, (long) count * Long.BYTES);
-            conversion.convertNumbers(out);
-          };
-      case FIXED_LEN_BYTE_ARRAY, INT96 ->
-          (count, out) -> {
-            int from = Bits.skip(in, (long) count * fixedWidth);
-            conversion.fillFromFixed(Bits.array(in), from, fixedWidth, count, out);
-          };
-      case BYTE_ARRAY ->
-          (count, out) -> {
-            boolean copied = conversion.keepsText() && PlainText.fill(in, count, out);
-            for (int index = 0; index < count && !copied; index++) {
-              int from = Bits.skip(in, in.getInt());
-              conversion.appendBytes(Bits.array(in), from, in.position(), out);
-            }
-          };
+      case INT32, FLOAT -> (values, out) -> plainInts(in, values, out);
+      case INT64, DOUBLE -> (values, out) -> plainLongs(in, values, out);
+      case FIXED_LEN_BYTE_ARRAY, INT96 -> (values, out) -> plainFixed(in, values, out);
+      case BYTE_ARRAY -> (values, out) -> plainBytes(in, values, out);
     };
+  }
+
+  private void plainInts(ByteBuffer in, Chosen values, Vector out) {
+    in.asIntBuffer().get(ints(values.among()), 0, values.count() == 0 ? 0 : values.among());
+    Bits.skip(in, (long) values.among() * Integer.BYTES);
+    values.keepIn(ints);
+    fillFromInts(values.count(), out);
+  }
+
+  private void plainLongs(ByteBuffer in, Chosen values, Vector out) {
+    long[] longs = longs(values.count(), out);
+    if (values.isAll()) {
+      in.asLongBuffer().get(longs, 0, values.count());
+    }
+    int from = Bits.skip(in, (long) values.among() * Long.BYTES);
+    if (!values.isAll()) {
+      byte[] page = Bits.array(in);
+      for (int index = 0; index < values.count(); index++) {
+        longs[index] = Words.at(page, from + values.places()[index] * Long.BYTES);
+      }
+    }
+    conversion.convertNumbers(out);
+  }
+
+  private void plainFixed(ByteBuffer in, Chosen values, Vector out) {
+    byte[] page = Bits.array(in);
+    int from = Bits.skip(in, (long) values.among() * fixedWidth);
+    if (values.isAll()) {
+      conversion.fillFromFixed(page, from, fixedWidth, values.count(), out);
+      return;
+    }
+    scratch.reserveBytes(values.count() * fixedWidth);
+    byte[] together = scratch.bytes();
+    for (int index = 0; index < values.count(); index++) {
+      int start = from + values.places()[index] * fixedWidth;
+      for (int part = 0; part < fixedWidth; part += Long.BYTES) {
+        Words.put(together, index * fixedWidth + part, Words.at(page, start + part));
+      }
+    }
+    conversion.fillFromFixed(together, 0, fixedWidth, values.count(), out);
+  }
+
+  private void plainBytes(ByteBuffer in, Chosen values, Vector out) {
+    if (conversion.keepsText() && PlainText.fill(in, values, out)) {
+      return;
+    }
+    for (int place = 0, next = 0; place < values.among(); place++) {
+      int from = Bits.skip(in, in.getInt());
+      if (next < values.count() && values.place(next) == place) {
+        conversion.appendBytes(Bits.array(in), from, in.position(), out);
+        next++;
+      }
+    }
   }
 
   private Decoder indexes(ByteBuffer in, StoredDictionary dictionary) {
     RunLengthDecoder runs = new RunLengthDecoder(in, in.get());
-    return (count, out) -> {
-      runs.read(ints(count), count);
-      dictionary.pick(ints, count, out);
+    return (values, out) -> {
+      runs.read(ints(values.among()), values);
+      dictionary.pick(ints, values.count(), out);
     };
   }
 
   private Decoder runsOfFlags(RunLengthDecoder runs) {
-    return (count, out) -> {
-      runs.read(ints(count), count);
-      fillFromInts(count, out);
+    return (values, out) -> {
+      runs.read(ints(values.among()), values);
+      fillFromInts(values.count(), out);
     };
   }
 
   private Decoder deltas(DeltaDecoder deltas) {
-    return (count, out) -> {
-      long[] values = longs(count, out);
-      deltas.read(values, count);
-      for (int index = 0; physical == Type.INT32 && index < count; index++) {
-        values[index] = (int) values[index];
+    return (values, out) -> {
+      long[] longs = longs(values.among(), out);
+      deltas.read(longs, values.among());
+      values.keepIn(out);
+      for (int index = 0; physical == Type.INT32 && index < values.count(); index++) {
+        longs[index] = (int) longs[index];
       }
       conversion.convertNumbers(out);
     };
@@ -129,9 +167,11 @@ final class ValueDecoders {
 
   private Decoder strings(@Nullable DeltaDecoder prefixes, DeltaDecoder suffixes, ByteBuffer in) {
     DeltaStrings strings = new DeltaStrings(prefixes, suffixes, in);
-    return (count, out) -> {
+    return (values, out) -> {
+      int count = values.count();
       if (conversion.keepsText()) {
-        strings.fill(count, out);
+        strings.fill(values.among(), out);
+        values.keepIn(out);
         if (PlainText.isValid(out)) {
           return;
         }
@@ -140,7 +180,8 @@ final class ValueDecoders {
         scratch.appendRange(out, 0, count);
         out.clear();
       } else {
-        strings.fill(count, scratch);
+        strings.fill(values.among(), scratch);
+ values.keepIn(scratch);
       }
       int[] offsets = scratch.offsets();
       for (int index = 0; index < count; index++) {
@@ -176,13 +217,15 @@ final class ValueDecoders {
     }
 
     @Override
-    public void fill(int count, Vector out) {
+    public void fill(Chosen values, Vector out) {
+ int count = values.among();
       if (bit + count > 8L * in.limit()) {
         throw new IllegalArgumentException("a page has too few values");
       }
       Bits.unpack(Bits.array(in), bit, 1, ints(count), 0, count);
       bit += count;
-      fillFromInts(count, out);
+      values.keepIn(ints);
+      fillFromInts(values.count(), out);
     }
   }
 

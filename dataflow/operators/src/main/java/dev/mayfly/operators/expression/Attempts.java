@@ -139,7 +139,7 @@ public final class Attempts {
   }
 
   /** A value over a batch of only these columns. */
-  static Expr narrowed(Expr value, List<Integer> read) {
+  public static Expr narrowed(Expr value, List<Integer> read) {
     return Exprs.mapColumns(
         value, column -> new Expr.Column(read.indexOf(column.index()), column.type()));
   }

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.pipeline;
 
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.Closeable;
@@ -33,6 +34,13 @@ public interface Operator extends Closeable {
   default boolean finishUnasked() throws Exception {
     return false;
   }
+
+  /**
+   * Hears, before the first step, that the next operator has no use for rows that fail a test of
+   * some columns. If the test is asked in a call of {@link #next} and answers, that call returns
+   * only rows that it chose.
+   */
+  default void offer(List<Integer> columns, RowTest test) {}
 
   /** Says where a row of the last batch came from, for an error message. */
   String place(int row);

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.row;
 
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
@@ -17,16 +18,7 @@ public final class Filter implements Operator {
   public record Spec(Expr condition) implements Operator.Spec {
     @Override
     public Operator open(Operator input, Setup setup) {
-      List<Expr> all = Exprs.conjuncts(condition);
-      return new Filter(
-          input,
-          Evaluator.of(
-              all.size() > 1 ? Exprs.and(all.stream().map(Spec::isTrue).toList()) : condition));
-    }
-
-    /** As in a chain of filters, no conjunct may see a row for which an earlier one was null. */
-    private static Expr isTrue(Expr conjunct) {
-      return new Expr.Compare(Expr.Comparison.NOT_DISTINCT, conjunct, Exprs.TRUE);
+      return new Filter(input, new Conjuncts(condition, input));
     }
   }
 
@@ -43,19 +35,28 @@ public final class Filter implements Operator {
   }
 
   private final Operator input;
-  private final Evaluator condition;
+  private final Conjuncts conjuncts;
   private final Selection kept = new Selection();
   private @Nullable Batch output;
 
-  private Filter(Operator input, Evaluator condition) {
+  /** Whether the input applied the whole condition to the last batch. */
+  private boolean keptAll;
+
+  private Filter(Operator input, Conjuncts conjuncts) {
     this.input = input;
-    this.condition = condition;
+    this.conjuncts = conjuncts;
   }
 
   @Override
   public @Nullable Batch next(int wanted) throws Exception {
+    conjuncts.startBatch();
     Batch batch = input.next(wanted);
     if (batch == null || batch.size() == 0) {
+      return batch;
+    }
+    Evaluator condition = conjuncts.rest();
+    keptAll = condition == null;
+    if (condition == null) {
       return batch;
     }
     kept.selectWhere(condition.evaluate(batch, input::place).longs(), 1, batch.size());
@@ -82,8 +83,13 @@ public final class Filter implements Operator {
   }
 
   @Override
+  public void offer(List<Integer> columns, RowTest test) {
+    input.offer(columns, test);
+  }
+
+  @Override
   public String place(int row) {
-    return input.place(kept.rows()[row]);
+    return input.place(keptAll ? row : kept.rows()[row]);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.mayfly.operators.table;
 
+import java.util.List;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.TaskContext;
@@ -47,6 +49,11 @@ public final class TableSource implements Source {
     }
     context.resumeWouldTake(scan.sinceResumable());
     return batch;
+  }
+
+  @Override
+  public void offer(List<Integer> columns, RowTest test) {
+    scan.offer(columns, test);
   }
 
   /** Has each finding changed before the job hears of it. */

@@ -1,0 +1,190 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.file.Chosen;
+import dev.mayfly.formats.file.RowTest;
+import dev.mayfly.formats.file.Sieve;
+import dev.mayfly.formats.value.BadValueException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills batches from one file's columns. Each test's columns are decoded for the rows that passed
+ * the tests before it, and the other columns for the rows that passed them all.
+ *
+ * <p>Decoded or not, all columns move through their pages side by side. So what is fetched, and
+ * what a checkpoint saves, do not depend on the tests.
+ */
+final class Survivors {
+  private record Step(int[] columns, RowTest test) {}
+
+  private final List<@Nullable FieldReader> columns;
+  private final IntFunction<String> place;
+  private final List<Step> steps = new ArrayList<>();
+
+  /** Which columns the batch has. */
+  private final boolean[] filled;
+
+  /** Which flat columns' dictionaries wait for a row that needs them. */
+  private final boolean[] waits;
+
+  private Chosen chosen = Chosen.all(0);
+  private int[] places = {};
+
+  /**
+   * Leaves out the tests of columns that it does not read, such as those that folders give.
+   *
+   * @param columns null for one that the file lacks
+   * @param place names a row, given its place among those that a batch covers
+   */
+  Survivors(
+      List<@Nullable FieldReader> columns,
+      List<String> names,
+      Sieve sieve,
+      IntFunction<String> place) {
+    this.columns = columns;
+    this.place = place;
+    this.filled = new boolean[columns.size()];
+    this.waits = new boolean[columns.size()];
+    boolean canGoBack = true;
+    for (Sieve.Entry entry : sieve.entries()) {
+      if (names.containsAll(entry.columns())) {
+        int[] tested = new int[entry.columns().size()];
+        for (int index = 0; index < tested.length; index++) {
+          tested[index] = names.indexOf(entry.columns().get(index));
+          FieldReader column = columns.get(tested[index]);
+          canGoBack &=
+              column == null || column instanceof ColumnReader || column instanceof UnstoredReader;
+        }
+        steps.add(new Step(tested, entry.test()));
+      }
+    }
+    Arrays.fill(waits, canGoBack && !steps.isEmpty());
+  }
+
+  /** The rows of the last batch, among those that it covered. */
+  Chosen chosen() {
+    return chosen;
+  }
+
+  /** Covers up to {@code most} rows from a row of the group, and returns how many: perhaps none. */
+  int read(long first, int most, Batch batch) throws IOException {
+    chosen = Chosen.all(reach(first, most));
+    Arrays.fill(filled, false);
+    if (chosen.among() > 0 && !(test(first, batch) && fillRest(first, batch))) {
+      goBack(batch);
+    }
+    batch.setSize(chosen.count());
+    return chosen.among();
+  }
+
+  private int reach(long first, int most) throws IOException {
+    int count = most;
+    for (int index = 0; index < filled.length; index++) {
+      FieldReader column = columns.get(index);
+      if (column != null) {
+        if (!column.skipTo(first)) {
+          return 0;
+        }
+        int rows =
+            waits[index] && column instanceof ColumnReader flat
+                ? flat.leftInPage()
+                : column.available();
+        count = Math.min(count, rows);
+      }
+    }
+    return count;
+  }
+
+  private boolean test(long first, Batch batch) throws IOException {
+    for (int next = 0; next < steps.size() && chosen.count() > 0; next++) {
+      Step step = steps.get(next);
+      for (int column : step.columns()) {
+        if (!fill(column, first, batch)) {
+          return false;
+        }
+      }
+      batch.setSize(chosen.count());
+      Chosen passed = step.test().choose(batch.select(step.columns()));
+      if (passed == null) {
+        // A later test must not hide the row at fault.
+        break;
+      }
+      if (!passed.isAll()) {
+        narrow(passed, batch);
+      }
+    }
+    return true;
+  }
+
+  private void narrow(Chosen passed, Batch batch) {
+    for (int column = 0; column < filled.length; column++) {
+      if (filled[column]) {
+        passed.keepIn(batch.column(column));
+      }
+    }
+    if (chosen.isAll()) {
+      places = places.length < passed.count() ? new int[passed.among()] : places;
+      System.arraycopy(passed.places(), 0, places, 0, passed.count());
+    } else {
+      passed.keepIn(places);
+    }
+    chosen = new Chosen(chosen.among(), places, passed.count());
+  }
+
+  private boolean fillRest(long first, Batch batch) throws IOException {
+    for (int column = 0; column < filled.length; column++) {
+      if (!fill(column, first, batch)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns false if the column's dictionary turns out to hold too much text for so many rows. */
+  private boolean fill(int index, long first, Batch batch) throws IOException {
+    if (filled[index]) {
+      return true;
+    }
+    FieldReader column = columns.get(index);
+    Vector out = batch.column(index);
+    int count = chosen.count();
+    if (count > 0 && column instanceof ColumnReader flat && flat.available() < count) {
+      waits[index] = false;
+      return false;
+    }
+    filled[index] = true;
+    try {
+      if (column == null) {
+        for (int row = 0; row < count; row++) {
+          out.appendNull();
+        }
+      } else if (chosen.isAll()) {
+        column.read(count, out);
+      } else {
+        column.readSome(first, chosen, out);
+      }
+    } catch (BadValueException e) {
+      int row = count == 0 ? 0 : chosen.place(Math.min(count - 1, out.size()));
+      throw new BadInputException(place.apply(row) + ": " + e.getMessage());
+    }
+    return true;
+  }
+
+  /** Undoes a batch, so that the next step can take a shorter one. */
+  private void goBack(Batch batch) throws IOException {
+    for (int column = 0; column < filled.length; column++) {
+      if (filled[column] && columns.get(column) instanceof ColumnReader flat) {
+        flat.goBack(chosen.among());
+      }
+    }
+    batch.clear();
+    chosen = Chosen.all(0);
+  }
+}
