@@ -225,6 +225,20 @@ final class ColumnReader implements FieldReader {
     }
   }
 
+  /** How many of the next rows are known to be null or to pick from the {@link #dictionary}. */
+  int rowsFromDictionary() {
+    Encoding encoding =
+        header.isSetData_page_header()
+            ? header.getData_page_header().getEncoding()
+            : header.getData_page_header_v2().getEncoding();
+    return encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY ? leftInPage : 0;
+  }
+
+  /** That of the last read. */
+  StoredDictionary dictionary() {
+    return dictionary;
+  }
+
   /** Undoes the last read, which covered this many rows. */
   void goBack(int count) throws IOException {
     leftInPage += count;

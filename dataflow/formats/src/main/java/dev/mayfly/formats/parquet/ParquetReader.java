@@ -353,8 +353,8 @@ public final class ParquetReader implements RowReader {
       survivors = new Survivors(columns, format.neededNames(), sieve, this::placeAmongAll);
     }
     batchStart = cursor;
-    int most = (int) Math.min(maxRows, current.endRow() - cursor);
-    cursor += survivors.read(cursor - current.firstRow(), most, batch);
+    long first = current.firstRow();
+    cursor += survivors.read(cursor - first, current.endRow() - first, maxRows, batch);
     chosen = survivors.chosen();
   }
 

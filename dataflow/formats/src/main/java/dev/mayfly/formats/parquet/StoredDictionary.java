@@ -1,5 +1,7 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
@@ -81,6 +83,24 @@ final class StoredDictionary {
   /** The most bytes of text that one row can take from it, and at least one. */
   int longestEntry() {
     return longestEntry;
+  }
+
+  /** Whether a test is sure to drop every entry, and null too. */
+  boolean isDroppedBy(RowTest test) {
+    Vector some = new Vector(dictionary.entries().type());
+    some.appendNull();
+    for (int from = 0; from <= size && problems.isEmpty(); some.clear()) {
+      int to = from + Batch.ROWS - some.size();
+      some.appendRange(dictionary.entries(), from, Math.min(size, to));
+      Chosen passed = test.choose(new Batch(new Vector[] {some}, some.size()));
+      if (passed == null || passed.count() > 0) {
+        return false;
+      } else if (to >= size) {
+        return true;
+      }
+      from = to;
+    }
+    return false;
   }
 
   /** Fills an empty vector with entries. If one is bad, the vector is left with those before it. */

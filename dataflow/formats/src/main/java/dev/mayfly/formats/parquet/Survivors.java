@@ -18,11 +18,28 @@ import org.jspecify.annotations.Nullable;
  * Fills batches from one file's columns. Each test's columns are decoded for the rows that passed
  * the tests before it, and the other columns for the rows that passed them all.
  *
- * <p>Decoded or not, all columns move through their pages side by side. So what is fetched, and
- * what a checkpoint saves, do not depend on the tests.
+ * <p>Decoded or not, all columns move through their pages side by side. So bytes are wanted in the order in which they were queued, and a checkpoint needs nothing from here.
  */
 final class Survivors {
-  private record Step(int[] columns, RowTest test) {}
+  private static final class Step {
+    final int[] columns;
+    final RowTest test;
+    private @Nullable StoredDictionary judged;
+    private boolean dropsJudged;
+
+    Step(int[] columns, RowTest test) {
+      this.columns = columns;
+      this.test = test;
+    }
+
+    boolean drops(StoredDictionary dictionary) {
+      if (!dictionary.equals(judged)) {
+        judged = dictionary;
+        dropsJudged = dictionary.isDroppedBy(test);
+      }
+      return dropsJudged;
+    }
+  }
 
   private final List<@Nullable FieldReader> columns;
   private final IntFunction<String> place;
@@ -36,6 +53,9 @@ final class Survivors {
 
   private Chosen chosen = Chosen.all(0);
   private int[] places = {};
+
+  /** How many rows after the batch's a dictionary has ruled out. */
+  private int hopeless;
 
   /**
    * Leaves out the tests of columns that it does not read, such as those that folders give.
@@ -73,12 +93,18 @@ final class Survivors {
     return chosen;
   }
 
-  /** Covers up to {@code most} rows from a row of the group, and returns how many: perhaps none. */
-  int read(long first, int most, Batch batch) throws IOException {
-    chosen = Chosen.all(reach(first, most));
+  /**
+   * Decodes up to {@code most} of a group's rows {@code [first, end)}. Returns how many it covered,
+   * which may be none, or more than it decoded.
+   */
+  int read(long first, long end, int most, Batch batch) throws IOException {
+    chosen = Chosen.all(reach(first, (int) Math.min(most, end - first)));
+    hopeless = 0;
     Arrays.fill(filled, false);
     if (chosen.among() > 0 && !(test(first, batch) && fillRest(first, batch))) {
       goBack(batch);
+    } else if (hopeless > 0) {
+      chosen = Chosen.none((int) Math.min(end - first, (long) chosen.among() + hopeless));
     }
     batch.setSize(chosen.count());
     return chosen.among();
@@ -105,19 +131,27 @@ final class Survivors {
   private boolean test(long first, Batch batch) throws IOException {
     for (int next = 0; next < steps.size() && chosen.count() > 0; next++) {
       Step step = steps.get(next);
-      for (int column : step.columns()) {
+      for (int column : step.columns) {
         if (!fill(column, first, batch)) {
           return false;
         }
       }
       batch.setSize(chosen.count());
-      Chosen passed = step.test().choose(batch.select(step.columns()));
+      Chosen passed = step.test.choose(batch.select(step.columns));
       if (passed == null) {
         // A later test must not hide the row at fault.
         break;
       }
       if (!passed.isAll()) {
         narrow(passed, batch);
+      }
+      // Only an empty batch is a reason to look, so a scan that keeps rows never pays for this.
+      if (passed.count() == 0
+          && step.columns.length == 1
+          && columns.get(step.columns[0]) instanceof ColumnReader flat
+          && flat.rowsFromDictionary() > 0
+          && step.drops(flat.dictionary())) {
+        hopeless = flat.rowsFromDictionary();
       }
     }
     return true;
