@@ -1,5 +1,6 @@
 package dev.mayfly.operators.row;
 
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
@@ -26,9 +27,11 @@ public final class Project implements Operator {
   private final List<Evaluator> evaluators = new ArrayList<>();
   private final IntFunction<String> place;
   private final Attempts attempts;
+  private final List<Expr> exprs;
 
   private Project(Operator input, List<Expr> exprs) {
     this.input = input;
+    this.exprs = exprs;
     this.place = input::place;
     this.attempts = new Attempts(input::file);
     for (Expr expr : exprs) {
@@ -48,6 +51,14 @@ public final class Project implements Operator {
       columns[column] = evaluators.get(column).evaluate(batch, place);
     }
     return new Batch(columns, batch.size());
+  }
+
+  /** Passes a test on only if it computes nothing, since a dropped row might hide a failure. */
+  @Override
+  public void offer(List<Integer> columns, RowTest test) {
+    if (exprs.stream().allMatch(Expr.Column.class::isInstance)) {
+      input.offer(columns.stream().map(each -> ((Expr.Column) exprs.get(each)).index()).toList(), test);
+    }
   }
 
   @Override

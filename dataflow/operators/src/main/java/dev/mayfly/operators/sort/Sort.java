@@ -1,5 +1,7 @@
 package dev.mayfly.operators.sort;
 
+import java.util.Arrays;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -87,6 +89,24 @@ public final class Sort implements Operator {
       rank = saved.readLong();
       largestBlock = saved.readLong();
     }
+    if (spec.end() <= MAX_RUN_ROWS && !spec.keys().isEmpty()) {
+      input.offer(List.of(spec.keys().getFirst().column()), this::notPastCutoff);
+    }
+  }
+
+  /** Chooses among values of the first key, for a scan that then decodes no others' rows. */
+  private Chosen notPastCutoff(Batch values) {
+    if (cutoff.size() == 0) {
+      return Chosen.all(values.size());
+    }
+    SortKey key = spec.keys().getFirst();
+    chosen.clear(values.size());
+    for (int row = 0; row < values.size(); row++) {
+      if (RowOrder.compare(key, values.column(0), row, cutoff.column(key.column()), 0) <= 0) {
+        chosen.add(row);
+      }
+    }
+    return new Chosen(values.size(), chosen.rows(), chosen.size());
   }
 
   @Override
@@ -162,8 +182,23 @@ public final class Sort implements Operator {
       unsorted.appendRows(batch, chosen.rows(), 0, chosen.size());
       if (unsorted.size() >= runRows() || unsorted.usedBytes() > setup.memory() / 2) {
         writeRun();
+      } else if (spec.end() > 0 && spec.end() <= Math.min(Batch.ROWS, unsorted.size() / 2)) {
+        keepFirst((int) spec.end());
       }
     }
+  }
+
+  /** Tightens the cutoff between runs, since each row that passes it can cost a scan whole pages. */
+  private void keepFirst(int count) {
+    int[] sorted = BatchSort.sort(unsorted, spec.keys());
+    cutoff.clear();
+    cutoff.appendRows(unsorted, sorted, count - 1, count);
+    Arrays.sort(sorted, 0, count);
+    Chosen first = new Chosen(unsorted.size(), sorted, count);
+    for (int column = 0; column < unsorted.width(); column++) {
+      first.keepIn(unsorted.column(column));
+    }
+    unsorted.setSize(count);
   }
 
   /** Under a small limit the first runs are short, since each lets fewer rows into the next. */
