@@ -3,6 +3,9 @@ package dev.mayfly.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Predicate;
+import dev.mayfly.formats.file.Chosen;
+import dev.mayfly.formats.file.RowTest;
 import com.github.luben.zstd.Zstd;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
@@ -31,6 +34,7 @@ final class MemoryTable implements FileSource {
   final AtomicLong requestedBytes = new AtomicLong();
   private final Map<String, byte[]> files = new LinkedHashMap<>();
   final List<Finding> findings = new ArrayList<>();
+  private final Map<Integer, RowTest> tests = new LinkedHashMap<>();
   private TableFormat format;
   private List<Integer> checksums = List.of();
   private InputFile.Contents written;
@@ -90,6 +94,15 @@ final class MemoryTable implements FileSource {
     return this;
   }
 
+  /** Offers its scans a test of one column's values. */
+  MemoryTable keeping(int column, Predicate<Object> keeps) {
+    tests.put(column, rows -> {
+      int[] kept = IntStream.range(0, rows.size()).filter(row -> keeps.test(rows.column(0).get(row))).toArray();
+      return new Chosen(rows.size(), kept, kept.length);
+    });
+    return this;
+  }
+
   MemoryTable dripping(int bytes) {
     drip = bytes;
     return this;
@@ -137,7 +150,9 @@ final class MemoryTable implements FileSource {
   Scan open(long position, long end, byte[] state) throws IOException {
     DataInputStream in =
         state == null ? null : new DataInputStream(new ByteArrayInputStream(state));
-    return format.open(this, files().whole().payload(), position, end, in);
+    Scan scan = format.open(this, files().whole().payload(), position, end, in);
+    tests.forEach((column, test) -> scan.offer(List.of(column), test));
+    return scan;
   }
 
   List<Row> rows() throws IOException {

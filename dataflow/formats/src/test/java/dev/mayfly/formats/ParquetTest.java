@@ -4,6 +4,9 @@ import static dev.mayfly.formats.TextFilesTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.SplittableRandom;
+import java.util.Objects;
+import java.util.function.Predicate;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.BadInputException;
 import java.io.ByteArrayInputStream;
@@ -77,6 +80,25 @@ class ParquetTest {
     }
     MemoryTable nested = new MemoryTable("nested VARCHAR").with("a.parquet", fixture(name));
     assertThat(nested.rowsUnderChurn(0, nested.size(), 9, new Random(1))).isEqualTo(nested.rows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "indexed", "int96-gzip", "plain-lz4", "v2-zstd"})
+  void everyEncodingYieldsOnlyTheRowsThatPassItsTests(String name) throws IOException {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(31L * seed + name.hashCode());
+      MemoryTable table = new MemoryTable(COLUMNS + ", nested VARCHAR").with("a.parquet", fixture(name));
+      List<Row> expected = table.rows();
+      for (int column : random.ints(0, 12).distinct().limit(1 + seed % 3).toArray()) {
+        int salt = random.nextInt();
+        double share = List.of(0.03, 0.3, 0.7, 0.98).get(random.nextInt(4));
+        Predicate<Object> keeps = value -> new SplittableRandom(salt ^ Objects.hashCode(value)).nextDouble() < share;
+        table.keeping(column, keeps);
+        expected.removeIf(row -> !keeps.test(row.get(column)));
+      }
+      assertThat(table.rows()).as("seed %d", seed).isEqualTo(expected);
+      assertThat(table.rowsUnderChurn(0, table.size(), 40, random)).as("seed %d", seed).isEqualTo(expected);
+    }
   }
 
   @ParameterizedTest
