@@ -62,12 +62,12 @@ final class SurvivingRowsTest {
   private static final String[] CONDITIONS =
       """
       h < #;h > #;h = #;i % 1000 = #;n = # % 50;n IS NULL;n <> 7;k = 'rare';k IS NULL;k <> 'a';\
-      k LIKE 'r%';s LIKE '%#%';s > '#';wide IS NOT NULL;f;NOT f;r.a > # % 50;r.b LIKE '%1';l[2] % 3 = 0;\
+      k LIKE 'r%';s LIKE '%#%';s > '#';wide IS NOT NULL;f;NOT f;r.a > # % 50;r.b LIKE '%1';(len(l) > 1 AND l[2] % 3 = 0);\
       (part = 1 OR h < #);(n > h OR k = 'z');length(note) > 5;note = 'short';i > # * 27;\
       (h <> 7 AND 1000 % (h - 7) = 0)\
       """
           .split(";", -1);
-  private static final String[] VALUES = "part;n;wide;s;k;length(note);f;r.a;r.b;l[1];l[3]".split(";", -1);
+  private static final String[] VALUES = "part;n;wide;s;k;length(note);f;r.a;r.b;len(l);CASE WHEN len(l) = 3 THEN l[3] END".split(";", -1);
   private static final String[] KEYS = "h;n;wide;s;k;part;f".split(";", -1);
   private static final String[] DIRECTIONS = {" NULLS FIRST", " NULLS LAST", " DESC NULLS FIRST", " DESC NULLS LAST"};
   private static final JobTester TESTER = new JobTester().withSlots(2);
@@ -154,11 +154,11 @@ final class SurvivingRowsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {
-    "SELECT s FROM t WHERE f AND 1 % (i - 9700) = 5 AND k LIKE 'b%'",
-    "SELECT 1 % (i - 9700) FROM t WHERE f AND h >= 0",
-    "SELECT 1 % (i - 9700) FROM t WHERE f AND (part = 1 OR h < 5)"})
+    "SELECT s FROM t WHERE f AND 1 % (i - 9702) = 5 AND k LIKE 'b%'",
+    "SELECT 1 % (i - 9702) FROM t WHERE f AND h >= 0",
+    "SELECT 1 % (i - 9702) FROM t WHERE f AND (part = 1 OR h < 5)"})
   void aFailureNamesItsRow(String query) {
-    assertThatThrownBy(() -> run(query)).hasMessageContaining("part=1/a.parquet row 701");
+    assertThatThrownBy(() -> run(query)).hasMessageContaining("part=1/a.parquet row 703");
   }
 
   @Test
@@ -172,7 +172,7 @@ final class SurvivingRowsTest {
 
   @Test
   void droppedRowsCountTowardsTheShareOfBadRecords() throws IOException {
-    String table = "CREATE EXTERNAL TABLE m (h INTEGER) LOCATION 'mixed' WITH (max_bad_records = '%s');";
+    String table = "CREATE EXTERNAL TABLE m (h INTEGER) LOCATION 'mixed' OPTIONS (max_bad_records '%s');";
     String query = "SELECT DISTINCT h FROM m WHERE h = 1";
     assertThat(run(table.formatted("1%") + query).sortedLines()).containsExactly("1");
     assertThatThrownBy(() -> run(table.formatted("0.001%") + query)).hasMessageContaining("max_bad_records");

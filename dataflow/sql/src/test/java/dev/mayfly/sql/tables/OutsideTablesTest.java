@@ -90,6 +90,8 @@ class OutsideTablesTest {
           evolved    | 2 | SELECT place.z, place.x FROM t WHERE c IS NULL
           evolved    | 1 | SELECT id FROM t WHERE price = 0.25
           positions  | 6 | SELECT count(*) FROM t
+          positions  | 6 | SELECT * FROM t WHERE id % 3 > 0
+          positions  | 6 | SELECT * FROM t WHERE id % 5 > 1
           positions  | 3 | SELECT note, count(*) FROM t WHERE part = 'a b/é:+%' GROUP BY note
           equality   | 5 | SELECT count(*) FROM t
           equality   | 5 | SELECT part FROM t WHERE note = 'n2'
