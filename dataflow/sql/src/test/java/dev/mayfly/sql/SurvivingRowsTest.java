@@ -3,6 +3,7 @@ package dev.mayfly.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
@@ -97,7 +98,9 @@ final class SurvivingRowsTest {
   }
 
   private static JobOutput run(String query) throws IOException {
-    return TESTER.withFaults(query.hashCode()).run(new Output(Sql.compile(TABLE + query), "csv"));
+    // A top-N of one task can't be split.
+    Tuning several = new Tuning(200_000, 0);
+    return TESTER.withFaults(query.hashCode()).run(new Output(Sql.compile(TABLE + query), "csv", Map.of(), several));
   }
 
   private static JobOutput check(String query) throws Exception {

@@ -65,6 +65,14 @@ class ChangesTest {
   }
 
   @Test
+  void aRowKeepsItsPositionWhenAFilterDropsThoseBeforeIt() throws IOException {
+    lake.insert("t", "SELECT CAST(n AS INTEGER), 7 FROM UNNEST(sequence(6, 9000)) AS s(n)");
+    assertThat(lake.commit("t", lake.deleting("t", "id % 3000 = 7"))).isEqualTo(3);
+    assertThat(lake.commit("t", lake.deleting("t", "id % 3000 NOT IN (7, 8)"))).isEqualTo(8994);
+    assertThat(rows()).containsExactly("3008,7", "6008,7", "8,7");
+  }
+
+  @Test
   void filesWhoseRowsAllGoAreNotRead() throws IOException {
     lake.store.delete(lake.files("SELECT * FROM t WHERE part = 1"));
     assertThat(lake.commit("t", lake.deleting("t", "id <= 3"))).isEqualTo(3);
