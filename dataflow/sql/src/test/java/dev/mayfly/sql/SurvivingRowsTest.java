@@ -152,7 +152,10 @@ final class SurvivingRowsTest {
   @ParameterizedTest
   @ValueSource(strings = {"k = 'rare'", "k IS NULL", "k = 'b'", "n = 8", "n = 27", "coalesce(k, 'b') = 'b'"})
   void aDictionaryRulesOutOnlyWhatItLacks(String condition) throws Exception {
-    check("SELECT i FROM t WHERE " + condition);
+    String query = "SELECT i FROM t WHERE " + condition;
+    // One task with no faults has the most rows left in each page.
+    assertThat(TESTER.withSlots(1).run(new Output(Sql.compile(TABLE + query), "csv")).sortedLines())
+        .isEqualTo(check(query).sortedLines());
   }
 
   @ParameterizedTest
