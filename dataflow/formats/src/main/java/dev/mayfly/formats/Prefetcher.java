@@ -1,6 +1,5 @@
 package dev.mayfly.formats;
 
-import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.ahead.ReadAhead;
@@ -10,6 +9,7 @@ import dev.mayfly.formats.file.FileKind.Syntax;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.formats.parquet.PageBuffers;
 import dev.mayfly.formats.parquet.ParquetReader;
 import dev.mayfly.formats.parquet.Tails;
@@ -76,8 +76,8 @@ final class Prefetcher implements AutoCloseable {
       FileSource source,
       ReadAhead queue,
       List<FileRange> ranges,
- Sieve sieve) {
- this.sieve = sieve;
+      Sieve sieve) {
+    this.sieve = sieve;
     this.findings = findings;
     this.format = format;
     this.source = source;
@@ -174,7 +174,8 @@ final class Prefetcher implements AutoCloseable {
       }
       if (i == footers.size()) {
         footers.addLast(
-            new ParquetReader(range, storedFormat(range.file()), findings, queue, buffers, tails, sieve));
+            new ParquetReader(
+                range, storedFormat(range.file()), findings, queue, buffers, tails, sieve));
       }
       before += range.file().size();
     }

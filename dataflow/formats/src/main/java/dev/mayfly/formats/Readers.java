@@ -66,7 +66,8 @@ final class Readers {
       }
     }
     RowReader reader = stored.apply(folders.rest());
-    return folders.addTo(format.options().maxBadRecords().isShare() ? counting(reader, range, findings) : reader);
+    return folders.addTo(
+        format.options().maxBadRecords().isShare() ? counting(reader, range, findings) : reader);
   }
 
   /** A manifest tells what the text of a published column stands for. */

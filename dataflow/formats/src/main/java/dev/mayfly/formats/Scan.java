@@ -1,8 +1,5 @@
 package dev.mayfly.formats;
 
-import java.util.Set;
-import dev.mayfly.formats.file.RowTest;
-import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
@@ -14,7 +11,9 @@ import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.formats.file.Share;
+import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.formats.text.TextFile;
 import java.io.Closeable;
 import java.io.DataInput;
@@ -24,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +114,8 @@ public final class Scan implements Closeable {
                     source,
                     speeds.bytesPerRead(planned.readers()),
                     ReadAhead.windowFor(bytesInALife)),
-                unreadRanges(source, lifetime, planned.share()), sieve);
+                unreadRanges(source, lifetime, planned.share()),
+                sieve);
     this.readers = prefetch.get();
     catchUp();
   }

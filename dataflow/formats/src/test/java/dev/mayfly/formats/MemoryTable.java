@@ -3,9 +3,6 @@ package dev.mayfly.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Predicate;
-import dev.mayfly.formats.file.Chosen;
-import dev.mayfly.formats.file.RowTest;
 import com.github.luben.zstd.Zstd;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
@@ -13,6 +10,8 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
+import dev.mayfly.formats.file.Chosen;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.formats.json.JsonPath;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -96,10 +96,15 @@ final class MemoryTable implements FileSource {
 
   /** Offers its scans a test of one column's values. */
   MemoryTable keeping(int column, Predicate<Object> keeps) {
-    tests.put(column, rows -> {
-      int[] kept = IntStream.range(0, rows.size()).filter(row -> keeps.test(rows.column(0).get(row))).toArray();
-      return new Chosen(rows.size(), kept, kept.length);
-    });
+    tests.put(
+        column,
+        rows -> {
+          int[] kept =
+              IntStream.range(0, rows.size())
+                  .filter(row -> keeps.test(rows.column(0).get(row)))
+                  .toArray();
+          return new Chosen(rows.size(), kept, kept.length);
+        });
     return this;
   }
 

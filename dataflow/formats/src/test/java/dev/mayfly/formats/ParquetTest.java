@@ -4,9 +4,6 @@ import static dev.mayfly.formats.TextFilesTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.SplittableRandom;
-import java.util.Objects;
-import java.util.function.Predicate;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.BadInputException;
 import java.io.ByteArrayInputStream;
@@ -19,7 +16,10 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.parquet.format.ColumnChunk;
@@ -87,17 +87,21 @@ class ParquetTest {
   void everyEncodingYieldsOnlyTheRowsThatPassItsTests(String name) throws IOException {
     for (int seed = 0; seed < 40; seed++) {
       Random random = new Random(31L * seed + name.hashCode());
-      MemoryTable table = new MemoryTable(COLUMNS + ", nested VARCHAR").with("a.parquet", fixture(name));
+      MemoryTable table =
+          new MemoryTable(COLUMNS + ", nested VARCHAR").with("a.parquet", fixture(name));
       List<Row> expected = table.rows();
       for (int column : random.ints(0, 12).distinct().limit(1 + seed % 3).toArray()) {
         int salt = random.nextInt();
         double share = List.of(0.03, 0.3, 0.7, 0.98).get(random.nextInt(4));
-        Predicate<Object> keeps = value -> new SplittableRandom(salt ^ Objects.hashCode(value)).nextDouble() < share;
+        Predicate<Object> keeps =
+            value -> new SplittableRandom(salt ^ Objects.hashCode(value)).nextDouble() < share;
         table.keeping(column, keeps);
         expected.removeIf(row -> !keeps.test(row.get(column)));
       }
       assertThat(table.rows()).as("seed %d", seed).isEqualTo(expected);
-      assertThat(table.rowsUnderChurn(0, table.size(), 40, random)).as("seed %d", seed).isEqualTo(expected);
+      assertThat(table.rowsUnderChurn(0, table.size(), 40, random))
+          .as("seed %d", seed)
+          .isEqualTo(expected);
     }
   }
 

@@ -18,7 +18,9 @@ class PassedPagesTest {
 
   private final Random random = new Random(1);
   private final List<Row> rows =
-      LongStream.range(0, 20_000).mapToObj(i -> Row.of("kind " + i % 5, random.nextLong())).toList();
+      LongStream.range(0, 20_000)
+          .mapToObj(i -> Row.of("kind " + i % 5, random.nextLong()))
+          .toList();
 
   private byte[] file() throws IOException {
     return MemoryTable.write(OutputFormat.PARQUET, SCHEMA, rows);

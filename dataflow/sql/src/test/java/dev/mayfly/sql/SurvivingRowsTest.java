@@ -3,8 +3,8 @@ package dev.mayfly.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
@@ -58,7 +58,10 @@ final class SurvivingRowsTest {
       """;
 
   private static final List<String> WRITINGS =
-      List.of("ROW_GROUP_SIZE 6144", "PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0", "DICTIONARY_SIZE_LIMIT 9000");
+      List.of(
+          "ROW_GROUP_SIZE 6144",
+          "PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0",
+          "DICTIONARY_SIZE_LIMIT 9000");
 
   private static final String[] CONDITIONS =
       """
@@ -68,9 +71,13 @@ final class SurvivingRowsTest {
       (h <> 7 AND 1000 % (h - 7) = 0)\
       """
           .split(";", -1);
-  private static final String[] VALUES = "part;n;wide;s;k;length(note);f;r.a;r.b;len(l);CASE WHEN len(l) = 3 THEN l[3] END".split(";", -1);
+  private static final String[] VALUES =
+      "part;n;wide;s;k;length(note);f;r.a;r.b;len(l);CASE WHEN len(l) = 3 THEN l[3] END"
+          .split(";", -1);
   private static final String[] KEYS = "h;n;wide;s;k;part;f".split(";", -1);
-  private static final String[] DIRECTIONS = {" NULLS FIRST", " NULLS LAST", " DESC NULLS FIRST", " DESC NULLS LAST"};
+  private static final String[] DIRECTIONS = {
+    " NULLS FIRST", " NULLS LAST", " DESC NULLS FIRST", " DESC NULLS LAST"
+  };
   private static final JobTester TESTER = new JobTester().withSlots(2);
   private static Connection duck;
 
@@ -85,7 +92,9 @@ final class SurvivingRowsTest {
     try (Statement sql = duck.createStatement()) {
       sql.execute(ROWS);
       for (int part = 0; part < WRITINGS.size(); part++) {
-        sql.execute("COPY (SELECT * EXCLUDE part FROM t WHERE part = %d) TO '%s' (%s)".formatted(part, file, WRITINGS.get(part)));
+        sql.execute(
+            "COPY (SELECT * EXCLUDE part FROM t WHERE part = %d) TO '%s' (%s)"
+                .formatted(part, file, WRITINGS.get(part)));
         TESTER.put("t/part=" + part + "/", file);
       }
     }
@@ -100,7 +109,9 @@ final class SurvivingRowsTest {
   private static JobOutput run(String query) throws IOException {
     // A top-N of one task can't be split.
     Tuning several = new Tuning(200_000, 0);
-    return TESTER.withFaults(query.hashCode()).run(new Output(Sql.compile(TABLE + query), "csv", Map.of(), several));
+    return TESTER
+        .withFaults(query.hashCode())
+        .run(new Output(Sql.compile(TABLE + query), "csv", Map.of(), several));
   }
 
   private static JobOutput check(String query) throws Exception {
@@ -112,12 +123,17 @@ final class SurvivingRowsTest {
       }
     }
     JobOutput output = run(query);
-    assertThat(output.sortedLines()).as("seed %d: %s", SEED, query).isEqualTo(expected.stream().sorted().toList());
+    assertThat(output.sortedLines())
+        .as("seed %d: %s", SEED, query)
+        .isEqualTo(expected.stream().sorted().toList());
     return output;
   }
 
   private static String some(String[] choices, int count, String between, Random random) {
-    return random.ints(0, choices.length).distinct().limit(count)
+    return random
+        .ints(0, choices.length)
+        .distinct()
+        .limit(count)
         .mapToObj(index -> choices[index].replace("#", Integer.toString(random.nextInt(1000))))
         .collect(Collectors.joining(between));
   }
@@ -130,11 +146,21 @@ final class SurvivingRowsTest {
     int splits = 0;
     for (int trial = 0; trial < 50; trial++) {
       String condition = some(CONDITIONS, 1 + random.nextInt(top ? 2 : 3), " AND ", random);
-      String rows = "SELECT * FROM t WHERE " + (trial % 2 == 0 ? condition + " AND h <> 500" : "h <> 500 AND " + condition);
+      String rows =
+          "SELECT * FROM t WHERE "
+              + (trial % 2 == 0 ? condition + " AND h <> 500" : "h <> 500 AND " + condition);
       if (top) {
-        rows += " ORDER BY %s%s, i LIMIT %d".formatted(some(KEYS, 1, "", random), some(DIRECTIONS, 1, "", random), 1 << random.nextInt(12));
+        rows +=
+            " ORDER BY %s%s, i LIMIT %d"
+                .formatted(
+                    some(KEYS, 1, "", random),
+                    some(DIRECTIONS, 1, "", random),
+                    1 << random.nextInt(12));
       }
-      JobOutput output = check("SELECT concat_ws('|', i, trap, %s) FROM (%s) AS t".formatted(some(VALUES, 4, ", ", random), rows));
+      JobOutput output =
+          check(
+              "SELECT concat_ws('|', i, trap, %s) FROM (%s) AS t"
+                  .formatted(some(VALUES, 4, ", ", random), rows));
       resumes += output.faults().resumes();
       splits += output.faults().splits();
     }
@@ -146,11 +172,14 @@ final class SurvivingRowsTest {
   void aTopNDecodesNoRowPastItsBound() throws IOException {
     String query = "SELECT i, trap FROM t WHERE h <> 500 OR i > 8000 ORDER BY i LIMIT 3";
     Output job = new Output(Sql.compile(TABLE + query), "csv");
-    assertThat(TESTER.withSlots(1).run(job).sortedLines()).map(line -> line.charAt(0)).containsExactly('0', '1', '2');
+    assertThat(TESTER.withSlots(1).run(job).sortedLines())
+        .map(line -> line.charAt(0))
+        .containsExactly('0', '1', '2');
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"k = 'rare'", "k IS NULL", "k = 'b'", "n = 8", "n = 27", "coalesce(k, 'b') = 'b'"})
+  @ValueSource(
+      strings = {"k = 'rare'", "k IS NULL", "k = 'b'", "n = 8", "n = 27", "coalesce(k, 'b') = 'b'"})
   void aDictionaryRulesOutOnlyWhatItLacks(String condition) throws Exception {
     String query = "SELECT i FROM t WHERE " + condition;
     // One task with no faults has the most rows left in each page.
@@ -159,10 +188,12 @@ final class SurvivingRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT s FROM t WHERE f AND 1 % (i - 9702) = 5 AND k LIKE 'b%'",
-    "SELECT 1 % (i - 9702) FROM t WHERE f AND h >= 0",
-    "SELECT 1 % (i - 9702) FROM t WHERE f AND (part = 1 OR h < 5)"})
+  @ValueSource(
+      strings = {
+        "SELECT s FROM t WHERE f AND 1 % (i - 9702) = 5 AND k LIKE 'b%'",
+        "SELECT 1 % (i - 9702) FROM t WHERE f AND h >= 0",
+        "SELECT 1 % (i - 9702) FROM t WHERE f AND (part = 1 OR h < 5)"
+      })
   void aFailureNamesItsRow(String query) {
     assertThatThrownBy(() -> run(query)).hasMessageContaining("part=1/a.parquet row 703");
   }
@@ -170,7 +201,11 @@ final class SurvivingRowsTest {
   @Test
   void aSurvivorsBadValueNamesItsRow() throws Exception {
     for (int part = 0; part < WRITINGS.size(); part++) {
-      int row = Integer.parseInt(check("SELECT max(i) FROM t WHERE h = 500 AND part = " + part).sortedLines().getFirst());
+      int row =
+          Integer.parseInt(
+              check("SELECT max(i) FROM t WHERE h = 500 AND part = " + part)
+                  .sortedLines()
+                  .getFirst());
       assertThatThrownBy(() -> run("SELECT trap FROM t WHERE h < 99 OR i = " + row))
           .hasMessageContainingAll("a.parquet row " + (row % 9000 + 1) + ":", "unreadable");
     }
@@ -178,9 +213,11 @@ final class SurvivingRowsTest {
 
   @Test
   void droppedRowsCountTowardsTheShareOfBadRecords() throws IOException {
-    String table = "CREATE EXTERNAL TABLE m (h INTEGER) LOCATION 'mixed' OPTIONS (max_bad_records '%s');";
+    String table =
+        "CREATE EXTERNAL TABLE m (h INTEGER) LOCATION 'mixed' OPTIONS (max_bad_records '%s');";
     String query = "SELECT DISTINCT h FROM m WHERE h = 1";
     assertThat(run(table.formatted("1%") + query).sortedLines()).containsExactly("1");
-    assertThatThrownBy(() -> run(table.formatted("0.001%") + query)).hasMessageContaining("max_bad_records");
+    assertThatThrownBy(() -> run(table.formatted("0.001%") + query))
+        .hasMessageContaining("max_bad_records");
   }
 }

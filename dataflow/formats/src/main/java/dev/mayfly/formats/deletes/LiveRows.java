@@ -1,10 +1,10 @@
 package dev.mayfly.formats.deletes;
 
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.formats.FileSource;
 import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.ForwardingReader;
 import dev.mayfly.formats.file.RowReader;
@@ -96,7 +96,7 @@ public final class LiveRows {
         kept = new int[all.size()];
       }
       Chosen read = stored.chosen(all);
- long first = stored.cursor() - read.among();
+      long first = stored.cursor() - read.among();
       int count = 0;
       for (int row = 0; row < all.size(); row++) {
         if (!isDeleted(row, first + read.place(row))) {

@@ -1,9 +1,9 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.value.BadValueException;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.RowFilter.Bounds;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.parquet.ValueDecoders.Decoder;
 import dev.mayfly.formats.value.BadValueException;
@@ -231,7 +231,9 @@ final class ColumnReader implements FieldReader {
         header.isSetData_page_header()
             ? header.getData_page_header().getEncoding()
             : header.getData_page_header_v2().getEncoding();
-    return encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY ? leftInPage : 0;
+    return encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY
+        ? leftInPage
+        : 0;
   }
 
   /** That of the last read. */
@@ -258,7 +260,9 @@ final class ColumnReader implements FieldReader {
   }
 
   long retainedBytes() {
-    return page.length + dictionary.retainedBytes() + (packed == null ? 0 : packed.stored().capacity());
+    return page.length
+        + dictionary.retainedBytes()
+        + (packed == null ? 0 : packed.stored().capacity());
   }
 
   boolean hasEntries() {
@@ -266,8 +270,9 @@ final class ColumnReader implements FieldReader {
   }
 
   /** As {@link #read}, with each entry's levels. An entry without a value is null. */
-  void readEntries(int count, Vector out, int[] definitionLevels, int[] repetitionLevels) throws IOException {
- load();
+  void readEntries(int count, Vector out, int[] definitionLevels, int[] repetitionLevels)
+      throws IOException {
+    load();
     leftInPage -= count;
     row += count;
     if (definitions != null) {
@@ -310,7 +315,8 @@ final class ColumnReader implements FieldReader {
   private int nextPage(boolean needsDictionary) throws IOException {
     long offset = left.body().end() - chunk.left();
     header = Util.readPageHeader(chunk);
-    if (Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size()) > LARGEST_PAGE) {
+    if (Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size())
+        > LARGEST_PAGE) {
       throw new IOException("a page is over the limit of 256 MiB");
     }
     int rows = header.isSetDictionary_page_header() ? 0 : rowsInPage();
@@ -354,7 +360,8 @@ final class ColumnReader implements FieldReader {
     byte[] room = buffers.forDictionary(size + PageCodecs.SPARE_BYTES);
     int entries = from.header().getDictionary_page_header().getNum_values();
     dictionary =
-        StoredDictionary.read(expand(codec, from.stored(), 0, size, room), entries, decoders, type());
+        StoredDictionary.read(
+            expand(codec, from.stored(), 0, size, room), entries, decoders, type());
   }
 
   private void expandPage() throws IOException {
@@ -365,7 +372,8 @@ final class ColumnReader implements FieldReader {
       expanded = expand(codec, stored, 0, size, page(size));
     } else {
       DataPageHeaderV2 second = header.getData_page_header_v2();
-      int levels = second.getRepetition_levels_byte_length() + second.getDefinition_levels_byte_length();
+      int levels =
+          second.getRepetition_levels_byte_length() + second.getDefinition_levels_byte_length();
       CompressionCodec used = second.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED;
       expanded = expand(used, stored, levels, size, page(size));
     }

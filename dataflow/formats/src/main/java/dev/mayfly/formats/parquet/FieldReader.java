@@ -1,8 +1,8 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.RowFilter.Bounds;
+import dev.mayfly.formats.file.Chosen;
 import java.io.IOException;
 import java.util.List;
 import org.apache.parquet.format.RowGroup;

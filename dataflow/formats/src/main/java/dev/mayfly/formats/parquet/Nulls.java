@@ -1,7 +1,7 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.formats.value.Dictionary;
 import java.util.Arrays;
 

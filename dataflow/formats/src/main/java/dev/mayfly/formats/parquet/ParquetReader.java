@@ -1,11 +1,8 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.formats.file.Sieve;
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.RowFilter.Bounds;
@@ -14,10 +11,12 @@ import dev.mayfly.formats.TextUse;
 import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.Bookmark;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.value.BadValueException;
@@ -83,8 +82,8 @@ public final class ParquetReader implements RowReader {
       ReadAhead queue,
       PageBuffers buffers,
       Tails tails,
- Sieve sieve) {
- this.sieve = sieve;
+      Sieve sieve) {
+    this.sieve = sieve;
     this.findings = findings;
     this.buffers = buffers;
     this.range = range;

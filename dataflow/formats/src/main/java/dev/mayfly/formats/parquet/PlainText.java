@@ -1,7 +1,7 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.formats.value.Utf8;
 import dev.mayfly.formats.value.Words;
 import java.nio.ByteBuffer;
@@ -18,7 +18,7 @@ final class PlainText {
 
   /** Fills an empty vector with strings that each follow their length, unless any is damaged. */
   static boolean fill(ByteBuffer in, Chosen strings, Vector out) {
- int count = strings.count();
+    int count = strings.count();
     byte[] page = Bits.array(in);
     out.resize(count);
     int[] offsets = out.offsets();

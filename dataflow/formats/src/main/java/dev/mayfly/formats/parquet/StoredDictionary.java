@@ -1,10 +1,10 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.formats.file.RowTest;
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.file.Chosen;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.formats.parquet.ValueDecoders.Decoder;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.Dictionary;

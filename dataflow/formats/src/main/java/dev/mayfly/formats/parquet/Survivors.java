@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Fills batches from one file's columns. Each test's columns are decoded for the rows that passed
  * the tests before it, and the other columns for the rows that passed them all.
  *
- * <p>Decoded or not, all columns move through their pages side by side. So bytes are wanted in the order in which they were queued, and a checkpoint needs nothing from here.
+ * <p>Decoded or not, all columns move through their pages side by side. So bytes are wanted in the
+ * order in which they were queued, and a checkpoint needs nothing from here.
  */
 final class Survivors {
   private static final class Step {

@@ -1,9 +1,9 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.formats.value.Words;
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.formats.value.BadValueException;
+import dev.mayfly.formats.value.Words;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -181,7 +181,7 @@ final class ValueDecoders {
         out.clear();
       } else {
         strings.fill(values.among(), scratch);
- values.keepIn(scratch);
+        values.keepIn(scratch);
       }
       int[] offsets = scratch.offsets();
       for (int index = 0; index < count; index++) {
@@ -218,7 +218,7 @@ final class ValueDecoders {
 
     @Override
     public void fill(Chosen values, Vector out) {
- int count = values.among();
+      int count = values.among();
       if (bit + count > 8L * in.limit()) {
         throw new IllegalArgumentException("a page has too few values");
       }

@@ -1,7 +1,7 @@
 package dev.mayfly.operators.pipeline;
 
-import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.Closeable;
 import java.io.IOException;

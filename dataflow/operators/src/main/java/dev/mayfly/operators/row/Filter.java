@@ -1,10 +1,9 @@
 package dev.mayfly.operators.row;
 
-import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
-import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.pipeline.Operator;

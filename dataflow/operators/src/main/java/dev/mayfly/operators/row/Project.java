@@ -1,9 +1,9 @@
 package dev.mayfly.operators.row;
 
-import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.pipeline.Operator;
@@ -57,7 +57,8 @@ public final class Project implements Operator {
   @Override
   public void offer(List<Integer> columns, RowTest test) {
     if (exprs.stream().allMatch(Expr.Column.class::isInstance)) {
-      input.offer(columns.stream().map(each -> ((Expr.Column) exprs.get(each)).index()).toList(), test);
+      input.offer(
+          columns.stream().map(each -> ((Expr.Column) exprs.get(each)).index()).toList(), test);
     }
   }
 

@@ -1,11 +1,10 @@
 package dev.mayfly.operators.sort;
 
-import java.util.Arrays;
-import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.formats.file.Chosen;
 import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
@@ -15,6 +14,7 @@ import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -188,7 +188,9 @@ public final class Sort implements Operator {
     }
   }
 
-  /** Tightens the cutoff between runs, since each row that passes it can cost a scan whole pages. */
+  /**
+   * Tightens the cutoff between runs, since each row that passes it can cost a scan whole pages.
+   */
   private void keepFirst(int count) {
     int[] sorted = BatchSort.sort(unsorted, spec.keys());
     cutoff.clear();

@@ -1,16 +1,16 @@
 package dev.mayfly.operators.table;
 
-import java.util.List;
-import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.formats.Scan;
 import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
