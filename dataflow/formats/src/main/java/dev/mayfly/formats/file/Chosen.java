@@ -9,7 +9,6 @@ import dev.mayfly.api.data.Vector;
  */
 public record Chosen(int among, int[] places, int count) {
   private static final int[] NO_PLACES = {};
-  private static final int LONG_RUN = 48;
 
   public static Chosen all(int among) {
     return new Chosen(among, NO_PLACES, among);
@@ -30,9 +29,7 @@ public record Chosen(int among, int[] places, int count) {
 
   /** Moves the chosen elements to the front. */
   public void keepIn(int[] values) {
-    if (hasLongRuns()) {
-      moveRuns(values);
-    } else if (!isAll()) {
+    if (!isAll()) {
       for (int index = 0; index < count; index++) {
         values[index] = values[places[index]];
       }
@@ -41,34 +38,10 @@ public record Chosen(int among, int[] places, int count) {
 
   /** Moves the chosen elements to the front. */
   public void keepIn(long[] values) {
-    if (hasLongRuns()) {
-      moveRuns(values);
-    } else if (!isAll()) {
+    if (!isAll()) {
       for (int index = 0; index < count; index++) {
         values[index] = values[places[index]];
       }
-    }
-  }
-
-  /** Whether some are left out, but so few that the rest are best moved in runs. */
-  public boolean hasLongRuns() {
-    return !isAll() && among - count <= count / LONG_RUN;
-  }
-
-  private void moveRuns(Object array) {
-    for (int start = 0; start < count; ) {
-      int shift = places[start] - start;
-      int end = start + 1;
-      for (int past = count; end < past; ) {
-        int middle = (end + past) >>> 1;
-        if (places[middle] - middle == shift) {
-          end = middle + 1;
-        } else {
-          past = middle;
-        }
-      }
-      System.arraycopy(array, start + shift, array, start, end - start);
-      start = end;
     }
   }
 

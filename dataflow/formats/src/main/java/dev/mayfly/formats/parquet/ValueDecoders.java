@@ -93,14 +93,12 @@ final class ValueDecoders {
   }
 
   private void plainLongs(ByteBuffer in, Chosen values, Vector out) {
-    boolean whole = values.isAll() || values.hasLongRuns();
-    long[] longs = longs(whole ? values.among() : values.count(), out);
-    if (whole) {
-      in.asLongBuffer().get(longs, 0, values.among());
-      values.keepIn(out);
+    long[] longs = longs(values.count(), out);
+    if (values.isAll()) {
+      in.asLongBuffer().get(longs, 0, values.count());
     }
     int from = Bits.skip(in, (long) values.among() * Long.BYTES);
-    if (!whole) {
+    if (!values.isAll()) {
       byte[] page = Bits.array(in);
       for (int index = 0; index < values.count(); index++) {
         longs[index] = Words.at(page, from + values.places()[index] * Long.BYTES);
