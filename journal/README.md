@@ -135,6 +135,7 @@ The testers are models.
 | [what-a-file-says](what-a-file-says.md) | A file that is not text is no bad record, and two faults of CSV are beyond any reader |
 | [file-readers](file-readers.md) | CSV and Parquet have scanners of our own |
 | [parsing-at-duckdbs-speed](parsing-at-duckdbs-speed.md), [parquet-at-duckdbs-speed](parquet-at-duckdbs-speed.md), [short-parquet-scans](short-parquet-scans.md) | Three rounds of making them as quick as DuckDB's |
+| [decoding-only-survivors](decoding-only-survivors.md) | A Parquet scan decodes only the rows that its filter or top-N keeps |
 | [trusting-statistics](trusting-statistics.md) | A row group is skipped only on statistics that its writer is known to get right |
 | [split-boundaries](split-boundaries.md) | A scan can be cut at any byte |
 | [resuming-gzip](resuming-gzip.md) | An inflater of our own stops and resumes anywhere |
