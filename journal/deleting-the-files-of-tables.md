@@ -49,9 +49,13 @@ leader could then still land, until its marker is tidied away.
 ## Bounds of the rebuild
 
 It read every copy that was ever written, and held their names. It now starts from a summary. The price is that files
-and marks from before that summary are not checked. Starting from the last but one leaves at least 1,000 commits that
+from before that summary are not checked. Starting from the last but one leaves at least 1,000 commits that
 are. A cluster whose history holds fewer jobs writes summaries more often, which is how tests reach them. If all summaries are
-lost, the rebuild still reads every copy.
+lost, the rebuild still replays every copy.
+
+At first the older marks were skipped too, and the simulator's partial buckets were made to keep them. A second reader saw that this hid a broken promise: a restored
+bucket that lacked one mark would commit that key again. The rebuild now reads each older copy once for its keys, a thousand names at a time, and the simulator
+loses marks again. So its memory is bounded, but its time grows with the commits.
 
 Released files are missing by right, and may be millions. A count or a sum of hashes would need no memory, but a key that
 is released twice would look like damage. The rebuild instead holds 100,000 missing keys, clears them against the later lists,

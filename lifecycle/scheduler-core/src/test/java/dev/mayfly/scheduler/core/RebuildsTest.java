@@ -63,14 +63,15 @@ class RebuildsTest {
   }
 
   @Test
-  void aRebuildReadsOnlyTheCopiesSinceTheLastSummaryButOne() {
+  void aRebuildReplaysOnlyTheCopiesSinceTheLastSummaryButOne() {
     byte[] oldLog = rig.core.snapshot();
     IntStream.range(0, 1100).forEach(number -> tables.define(ANA, creation("t" + number)));
     Set<String> read = new HashSet<>();
+    Set<String> readAgain = new HashSet<>();
     rig.storageFails =
         work -> {
-          if (work instanceof Effect.Get get) {
-            read.add(get.key());
+          if (work instanceof Effect.Get get && !read.add(get.key())) {
+            readAgain.add(get.key());
           }
           return work.equals(new Effect.ListKeys(CatalogObjects.COPIES));
         };
@@ -78,7 +79,8 @@ class RebuildsTest {
 
     assertThat(tables.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
     assertThat(rig.core.state().catalog().served().in("s")).hasSize(1101);
-    assertThat(read).hasSizeLessThan(10);
+    assertThat(readAgain).hasSizeLessThan(10);
+    assertThat(read).as("each is read for its keys").hasSizeGreaterThan(1100);
     assertThat(rig.objects).filteredOn(key -> key.startsWith(CatalogObjects.SUMMARIES)).hasSize(3);
   }
 

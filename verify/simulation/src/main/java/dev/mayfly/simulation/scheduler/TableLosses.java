@@ -95,7 +95,7 @@ public final class TableLosses implements Bucket.Watcher {
     losses.leader.stop();
   }
 
-  /** A copy of a bucket is taken to hold what was there a whole period of summaries earlier. */
+  /** A copy of a bucket is taken to hold the copies and files of a whole period of summaries earlier. */
   private static void keepWhatIsSummarized(Bucket whole, Bucket partial) {
     long summarized =
         CatalogObjects.summariesAmong(partial.list(CatalogObjects.SUMMARIES)).keySet().stream()
@@ -106,9 +106,7 @@ public final class TableLosses implements Bucket.Watcher {
             copy ->
                 Stream.of(
                         Stream.of(CatalogObjects.copyKey(copy.getSummary().getId())),
-                        CatalogObjects.addedBy(copy).stream().map(ObjectRef::getKey),
-                        CatalogObjects.summariesOf(copy).stream()
-                            .map(each -> CatalogObjects.markKey(each.getKey(), 0)))
+                        CatalogObjects.addedBy(copy).stream().map(ObjectRef::getKey))
                     .flatMap(keys -> keys))
         .forEach(key -> whole.get(key).ifPresent(bytes -> partial.put(key, bytes)));
   }

@@ -208,15 +208,12 @@ final class CatalogRecovery {
     LogRecord.Builder record =
         LogRecord.newBuilder()
             .setCatalog(CatalogStep.newBuilder().setRestore(fateOfJobs().setCatalog(after)));
+    Runnable finish = () -> put(CatalogObjects.copyKey(after.getLast()), closing, () -> vouching.log(record, then));
     Steps.inBatches(
         keyed,
         CopyChain.READ_AT_ONCE,
         (batch, next) -> Steps.forAll(batch, this::markKeys, next),
-        () ->
-            put(
-                CatalogObjects.copyKey(after.getLast()),
-                closing,
-                () -> vouching.log(record, then)));
+        () -> chain.forEachEarlier(this::markKeysIn, finish));
   }
 
   private SavedCatalog afterLoss() {
@@ -282,14 +279,15 @@ final class CatalogRecovery {
   }
 
   private void markKeys(CommitId id, Runnable then) {
-    chain.read(
-        id,
-        commit ->
+    chain.read(id, commit -> markKeysIn(commit, then));
+  }
+
+  private void markKeysIn(CatalogCommit commit, Runnable then) {
             Steps.forAll(
                 keyedIn(commit),
                 (summary, done) ->
                     put(CatalogObjects.markKey(summary.getKey(), rebuilt.era()), summary, done),
-                then));
+                then);
   }
 
   private void put(String key, MessageLite content, Runnable then) {

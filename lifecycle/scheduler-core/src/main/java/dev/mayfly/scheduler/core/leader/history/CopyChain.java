@@ -1,5 +1,10 @@
 package dev.mayfly.scheduler.core.leader.history;
 
+import dev.mayfly.scheduler.core.state.catalog.Spans;
+import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import java.util.stream.LongStream;
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CommitId;
@@ -139,7 +144,7 @@ final class CopyChain {
       return List.of(CatalogObjects.COPIES);
     }
     int first = CatalogObjects.COPIES.length();
-    String own = CatalogObjects.copyKey(commit).substring(0, first + LISTED_DIGITS);
+    String own = thousandOf(commit.getSequence());
     List<String> prefixes = new ArrayList<>(List.of(own));
     for (int at = first + 1; at < own.length(); at++) {
       for (int digit = own.charAt(at) - '0' + 1; digit <= 9; digit++) {
@@ -147,6 +152,41 @@ final class CopyChain {
       }
     }
     return prefixes;
+  }
+
+  private static String thousandOf(long sequence) {
+    return CatalogObjects.copyKey(CommitId.newBuilder().setSequence(sequence).build())
+        .substring(0, CatalogObjects.COPIES.length() + LISTED_DIGITS);
+  }
+
+  /** Visits each sound copy that the start has served, and holds a thousand names at a time. */
+  void forEachEarlier(BiConsumer<CatalogCommit, Runnable> visit, Runnable then) {
+    var eras = new Catalog(start).eras();
+    List<String> prefixes =
+        eras.stream()
+            .flatMapToLong(era -> LongStream.rangeClosed(era.getFirst() / 1000, era.getLast() / 1000))
+            .distinct()
+            .mapToObj(thousands -> thousandOf(1000 * thousands))
+            .toList();
+    Predicate<CommitId> served = id -> eras.stream().anyMatch(era -> Spans.holds(era, id.getSequence()));
+    Steps.inBatches(prefixes, 1, (one, next) -> forEachUnder(one.getFirst(), served, visit, next), then);
+  }
+
+  private void forEachUnder(
+      String prefix, Predicate<CommitId> wanted, BiConsumer<CatalogCommit, Runnable> visit, Runnable then) {
+    BiConsumer<CommitId, Runnable> reading =
+        (id, done) -> readIfThere(id, copy -> copy.ifPresentOrElse(sound -> visit.accept(sound, done), done));
+    witness.run(
+        new Effect.ListKeys(prefix),
+        listed ->
+            Steps.inBatches(
+                ((Event.Listed) listed).keys().stream()
+                    .flatMap(key -> CatalogObjects.commitAt(key).stream())
+                    .filter(wanted)
+                    .toList(),
+                READ_AT_ONCE,
+                (batch, next) -> Steps.forAll(batch, reading, next),
+                then));
   }
 
   private void startAt(SavedCatalog catalog) {
