@@ -12,6 +12,14 @@ sends the rest to a follower that is behind. The stall was probably the same ent
 
 **Fix.** `FollowerFeed` never sends or names an entry up to the last snapshot that this member loaded, and sends the snapshot. Snapshots that it
 took since don't count, or a follower that is one batch behind would be sent the whole state. `SelfReport` leaves out the openings
-among those entries too. Deleting them was not tried, since Ratis has no call for it.
+among those entries too. Ratis has no call that deletes them.
 
-**Test.** `OverruledEntriesTest`.
+**Votes.** A second reading found that Ratis also votes and stands by such a tail, until a later entry cuts it off. A member on an old
+disk caught up by the snapshot alone and was restarted, and the leader lost its disk. The third was elected with 2 of 8 acknowledged
+entries, or, if it restarted too, nobody was. So a start deletes a log whose last entry is before the snapshot's, by term and then index.
+A first try compared the terms at the snapshot's index, which also deleted good entries that had come since.
+
+**Still open.** If that member is not restarted, its floor keeps it from voting wrongly, but it can't stand either. If it alone has
+every entry, nobody leads until it is restarted.
+
+**Tests.** `OverruledEntriesTest` and `OverruledTailTest`.

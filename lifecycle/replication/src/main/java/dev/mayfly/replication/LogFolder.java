@@ -59,7 +59,8 @@ final class LogFolder implements AutoCloseable {
 
   private Segments recover() throws IOException {
     List<Path> files = SyncedFiles.tree(ratisDir(settings));
-    long covered = SnapshotStore.latestOf(files).map(SnapshotInfo::getIndex).orElse(-1L);
+    Position covered =
+        Position.of(SnapshotStore.latestOf(files).map(SnapshotInfo::getTermIndex).orElse(null));
     Segments segments = new Segments(settings, files, covered);
     for (Path file : files) {
       if (file.endsWith("raft-meta.conf") && !listsTheMembers(file, segments.last)) {
@@ -78,8 +79,10 @@ final class LogFolder implements AutoCloseable {
     SyncedFiles.syncTree(ratisDir(settings));
     // Ratis purges in the background after it installs a snapshot. A crash or a second install
     // cancels that, and it can neither open nor extend a log with a gap before the snapshot.
-    for (Path segment : segments.outdated) {
+    // The newest goes first, so that a crash leaves no gap after the snapshot.
+    for (Path segment : segments.outdated.reversed()) {
       Files.delete(segment);
+      SyncedFiles.sync(segment.resolveSibling(""));
     }
     return segments;
   }

@@ -28,11 +28,12 @@ final class Segments {
 
   private final LogSettings settings;
   private final long covered;
+  private Position lastRead = Position.EMPTY;
 
   /** The openings of terms after the snapshot. */
   final List<Opening> openings = new ArrayList<>();
 
-  /** Segments that end before the snapshot does. */
+  /** Segments that end before the snapshot does, or all if it overruled them. Oldest first. */
   final List<Path> outdated = new ArrayList<>();
 
   /** Segments that still list the members from before the cluster grew. */
@@ -71,6 +72,7 @@ final class Segments {
       bytes += bytes == 0 ? SegmentedRaftLogFormat.getHeaderLength() : 0;
       bytes += (long) CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
       listsOthers |= StoredMembers.haveOutgrown(entry, settings);
+      lastRead = new Position(entry.getTerm(), next);
       if (next++ > covered) {
         Opening.of(entry).ifPresent(openings::add);
       }
@@ -80,19 +82,28 @@ final class Segments {
   /**
    * Cuts off a torn end, and throws if anything else is wrong.
    *
-   * @param covered the snapshot's last entry, or -1
+   * @param snapshot the snapshot's last entry, or {@link Position#EMPTY}
    */
-  Segments(LogSettings settings, List<Path> files, long covered) throws IOException {
+  Segments(LogSettings settings, List<Path> files, Position snapshot) throws IOException {
     this.settings = settings;
-    this.covered = covered;
+    covered = snapshot.index();
     last = covered;
     long acknowledged = settings.members().size() == 1 ? Acknowledged.read(settings) : -1;
-    for (LogSegmentPath segment : among(files)) {
+    List<LogSegmentPath> all = among(files);
+    for (LogSegmentPath segment : all) {
       if (!isOpen(segment) && number(segment, 2) < covered) {
         outdated.add(segment.getPath());
       } else {
         check(segment, acknowledged);
       }
+    }
+    if (lastRead.isBefore(snapshot)) {
+      // Ratis would vote and stand by the last of these entries, and not by the snapshot.
+      outdated.clear();
+      all.forEach(segment -> outdated.add(segment.getPath()));
+      ofOtherMembers.clear();
+      openings.clear();
+      last = covered;
     }
     if (last < acknowledged) {
       throw lost("the newest segment is missing", acknowledged);

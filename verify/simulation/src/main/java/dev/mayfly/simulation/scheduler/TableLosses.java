@@ -95,7 +95,10 @@ public final class TableLosses implements Bucket.Watcher {
     losses.leader.stop();
   }
 
-  /** A copy of a bucket is taken to hold the copies and files of a whole period of summaries earlier. */
+  /**
+   * A copy of a bucket is taken to hold the copies and files of a whole period of summaries
+   * earlier.
+   */
   private static void keepWhatIsSummarized(Bucket whole, Bucket partial) {
     long summarized =
         CatalogObjects.summariesAmong(partial.list(CatalogObjects.SUMMARIES)).keySet().stream()

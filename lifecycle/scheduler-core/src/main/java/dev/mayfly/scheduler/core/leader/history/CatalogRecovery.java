@@ -208,7 +208,9 @@ final class CatalogRecovery {
     LogRecord.Builder record =
         LogRecord.newBuilder()
             .setCatalog(CatalogStep.newBuilder().setRestore(fateOfJobs().setCatalog(after)));
-    Runnable finish = () -> put(CatalogObjects.copyKey(after.getLast()), closing, () -> vouching.log(record, then));
+    Runnable finish =
+        () ->
+            put(CatalogObjects.copyKey(after.getLast()), closing, () -> vouching.log(record, then));
     Steps.inBatches(
         keyed,
         CopyChain.READ_AT_ONCE,
@@ -283,11 +285,11 @@ final class CatalogRecovery {
   }
 
   private void markKeysIn(CatalogCommit commit, Runnable then) {
-            Steps.forAll(
-                keyedIn(commit),
-                (summary, done) ->
-                    put(CatalogObjects.markKey(summary.getKey(), rebuilt.era()), summary, done),
-                then);
+    Steps.forAll(
+        keyedIn(commit),
+        (summary, done) ->
+            put(CatalogObjects.markKey(summary.getKey(), rebuilt.era()), summary, done),
+        then);
   }
 
   private void put(String key, MessageLite content, Runnable then) {

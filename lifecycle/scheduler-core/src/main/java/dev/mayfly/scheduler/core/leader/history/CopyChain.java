@@ -1,10 +1,5 @@
 package dev.mayfly.scheduler.core.leader.history;
 
-import dev.mayfly.scheduler.core.state.catalog.Spans;
-import dev.mayfly.scheduler.core.state.catalog.Catalog;
-import java.util.stream.LongStream;
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CommitId;
@@ -13,7 +8,9 @@ import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import dev.mayfly.scheduler.core.state.catalog.Releases;
+import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,7 +20,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,26 +164,34 @@ final class CopyChain {
     var eras = new Catalog(start).eras();
     List<String> prefixes =
         eras.stream()
-            .flatMapToLong(era -> LongStream.rangeClosed(era.getFirst() / 1000, era.getLast() / 1000))
+            .flatMapToLong(
+                era -> LongStream.rangeClosed(era.getFirst() / 1000, era.getLast() / 1000))
             .distinct()
             .mapToObj(thousands -> thousandOf(1000 * thousands))
             .toList();
-    Predicate<CommitId> served = id -> eras.stream().anyMatch(era -> Spans.holds(era, id.getSequence()));
-    Steps.inBatches(prefixes, 1, (one, next) -> forEachUnder(one.getFirst(), served, visit, next), then);
+    Predicate<CommitId> served =
+        id -> eras.stream().anyMatch(era -> Spans.holds(era, id.getSequence()));
+    Steps.inBatches(
+        prefixes, 1, (one, next) -> forEachUnder(one.getFirst(), served, visit, next), then);
   }
 
   private void forEachUnder(
-      String prefix, Predicate<CommitId> wanted, BiConsumer<CatalogCommit, Runnable> visit, Runnable then) {
+      String prefix,
+      Predicate<CommitId> wanted,
+      BiConsumer<CatalogCommit, Runnable> visit,
+      Runnable then) {
     BiConsumer<CommitId, Runnable> reading =
-        (id, done) -> readIfThere(id, copy -> copy.ifPresentOrElse(sound -> visit.accept(sound, done), done));
+        (id, done) ->
+            readIfThere(id, copy -> copy.ifPresentOrElse(sound -> visit.accept(sound, done), done));
     witness.run(
         new Effect.ListKeys(prefix),
         listed ->
             Steps.inBatches(
-                ((Event.Listed) listed).keys().stream()
-                    .flatMap(key -> CatalogObjects.commitAt(key).stream())
-                    .filter(wanted)
-                    .toList(),
+                ((Event.Listed) listed)
+                    .keys().stream()
+                        .flatMap(key -> CatalogObjects.commitAt(key).stream())
+                        .filter(wanted)
+                        .toList(),
                 READ_AT_ONCE,
                 (batch, next) -> Steps.forAll(batch, reading, next),
                 then));
