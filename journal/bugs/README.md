@@ -12,6 +12,9 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | What is left | What was tried | Test |
 |---|---|---|
 | [A MinIO node that Mayfly does not start believes an old disk](minio-node-on-an-old-disk-gives-a-wrong-count.md) | Mayfly marks the disks of its own nodes, and can't see others' | None |
+| [An override during growth can make two leaders](override-during-growth.md) | Nothing | None |
+| [A folder can still change its kind in two rare ways](empty-export-turns-a-glob-into-an-output.md) | Marks, and a refusal of folders that have both kinds | None |
+| [Gaps in tables and rights](gaps-in-tables-and-rights.md) | See each | None |
 
 ### Beyond any engine
 
