@@ -32,6 +32,11 @@ public final class JobPrograms {
     Libc.call("setpgid", 0, 0, 0);
   }
 
+  /** Links the call that {@link #track} makes, so that the start-up cache holds its classes. */
+  public static void rehearse() {
+    Libc.call("getpid", 0, 0, 0);
+  }
+
   /** False only if none of them runs. */
   static boolean mayRemain() {
     return descendants().findAny().isPresent() || newcomers().findAny().isPresent();

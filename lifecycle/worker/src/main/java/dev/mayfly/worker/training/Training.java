@@ -22,6 +22,7 @@ import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.worker.lambda.JobPrograms;
 import dev.mayfly.worker.lambda.RuntimeLoop;
 import dev.mayfly.worker.lambda.Scratch;
 import dev.mayfly.worker.runner.Console;
@@ -62,6 +63,7 @@ public final class Training {
   /** Runs the training. It takes over the process's standard streams. */
   public static void run() throws Exception {
     Scratch.clear();
+    JobPrograms.rehearse();
     Training training = new Training();
     training.console.takeOverSystemStreams();
     TrainingJob job = new TrainingJob(training.store);
