@@ -209,7 +209,7 @@ public final class Oracle {
         world.reach(Branch.JOB_FORGOTTEN);
       }
       case VOUCH, BILL, RAISE_LEVEL -> {}
-      case FAIL, ADOPT, CHANGE_NOT_SET ->
+      default ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
     }

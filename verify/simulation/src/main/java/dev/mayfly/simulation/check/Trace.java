@@ -43,7 +43,7 @@ final class Trace {
           case ADOPT -> record.getAdopt().getJob();
           case PUT -> record.getPut().getToken() + " " + record.getPut().getStepCase().name();
           case CATALOG -> record.getCatalog().getJob() + " " + record.getCatalog().getStepCase();
-          case RAISE_LEVEL, CHANGE_NOT_SET -> "";
+          default -> "";
         };
     return "log: " + record.getChangeCase().name() + " " + applied.outcome() + " " + detail;
   }
