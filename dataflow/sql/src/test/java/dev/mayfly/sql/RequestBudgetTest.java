@@ -71,9 +71,10 @@ final class RequestBudgetTest {
   private final Map<Segment, byte[]> notes = new HashMap<>();
   private long requests;
 
-  private record Sized(long bytes, int slots, Speeds speeds, int firstDay) implements Catalog {
+  private record Sized(long bytes, int slots, Speeds speeds, int firstDay, String format)
+      implements Catalog {
     Sized(long bytes, int slots, Speeds speeds) {
-      this(bytes, slots, speeds, 0);
+      this(bytes, slots, speeds, 0, "csv");
     }
 
     Sized(long bytes, int slots) {
@@ -88,7 +89,7 @@ final class RequestBudgetTest {
               .mapToObj(
                   file ->
                       new InputFile(
-                          "clicks/day=" + (firstDay + file % 7) + "/" + file / 7 + ".csv",
+                          "clicks/day=" + (firstDay + file % 7) + "/" + file / 7 + "." + format,
                           FILE_BYTES,
                           "tag"))
               .toList();
@@ -123,6 +124,33 @@ final class RequestBudgetTest {
     assertThat(requests).isLessThanOrEqualTo(50L * workers);
   }
 
+  @ParameterizedTest(name = "{0} GB of {1}: {2}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          40000 | csv | SELECT account, count(*) FROM clicks GROUP BY account | 1024
+          40000 | csv | SELECT url FROM clicks WHERE account = 7 | 1024
+          40000 | csv | SELECT account, tier, count(*) FROM clicks JOIN billing USING (account) GROUP BY account, tier | 1024
+          2000 | csv | SELECT account, count(*) FROM clicks GROUP BY account | 0
+          40000 | csv.gz | SELECT account, count(*) FROM clicks GROUP BY account | 0
+          40000 | csv | SELECT url FROM clicks | 0
+          """)
+  void onlyALongScanThatWaitsForItsLinkAsksForSmallWorkers(
+      long gigabytes, String format, String query, int memoryMb) throws Exception {
+    String sql =
+        """
+        CREATE EXTERNAL TABLE clicks (account BIGINT, url VARCHAR) LOCATION 'clicks/';
+        CREATE EXTERNAL TABLE billing (account BIGINT, tier VARCHAR) LOCATION 'billing/';
+        """;
+    Catalog files = new Sized(gigabytes * 1_000_000_000, 3000, Speeds.CLOUD, 0, format);
+    TaskGraph job = Planner.plan(new Output(Sql.compile(sql + query), "csv"), files);
+
+    assertThat(query.contains("GROUP") ? runAll(job) : job.stages())
+        .extracting(TaskGraph.Stage::memoryMb)
+        .containsOnly(memoryMb);
+  }
+
   @Test
   void eachNightOfAViewIsAsWideAndAsThriftyAsThePlainJob() throws Exception {
     String sql =
@@ -137,7 +165,7 @@ final class RequestBudgetTest {
             var files = new TableSink.Spec(plan.schema(), OutputFormat.parse("csv"), Map.of());
             return new LastRewrite.Result(planned.getLast().plan(), new Destination.Files(files));
           };
-      Catalog week = new Sized(7 * 2116 * FILE_BYTES, 3000, Speeds.CLOUD, night);
+      Catalog week = new Sized(7 * 2116 * FILE_BYTES, 3000, Speeds.CLOUD, night, "csv");
       List<TaskGraph.Stage> stages =
           runAll(
               Planner.planRewriting(

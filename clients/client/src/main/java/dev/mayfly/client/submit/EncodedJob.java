@@ -15,6 +15,7 @@ import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,14 +97,24 @@ final class EncodedJob {
     int first = 0;
     int widest = 0;
     for (TaskGraph.Stage stage : graph.stages()) {
-      int tasks = stage.tasks().size();
-      first += stage.inputs().isEmpty() ? tasks : 0;
-      widest =
-          Math.max(
-              widest,
-              stage.code() instanceof PlanningTask planning ? planning.expectedWidth() : tasks);
+      first += stage.inputs().isEmpty() ? stage.tasks().size() : 0;
+      widest = Math.max(widest, widthOf(stage));
     }
     return Math.max(first, widest);
+  }
+
+  /** The size of those workers, which is what the widest stage asks for. */
+  int memoryToStartMb() {
+    return graph.stages().stream()
+        .max(Comparator.comparingInt(EncodedJob::widthOf))
+        .map(TaskGraph.Stage::memoryMb)
+        .orElse(0);
+  }
+
+  private static int widthOf(TaskGraph.Stage stage) {
+    return stage.code() instanceof PlanningTask planning
+        ? planning.expectedWidth()
+        : stage.tasks().size();
   }
 
   void upload(ObjectStore store, String job) throws IOException {

@@ -212,6 +212,7 @@ public final class Submitter {
         request(submission, key, encoded.requestHash(submission))
             .tryId(tryId)
             .workers(encoded.workersToStart())
+            .workerMemoryMb(encoded.memoryToStartMb())
             .readVersion(catalog.versionRead().orElse(null))
             .inputHash(catalog.inputHash())
             .reads(catalog.outputsRead())

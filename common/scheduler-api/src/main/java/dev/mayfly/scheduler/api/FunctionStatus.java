@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *     while another works, and tries it now and then
  * @param problem what came of its last invocation, if that gave no worker. A throttle is one too
  */
-public record FunctionStatus(String name, boolean broken, @Nullable String problem) {
+public record FunctionStatus(String name, int memoryMb, boolean broken, @Nullable String problem) {
   /** For an operator, of one that is broken. */
   public String describe() {
     return "the function " + name + " gives no workers: " + problem;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputHash identifies the files that the plan reads
  * @param remove asks for a job that starts at once, and removes {@code readVersion} of the output
  * @param workers how many tasks can start at once. They are invoked while the client uploads
+ * @param workerMemoryMb the memory that those workers' stages ask for, or zero for the usual size
  * @param reads up to {@link #MOST_READS} outputs that the plan reads, each by the key of its
  *     manifest, or by its path for the newest
  * @param readsCut whether the plan reads more outputs than those
@@ -41,6 +42,7 @@ public record ReserveRequest(
     @Nullable String inputHash,
     boolean remove,
     int workers,
+    int workerMemoryMb,
     @Nullable List<String> reads,
     boolean readsCut,
     @Nullable String plannedAfter,
@@ -83,6 +85,7 @@ public record ReserveRequest(
     private @Nullable String inputHash;
     private boolean remove;
     private int workers;
+    private int workerMemoryMb;
     private @Nullable List<String> reads;
     private boolean readsCut;
     private @Nullable String plannedAfter;
@@ -130,6 +133,11 @@ public record ReserveRequest(
 
     public Builder workers(int workers) {
       this.workers = workers;
+      return this;
+    }
+
+    public Builder workerMemoryMb(int workerMemoryMb) {
+      this.workerMemoryMb = workerMemoryMb;
       return this;
     }
 
@@ -181,6 +189,7 @@ public record ReserveRequest(
           inputHash,
           remove,
           workers,
+          workerMemoryMb,
           reads,
           readsCut,
           plannedAfter,

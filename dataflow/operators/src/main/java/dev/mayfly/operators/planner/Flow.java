@@ -3,6 +3,7 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.aggregate.PartialAggregation;
 import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.Inlet;
@@ -13,6 +14,8 @@ import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
+import dev.mayfly.operators.row.Filter;
+import dev.mayfly.operators.row.FlatMap;
 import dev.mayfly.operators.row.Project;
 import dev.mayfly.operators.table.ChosenFiles;
 import dev.mayfly.operators.table.TableSource;
@@ -113,6 +116,21 @@ final class Flow {
   void chooseFiles(String pathColumn, Inlet paths) {
     source = new ChosenFiles((TableSource.Spec) source, pathColumn, paths);
     table = null;
+  }
+
+  /** The table that its source reads whole. */
+  Optional<Scans.Reading> scanned() {
+    return Optional.ofNullable(table);
+  }
+
+  /** Whether it filters or totals its rows, with no table of its own and none of a job's code. */
+  boolean onlyReduces(Sink.Spec sink) {
+    return operators.stream()
+            .noneMatch(
+                spec ->
+                    spec.needsMemory() || spec.reservedBytes() > 0 || spec instanceof FlatMap.Spec)
+        && (sink instanceof PartialAggregation.Spec
+            || operators.stream().anyMatch(Filter.Spec.class::isInstance));
   }
 
   /** The table that streams through it, unless some of those rows have left it. */

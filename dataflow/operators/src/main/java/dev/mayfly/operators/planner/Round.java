@@ -65,13 +65,14 @@ final class Round implements PlanningTask {
 
   /** Plans a job as far as it can be planned before it runs. */
   static List<TaskGraph.Stage> first(Job job) {
+    WorkerSize size = new WorkerSize(job.costs(), job.scans().slots());
     // Compiling it all from estimates pins every scan, and finds every mistake before the submit.
     List<TaskGraph.Stage> trial =
-        new Round(job, new Stages.History(), List.of(), 0, 0)
+        new Round(job, new Stages.History(size), List.of(), 0, 0)
             .run(Map.of(), Integer.MAX_VALUE, 0, () -> false);
     int width = trial.stream().mapToInt(stage -> stage.tasks().size()).max().orElse(0);
     job.scans().pin();
-    return new Round(job, new Stages.History(), List.of(), width, trial.size())
+    return new Round(job, new Stages.History(size.settle()), List.of(), width, trial.size())
         .run(Map.of(), Integer.MAX_VALUE, 0, job.scans()::canWait);
   }
 
@@ -120,7 +121,7 @@ final class Round implements PlanningTask {
         }
         writers.add(new Writers(stages, exchanges, sizes).close(flow, plan, result.destination()));
       }
-      job.last().after(writers, stages.keepers()).ifPresent(stages.planned()::add);
+      job.last().after(writers, stages.keepers()).ifPresent(stages::add);
     } catch (Stages.Pause pause) {
       stages.handOver(unread -> new Round(job, history, unread, expectedWidth, plainStages));
     }

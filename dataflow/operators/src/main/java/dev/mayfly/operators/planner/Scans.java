@@ -12,6 +12,7 @@ import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.NestedShape;
 import dev.mayfly.operators.table.BoundsFilter;
@@ -140,6 +141,17 @@ final class Scans implements Serializable {
 
     long weight() {
       return use.weight;
+    }
+
+    /** Whether its files take less time to parse than to fetch. Only the trial round may ask. */
+    boolean isPlainText() {
+      TableOptions options = TableOptions.parse(scan.options());
+      return files(scan).files().stream()
+          .map(file -> FileKind.of(file, options))
+          .allMatch(
+              kind ->
+                  kind.syntax() != FileKind.Syntax.PARQUET
+                      && kind.compression() == FileKind.Compression.NONE);
     }
 
     /** Starts a flow over a little of the table from each of many places, before its last flow. */

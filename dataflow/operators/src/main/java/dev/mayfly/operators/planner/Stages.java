@@ -31,7 +31,12 @@ final class Stages {
     private final ArrayList<Integer> numbers = new ArrayList<>();
 
     private final ArrayList<Serializable> decisions = new ArrayList<>();
+    private final WorkerSize size;
     private int jobStages;
+
+    History(WorkerSize size) {
+      this.size = size;
+    }
   }
 
   /** Ends a round. */
@@ -104,11 +109,13 @@ final class Stages {
       if (tasks > 0 && tasks + flow.mostTasks() >= mostTasks) {
         throw new Pause();
       }
-      planned.add(flow.toStage(sink));
+      history.size.note(flow, sink);
+      planned.add(history.size.appliedTo(flow.toStage(sink), flow.scanned().isPresent()));
       tasks += planned.getLast().tasks().size();
       history.numbers.add(history.jobStages++);
       if (merging != null && history.jobStages < LAST_MERGING_STAGE) {
-        planned.add(merging);
+        // A merge takes the worker of a task that gives way to it.
+        planned.add(merging.withMemoryMb(planned.getLast().memoryMb()));
         history.jobStages++;
       }
     }
@@ -119,6 +126,11 @@ final class Stages {
       keepers.add(number);
     }
     return number;
+  }
+
+  /** Ends the round with a stage that is no flow's. */
+  void add(TaskGraph.Stage last) {
+    planned.add(history.size.appliedTo(last, false));
   }
 
   /** Makes a decision once, and returns the same in every later round. It must close no stage. */
@@ -159,7 +171,7 @@ final class Stages {
   void handOver(Function<List<Integer>, PlanningTask> nextRound) {
     List<Integer> inputs = List.copyOf(unread);
     history.jobStages++;
-    planned.add(
+    add(
         new TaskGraph.Stage(
             "plan the rest from measured sizes",
             nextRound.apply(inputs),

@@ -30,6 +30,11 @@ final class ScriptedWorker {
   boolean receiving;
   boolean stuck;
   long starvedMs;
+
+  /** The cores that it keeps busy. */
+  double cores;
+
+  private long grantedAtMs;
   long delayMsPerBeat;
   private long storageDelayMs;
   boolean awaitsStorage;
@@ -98,6 +103,7 @@ final class ScriptedWorker {
       position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
       progress = 0;
       beats = 0;
+      grantedAtMs = rig.now.toEpochMilli();
       working = true;
       savesPaused = grant.getBackup();
     } else if (message.hasPauseSaves()) {
@@ -133,6 +139,7 @@ final class ScriptedWorker {
           .setProgress(progress)
           .setStopMs(rereads ? 1000 * ++beats : saveMs)
           .setStarvedMs(starvedMs)
+          .setProcessorMs((long) (cores * (double) (rig.now.toEpochMilli() - grantedAtMs)))
           .setStorageDelayMs(storageDelayMs += delayMsPerBeat)
           .setStorageReads(storageReads)
           .setThrottledReads(throttledReads)

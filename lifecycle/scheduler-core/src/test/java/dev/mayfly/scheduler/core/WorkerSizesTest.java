@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tasks that need other workers than the usual ones. */
 class WorkerSizesTest {
@@ -134,6 +138,52 @@ class WorkerSizesTest {
               JobStatus.Cost cost = rig.status(job).cost();
               assertThat(cost.gbSeconds()).isPositive().isEqualTo(gigabytes * cost.workerSeconds());
             });
+  }
+
+  @Test
+  void aReservationStartsWorkersOfTheSizeThatItNames() {
+    rig = new Rig(4, FUNCTIONS);
+    rig.reserve(
+        ANA,
+        ReserveRequest.of("key", "hash", rig.now.toEpochMilli(), "out")
+            .workers(3)
+            .workerMemoryMb(1024)
+            .build());
+
+    assertThat(rig.invocations).hasSize(3).map(rig.functionOf::get).containsOnly("small");
+  }
+
+  @ParameterizedTest(name = "{0} cores, {1} MB/s, {2} s")
+  @CsvSource({
+    "0.57, 40, 200, 2048",
+    // Its link is full, it waits for storage, the platform sets no share, or it is nearly done.
+    "0.57, 78, 200, 1024",
+    "0.2, 40, 200, 1024",
+    "1, 40, 200, 1024",
+    "0.57, 40, 25, 1024"
+  })
+  void aStageLeavesSmallWorkersOnlyIfTheirShareOfACoreHoldsItBack(
+      double cores, long megabytesPerSecond, int seconds, int memoryMb) {
+    rig = new Rig(3, FUNCTIONS);
+    long perSecond = megabytesPerSecond * 1_000_000;
+    TaskSpec task = TaskSpec.newBuilder().setEnd(perSecond * seconds).build();
+    String job = rig.submit(ANA, stage(0).addAllTasks(List.of(task, task, task)).setMemoryMb(1024));
+    List<ScriptedWorker> first = working();
+    for (ScriptedWorker worker : first) {
+      worker.cores = cores;
+      worker.positionsPerBeat = perSecond * rig.settings.heartbeat().toMillis() / 1000;
+    }
+
+    rig.pass(Duration.ofSeconds(13));
+    first.stream()
+        .filter(worker -> worker.got(ToWorker.MessageCase.YIELD))
+        .forEach(worker -> worker.commit(Commit.Kind.YIELDED, worker.position));
+
+    assertThat(sizes()).containsExactly(memoryMb, memoryMb, memoryMb);
+    assertThat(working())
+        .filteredOn(worker -> worker.grant.hasHead())
+        .hasSize(memoryMb == 1024 ? 0 : 2);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
   }
 
   private static void runOutOfMemory(ScriptedWorker worker) {

@@ -63,6 +63,7 @@ public final class LeaseKeeper {
   private boolean retired;
   private long storageReads;
   private long throttledReads;
+  private Duration processorTime = Duration.ZERO;
   private boolean ended;
 
   /**
@@ -178,6 +179,11 @@ public final class LeaseKeeper {
     throttledReads = throttled;
   }
 
+  /** Notes the processor time that the process has used since its attempt began. */
+  public void usedProcessor(Duration time) {
+    processorTime = time;
+  }
+
   /** Notes the key for which storage is keeping the attempt waiting, or null for none. */
   public void stalledOn(long token, @Nullable String key) {
     ifHeld(token, held -> held.stalledOn(key));
@@ -270,6 +276,7 @@ public final class LeaseKeeper {
           heartbeat
               .setStorageReads(storageReads)
               .setThrottledReads(throttledReads)
+              .setProcessorMs(processorTime.toMillis())
               .setTimeLeftMs(timeLeft(now).toMillis()),
           now);
     }

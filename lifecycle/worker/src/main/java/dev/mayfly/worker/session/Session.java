@@ -126,6 +126,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
         keeper.stalledOn(run.token(), attempt.stalledKey());
         keeper.readsOnly(run.token(), attempt.onlyInput());
         SentReads reads = equipment.sandbox().store().sentReads();
+        keeper.usedProcessor(starvation.used());
         keeper.sentReads(reads.all(), reads.throttled());
       }
       news.accept(now());

@@ -26,6 +26,7 @@ final class Starvation {
   private Duration readAt;
   private Duration overslept = Duration.ZERO;
   private Duration total = Duration.ZERO;
+  private Duration used = Duration.ZERO;
 
   Starvation(Duration now) {
     this(Starvation::fromKernel, now);
@@ -48,7 +49,10 @@ final class Starvation {
       Reading reading = kernel.get();
       Reading earlier = last == null ? reading : last;
       Duration denied = overslept.plus(reading.queued().minus(earlier.queued()));
-      Duration unused = passed.minus(reading.ran().minus(earlier.ran()));
+      Duration ran = reading.ran().minus(earlier.ran());
+      // A thread that ends takes its account with it.
+      used = used.plus(ran.isPositive() ? ran : Duration.ZERO);
+      Duration unused = passed.minus(ran);
       long lost = Math.min(denied.toNanos(), unused.toNanos());
       total = total.plusNanos(Math.clamp(lost, 0, passed.toNanos()));
       last = reading;
@@ -56,6 +60,11 @@ final class Starvation {
       overslept = Duration.ZERO;
     }
     return total;
+  }
+
+  /** For how long its threads have run, by the last reading. */
+  Duration used() {
+    return used;
   }
 
   /** Linux's own account. It is empty on other systems, where only freezes are seen. */

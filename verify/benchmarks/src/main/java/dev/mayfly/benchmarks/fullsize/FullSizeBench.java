@@ -14,6 +14,8 @@ import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.platform.admin.FaultReport;
+import dev.mayfly.scheduler.api.FunctionStatus;
+import dev.mayfly.scheduler.api.MemorySizes;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.net.URI;
@@ -37,7 +39,7 @@ import tools.jackson.databind.json.JsonMapper;
     description =
         "The nightly SQL on real, unpaced bytes, with the real services' limits and faults.")
 public final class FullSizeBench implements Callable<Integer> {
-  /** What a function of 2 GB has. The stand-in does not hold a worker to it. */
+  /** What a function of 2 GB has. */
   private static final double LAMBDA_CORES = 1.16;
 
   @Mixin private Workload workload;
@@ -71,6 +73,15 @@ public final class FullSizeBench implements Callable<Integer> {
               + " and then for this many nights, each with a new day.")
   private int nights;
 
+  @Option(
+      names = "--worker-sizes",
+      paramLabel = "SIZE",
+      split = ",",
+      description =
+          "Such as 1GB,2GB. With --cluster, it checks that the cluster has just these. Default:"
+              + " 2GB.")
+  private List<String> workerSizes = new ArrayList<>();
+
   @Mixin private StoreSpeed store;
   @Mixin private Options options;
 
@@ -93,6 +104,9 @@ public final class FullSizeBench implements Callable<Integer> {
     Analyst.prepare();
     ClusterSpec.Builder spec =
         ClusterSpec.builder().workers(workers).lifetime(lifetime).seed(options.seed());
+    if (!workerSizes.isEmpty()) {
+      spec.workerSizes(wantedSizes());
+    }
     Throttle throttle = store.throttle(workers, !options.namesCluster());
     S3Limits limits = options.inputLimits(store.readShare(workers));
     try (FrontedBed own = new FrontedBed(options, store.tell(spec, workers), limits, throttle)) {
@@ -100,6 +114,24 @@ public final class FullSizeBench implements Callable<Integer> {
     }
     report.print();
     return 0;
+  }
+
+  private List<Integer> wantedSizes() {
+    return workerSizes.stream().map(MemorySizes::parse).distinct().sorted().toList();
+  }
+
+  private void reportSizes(Testbed bed, Report report) throws IOException {
+    List<Integer> sizes =
+        bed.client().api().cluster().functions().stream()
+            .map(FunctionStatus::memoryMb)
+            .distinct()
+            .sorted()
+            .toList();
+    String named = String.join(",", sizes.stream().map(MemorySizes::format).toList());
+    if (!workerSizes.isEmpty() && !sizes.equals(wantedSizes())) {
+      throw new IllegalArgumentException("the cluster's sizes of worker are " + named);
+    }
+    report.figure("sizes of worker", named);
   }
 
   private void setFaults(Testbed bed, Ideal ideal, int night)
@@ -114,6 +146,7 @@ public final class FullSizeBench implements Callable<Integer> {
   private void measure(Testbed bed, List<URI> counting, Report report)
       throws IOException, InterruptedException {
     int slots = bed.client().api().cluster().slots();
+    reportSizes(bed, report);
     Shape shape = workload.shape;
     ClickTable clicks = workload.clicks(slots);
     if (nights > 0) {

@@ -23,6 +23,7 @@ import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.Shares;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
+import dev.mayfly.scheduler.core.leader.stragglers.CoreShortage;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
@@ -52,6 +53,7 @@ final class Attempts {
   private final Recalls recalls;
   private final Stragglers stragglers;
   private final Compaction compaction;
+  private final CoreShortage shortage;
 
   Attempts(
       LeaderContext context,
@@ -76,6 +78,7 @@ final class Attempts {
     recalls = new Recalls(context, executors);
     stragglers = new Stragglers(context, executors, recalls, placement, writes, policy);
     compaction = new Compaction(context, executors, recalls, writes);
+    shortage = new CoreShortage(context, executors, recalls);
   }
 
   /** Takes slots from the jobs that hold more than their share. */
@@ -90,6 +93,7 @@ final class Attempts {
   void review() {
     stragglers.review(workforce::spareFor);
     compaction.review(workforce.spare());
+    shortage.review();
   }
 
   /** Sends a grant and the requests that followed it again. */

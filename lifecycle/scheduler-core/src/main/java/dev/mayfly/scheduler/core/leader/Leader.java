@@ -6,10 +6,12 @@ import dev.mayfly.proto.SplitTask;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
@@ -149,9 +151,10 @@ public final class Leader {
     dispatch();
   }
 
-  private void expect(Job reserved, int workers) {
+  private void expect(Job reserved, ReserveRequest request) {
     billing.expect(reserved);
-    fleet.expect(workers - placement.idle());
+    WorkerClass wanted = context.classes.askedFor(request.workerMemoryMb());
+    fleet.expect(wanted, request.workers() - placement.idle(wanted));
   }
 
   private void emitted(Effect effect) {

@@ -29,8 +29,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns clients' requests into records, and the log's verdicts on them into answers. */
@@ -49,7 +49,7 @@ final class Requests {
   private final TaskRoom room;
   private final Function<Job, JobStatus> report;
 
-  private final ObjIntConsumer<Job> expect;
+  private final BiConsumer<Job, ReserveRequest> expect;
 
   /**
    * A client that waits on a record.
@@ -63,7 +63,7 @@ final class Requests {
   private final Map<Long, Client> waiting = new HashMap<>();
 
   /**
-   * @param expect hears of a new reservation, and of how many workers its job will need
+   * @param expect hears of a new reservation, and of the workers that its job will need
    */
   Requests(
       LeaderContext context,
@@ -71,7 +71,7 @@ final class Requests {
       MemoryWatch memory,
       TaskRoom room,
       Function<Job, JobStatus> report,
-      ObjIntConsumer<Job> expect) {
+      BiConsumer<Job, ReserveRequest> expect) {
     this.memory = memory;
     this.room = room;
     this.expect = expect;
@@ -211,7 +211,7 @@ final class Requests {
       return;
     }
     if (reserve != null && reserve.body().workers() > 0 && verdict.outcome() == Outcome.DONE) {
-      expect.accept(Objects.requireNonNull(verdict.job()), reserve.body().workers());
+      expect.accept(Objects.requireNonNull(verdict.job()), reserve.body());
     }
     long request = client.request();
     Refusal refusal = verdict.refusal();

@@ -159,6 +159,7 @@ final class JobRoutes {
   private static ReserveRequest checked(ReserveRequest body) {
     Json.check(!Json.text(body.key(), "key", KEY_CHARACTERS).isEmpty(), "key is empty");
     Json.check(body.workers() >= 0, "workers can't be negative");
+    Json.check(body.workerMemoryMb() >= 0, "workerMemoryMb can't be negative");
     Json.check(body.firstTriedAt() > 0, "firstTriedAt must be a time in Unix milliseconds");
     Json.check(
         !body.retry() || (body.tryId() != null && !body.tryId().isEmpty()), "retry needs a tryId");
@@ -190,6 +191,7 @@ final class JobRoutes {
         .inputHash(optional(body.inputHash(), "inputHash", KEY_CHARACTERS))
         .remove(body.remove())
         .workers(body.workers())
+        .workerMemoryMb(body.workerMemoryMb())
         .reads(reads.stream().map(JobRoutes::outputRead).toList())
         .readsCut(body.readsCut())
         .plannedAfter(optional(body.plannedAfter(), "plannedAfter", 2 * KEY_CHARACTERS))

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader.context;
 
 import dev.mayfly.scheduler.core.FunctionSpec;
 import dev.mayfly.scheduler.core.WorkerClass;
+import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,6 +38,11 @@ public final class WorkerClasses {
     return withAtLeast(WorkerClass.USUAL.memoryMb());
   }
 
+  /** The one on which a stage starts if it asks for so much memory. Zero asks for none. */
+  public WorkerClass askedFor(int memoryMb) {
+    return memoryMb == 0 ? usual() : withAtLeast(memoryMb);
+  }
+
   /** That of a worker which says that it has so much memory, and whose function is not known. */
   public WorkerClass ofWorker(int memoryMb) {
     return Objects.requireNonNullElse(all.floor(sized(memoryMb)), all.first());
@@ -48,13 +54,15 @@ public final class WorkerClasses {
 
   /** No function gives it if another release planned the task's job. */
   public WorkerClass of(Task task) {
-    int askedMb = task.stage().spec().getMemoryMb();
+    Stage stage = task.stage();
+    // A merge takes the worker of a task that gives way to it, so it follows that task's stage.
+    Stage followed = task.merge() == null ? stage : task.job().stages().get(stage.index() - 1);
     int leastMb =
         Collections.max(
             List.of(
-                askedMb == 0 ? usual().memoryMb() : askedMb,
+                askedFor(stage.spec().getMemoryMb()).memoryMb(),
                 task.needsMemoryMb(),
-                task.stage().needsMemoryMb(),
+                followed.needsMemoryMb(),
                 ofWorker(task.headMemoryMb()).memoryMb()));
     return new WorkerClass(task.job().planFormat(), withAtLeast(leastMb).memoryMb());
   }

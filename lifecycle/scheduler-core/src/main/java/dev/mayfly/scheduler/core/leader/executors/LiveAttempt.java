@@ -31,6 +31,7 @@ public final class LiveAttempt {
   public final Lease lease;
   public final long startedAtMs;
   public final Headway headway;
+  public final RecentEffort effort;
   public final RecentReads reads = new RecentReads();
   public final RecentReads throttledReads = new RecentReads();
 
@@ -66,6 +67,7 @@ public final class LiveAttempt {
     this.lease = lease;
     this.hadFreshWorker = hadFreshWorker;
     this.headway = headway;
+    effort = new RecentEffort(nowMs);
     startedAtMs = nowMs;
     savedAtMs = nowMs;
     advancedAtMs = nowMs;
@@ -115,6 +117,7 @@ public final class LiveAttempt {
     heardAtMs = nowMs;
     reads.observe(heartbeat.getStorageReads(), nowMs);
     throttledReads.observe(heartbeat.getThrottledReads(), nowMs);
+    effort.observe(heartbeat, nowMs);
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
     starvedMs = heartbeat.getStarvedMs();

@@ -59,7 +59,7 @@ public final class Fleet {
 
   private long newestDialledSentAtMs = LeaderContext.NEVER;
   private List<Functions> awaited;
-  private int expected;
+  private final Map<WorkerClass, Integer> expected = new TreeMap<>();
   private long invoked;
   private long throttled;
   private long neverDialled;
@@ -115,8 +115,8 @@ public final class Fleet {
    * Has the next {@link #supply} invoke so many more, if there is room, for a job that is about to
    * be submitted. Should it not come, they idle and are dismissed, and nothing replaces them.
    */
-  public void expect(int workers) {
-    expected += Math.clamp(workers, 0, context.settings.slots());
+  public void expect(WorkerClass workerClass, int workers) {
+    expected.merge(workerClass, Math.clamp(workers, 0, context.settings.slots()), Integer::sum);
   }
 
   /**
@@ -129,12 +129,11 @@ public final class Fleet {
     int room = context.settings.slots() - alive - leaving.size();
     // Other classes have taken its slots, so the try that finds it mended needs one more.
     boolean displaced = awaited.size() > 1 && functions.allBroken() && functions.starting == 0;
-    int early = workerClass.equals(context.classes.usual()) ? expected : 0;
+    int early = Objects.requireNonNullElse(expected.remove(workerClass), 0);
     int missing =
         Math.min(
             wanted + early - functions.starting,
             Math.max(displaced ? 1 : 0, room - starting.size()));
-    expected -= early;
     if (missing <= 0) {
       return;
     }

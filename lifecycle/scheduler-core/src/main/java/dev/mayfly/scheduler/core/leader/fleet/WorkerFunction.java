@@ -100,6 +100,6 @@ final class WorkerFunction {
   }
 
   FunctionStatus status() {
-    return new FunctionStatus(name, broken, problem);
+    return new FunctionStatus(name, workerClass.memoryMb(), broken, problem);
   }
 }
