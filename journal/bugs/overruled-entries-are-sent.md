@@ -19,7 +19,9 @@ disk caught up by the snapshot alone and was restarted, and the leader lost its 
 entries, or, if it restarted too, nobody was. So a start deletes a log whose last entry is before the snapshot's, by term and then index.
 A first try compared the terms at the snapshot's index, which also deleted good entries that had come since.
 
-**Still open.** If that member is not restarted, its floor keeps it from voting wrongly, but it can't stand either. If it alone has
-every entry, nobody leads until it is restarted.
+**Without a restart,** such a member could not stand, so nobody led if it alone had every entry. It now opens its log again when it has such a tail and
+no leader. It keeps its floor, or with one of three dead it would wait for that one. Stating the snapshot's entry in its requests for votes would have been
+less code, but as leader it would then have committed the tail. `StoredLog`, which reads a folder before an upgrade, passed the tail on too, and now leaves out
+entries of a term before the snapshot's.
 
 **Tests.** `OverruledEntriesTest` and `OverruledTailTest`.

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -115,6 +116,28 @@ final class AddressBook {
                 .formatted(move.to().name(), move.to().address()));
       }
     }
+  }
+
+  /**
+   * Whether a member that knows only {@code its} moves may still count the one that this member has
+   * replaced. Its answer gives no floor, so those that count the old one never make a majority.
+   */
+  boolean mayCountPredecessor(List<Move> its, List<Move> all) {
+    return all.stream().anyMatch(move -> move.to().equals(self()))
+        && its.stream().noneMatch(move -> move.to().equals(self()));
+  }
+
+  /**
+   * A move that others of five know and this member does not, perhaps since its disk went back.
+   * With another that has missed it and the old member, it would make a majority.
+   */
+  Optional<Member> missed(List<Move> all) {
+    return all.stream()
+        .filter(move -> quorum().startsWithOneSilent() && otherNames().contains(move.to().name()))
+        .filter(move -> move.number() > latest(move.to()).number())
+        .map(Move::to)
+        .filter(member -> !members().contains(member))
+        .findFirst();
   }
 
   List<Move> moved() {

@@ -1,17 +1,18 @@
 package dev.mayfly.replication;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +27,8 @@ final class FloorSearch {
   private final List<Prober<History>> probers;
   private final Runnable parted;
   private final Quorum quorum;
+  private final Overrides overrides;
   private volatile String waitingFor = "waiting to hear from the other members";
-  private volatile boolean overridden;
   private volatile boolean caughtUp;
 
   /** Members that wait with another history, which to this one is as if they had empty disks. */
@@ -36,7 +37,9 @@ final class FloorSearch {
   /**
    * @param parted is called if this member's folder is of a history that the cluster has given up
    */
-  FloorSearch(SelfReport self, List<Prober<History>> probers, Runnable parted) {
+  FloorSearch(
+      SelfReport self, List<Prober<History>> probers, Overrides overrides, Runnable parted) {
+    this.overrides = overrides;
     this.self = self;
     this.probers = probers;
     this.parted = parted;
@@ -47,52 +50,83 @@ final class FloorSearch {
 
   /** Called over and over by one thread. */
   void step() {
-    caughtUp = caughtUp || (floor.isKnown() && !raft.last().isBefore(floor.last()));
-    if (caughtUp) {
-      return;
+    CompletableFuture<Void> override = overrides.take();
+    Optional<String> obstacle;
+    try {
+      obstacle = hasCaughtUp() ? Optional.empty() : askForFloor(override != null);
+    } catch (IOException e) {
+      obstacle = Optional.of("cannot write to its folder: " + e.getMessage());
+      LOG.warn("This member {}", obstacle.get());
     }
-    boolean settleForLess = overridden;
+    if (override != null) {
+      obstacle.ifPresentOrElse(
+          why -> override.completeExceptionally(new IOException(why)),
+          () -> override.complete(null));
+    }
+  }
+
+  private boolean hasCaughtUp() throws IOException {
+    if (!caughtUp && floor.isKnown() && raft.hasSynced(floor.last())) {
+      overrides.noteCaughtUp();
+      caughtUp = true;
+    }
+    return caughtUp;
+  }
+
+  /** Returns why the answers give none. */
+  private Optional<String> askForFloor(boolean overridden) throws IOException {
+    List<Prober.Answer<History>> answers = Prober.askAll(probers);
     SortedMap<String, History> heard = new TreeMap<>();
     List<String> silent = new ArrayList<>();
-    for (Prober.Answer<History> answer : Prober.askAll(probers)) {
-      if (answer.report() != null) {
-        heard.put(answer.name(), answer.report());
-        learnMoves(answer.report());
-      } else {
+    List<AddressBook.Move> moves = new ArrayList<>();
+    answers.stream()
+        .map(Prober.Answer::report)
+        .filter(Objects::nonNull)
+        .forEach(other -> moves.addAll(other.moved()));
+    for (AddressBook.Move move : moves) {
+      self.addresses().learn(move);
+    }
+    for (Prober.Answer<History> answer : answers) {
+      if (answer.report() == null) {
         silent.add(
             answer.name() + " (" + Objects.requireNonNull(answer.failure()).getMessage() + ")");
+      } else if (self.addresses().mayCountPredecessor(answer.report().moved(), moves)) {
+        silent.add(answer.name() + " (it has missed this member's replacement; repeat that)");
+      } else {
+        heard.put(answer.name(), answer.report());
       }
+    }
+    Optional<Member> missed = self.addresses().missed(moves);
+    if (missed.isPresent()) {
+      waitingFor =
+          "it has missed that %s is now at %s; repeat that replacement"
+              .formatted(missed.get().name(), missed.get().address());
+      return Optional.of(waitingFor);
     }
     boolean enough =
         quorum.givesFloor(heard.size(), heard.values().stream().filter(History::caughtUp).count());
-    if (!enough && !(settleForLess && heard.size() >= quorum.supporters())) {
+    if (!enough) {
       waitingFor = "waiting to hear from " + String.join(" and ", silent);
-      return;
+      Optional<String> obstacle =
+          overridden
+              ? overrides.objection(heard.size(), answers).map(why -> why + ". It is " + waitingFor)
+              : Optional.of(waitingFor);
+      if (obstacle.isPresent()) {
+        return obstacle;
+      }
     }
     if (floor.isKnown()) {
       heard
           .entrySet()
           .removeIf(each -> outvoted.contains(each.getKey()) && each.getValue().report().gated());
     } else if (!settleHistory(heard)) {
-      return;
+      return Optional.of(waitingFor);
     }
     if (!enough) {
       LOG.warn("On an operator's word, no longer waiting for {}", silent);
     }
     floor.learn(heard.values().stream().map(History::report).toList());
-    if (settleForLess) {
-      overridden = false;
-    }
-  }
-
-  private void learnMoves(History other) {
-    try {
-      for (AddressBook.Move move : other.moved()) {
-        self.addresses().learn(move);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Optional.empty();
   }
 
   /**
@@ -149,11 +183,6 @@ final class FloorSearch {
                       }
                     }));
     return pairs;
-  }
-
-  /** Takes the floor from those that answer, if they make a majority with this member. */
-  void override() {
-    overridden = true;
   }
 
   @Nullable String gatedBecause() {

@@ -112,6 +112,29 @@ final class LocalRaft implements AutoCloseable {
     return snapshot == null ? inLog : inLog.max(Position.of(snapshot.getTermIndex()));
   }
 
+  /** Whether its disk has a log that is at least as far on as {@code place}. */
+  boolean hasSynced(Position place) {
+    Position last = last();
+    return !last.isBefore(place) && syncedIndex() >= Math.min(last.index(), place.index());
+  }
+
+  private long syncedIndex() {
+    RaftLog log = division.getRaftLog();
+    return Math.max(log.getFlushIndex(), log.getSnapshotIndex());
+  }
+
+  /**
+   * Whether the log ends in entries that a snapshot has overruled. Ratis votes and stands by them.
+   */
+  boolean hasOverruledTail() {
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    Position inLog = Position.of(division.getRaftLog().getLastEntryTermIndex());
+    return snapshot != null
+        && !inLog.equals(Position.EMPTY)
+        && inLog.isBefore(Position.of(snapshot.getTermIndex()))
+        && !machine.isBusyWithSnapshot();
+  }
+
   boolean holds(Position entry) {
     return Position.of(division.getRaftLog().getTermIndex(entry.index())).equals(entry);
   }
@@ -124,8 +147,7 @@ final class LocalRaft implements AutoCloseable {
   /** Nearly always returns at once. */
   void awaitSynced(long index) throws IOException {
     long deadline = System.nanoTime() + PeerLink.SLOW.toNanos();
-    RaftLog log = division.getRaftLog();
-    while (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < index) {
+    while (syncedIndex() < index) {
       if (System.nanoTime() - deadline > 0 || !info().isAlive()) {
         throw new IOException("its disk has not synced entry " + index);
       }

@@ -25,7 +25,9 @@ final class RatisLog implements ReplicatedLog {
   private final LogThreads.Loop elections = new LogThreads.Loop();
   private final LogThreads.Loop compaction = new LogThreads.Loop();
   private final LogThreads.Loop growing = new LogThreads.Loop();
-  private final VoteFloor floor = new VoteFloor();
+  private final VoteFloor floor;
+  private final Reopener reopener;
+  private final Overrides overrides;
   private final LogSettings settings;
   private final LogFolder folder;
   private final PeerServer port;
@@ -43,6 +45,18 @@ final class RatisLog implements ReplicatedLog {
   private final Growth growth;
   private boolean closed;
 
+  /** The reasons for which a member must be closed and opened again. */
+  interface Reopener {
+    /** The folder has turned out to be of another history than the others'. */
+    void startAfresh();
+
+    /** One of three should become one of five. */
+    void grow();
+
+    /** Only a start deletes entries that a snapshot has overruled. */
+    void dropOverruledTail(RatisLog from);
+  }
+
   private RatisLog(
       LogSettings wanted,
       LogSettings settings,
@@ -50,8 +64,11 @@ final class RatisLog implements ReplicatedLog {
       LogFolder folder,
       PeerServer port,
       Handshake handshake,
-      Runnable parted)
+      VoteFloor floor,
+      Reopener reopener)
       throws IOException {
+    this.floor = floor;
+    this.reopener = reopener;
     this.settings = settings;
     this.folder = folder;
     this.port = port;
@@ -66,7 +83,8 @@ final class RatisLog implements ReplicatedLog {
     self = new SelfReport(raft, floor, addresses, folder, delivery);
     probers = probers(PeerCall.REPORT, new byte[0], Report::decode);
     historians = probers(PeerCall.HISTORY, StartMark.newStart(), History::decode);
-    floorSearch = new FloorSearch(self, historians, parted);
+    overrides = new Overrides(settings);
+    floorSearch = new FloorSearch(self, historians, overrides, reopener::startAfresh);
     growth = new Growth(wanted, settings, handshake);
   }
 
@@ -78,10 +96,9 @@ final class RatisLog implements ReplicatedLog {
   }
 
   /**
-   * @param parted is called if the folder turns out to be of another history than the others'
-   * @param grow is called when one of three should be opened again as one of five
+   * @param floor a new one, unless this process has had the folder open among the same members
    */
-  static RatisLog open(LogSettings wanted, LogListener listener, Runnable parted, Runnable grow)
+  static RatisLog open(LogSettings wanted, LogListener listener, VoteFloor floor, Reopener reopener)
       throws IOException {
     LogSettings settings = StoredMembers.active(wanted);
     Handshake handshake = new Handshake(settings);
@@ -89,8 +106,9 @@ final class RatisLog implements ReplicatedLog {
     LogFolder folder = null;
     try {
       folder = new LogFolder(settings);
-      RatisLog log = new RatisLog(wanted, settings, listener, folder, port, handshake, parted);
-      log.start(grow);
+      RatisLog log =
+          new RatisLog(wanted, settings, listener, folder, port, handshake, floor, reopener);
+      log.start();
       return log;
     } catch (IOException | RuntimeException e) {
       port.close();
@@ -101,7 +119,7 @@ final class RatisLog implements ReplicatedLog {
     }
   }
 
-  private void start(Runnable grow) {
+  private void start() {
     if (probers.isEmpty()) {
       floor.learn(List.of());
     }
@@ -114,6 +132,10 @@ final class RatisLog implements ReplicatedLog {
         () -> {
           floorSearch.step();
           succession.step();
+          // While there is a leader, its next entry cuts the tail off.
+          if (raft.leader() == null && raft.hasOverruledTail()) {
+            reopener.dropOverruledTail(this);
+          }
         });
     upkeep.start("log-upkeep", STEP.multipliedBy(2), this::watch);
     compaction.start("log-compaction", STEP.multipliedBy(2), this::compact);
@@ -123,7 +145,7 @@ final class RatisLog implements ReplicatedLog {
           STEP.multipliedBy(4),
           () -> {
             if (growth.isDue()) {
-              grow.run();
+              reopener.grow();
             }
           });
     }
@@ -274,8 +296,8 @@ final class RatisLog implements ReplicatedLog {
   }
 
   @Override
-  public void overrideWait() {
-    floorSearch.override();
+  public CompletableFuture<Void> overrideWait() {
+    return overrides.request();
   }
 
   @Override
@@ -310,9 +332,16 @@ final class RatisLog implements ReplicatedLog {
       }
     }
     if (!untold.isEmpty()) {
+      boolean enough =
+          addresses.otherNames().size() - untold.size() >= settings.quorum().majority();
       throw new IOException(
-          "%s has stored the new address, but %s; repeat this when it is up"
-              .formatted(settings.name(), String.join(" and ", untold)));
+          "%s has stored the new address, but %s; repeat this when it is up. %s"
+              .formatted(
+                  settings.name(),
+                  String.join(" and ", untold),
+                  enough
+                      ? "A majority has it, so you may start the new member"
+                      : "No majority has it, so do not start the new member yet"));
     }
   }
 

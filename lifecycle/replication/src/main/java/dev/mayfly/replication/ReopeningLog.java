@@ -11,14 +11,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Opens the log again, empty, if its folder turns out to be from a history that the other members
  * have given up. That is found before it votes or takes an entry, so to them it has lost its disk.
- * It also opens the log again, whole, when three members grow to five.
+ * It also opens the log again, whole, when three members grow to five, or a snapshot has overruled
+ * its end.
  */
-final class ReopeningLog implements ReplicatedLog {
+final class ReopeningLog implements ReplicatedLog, RatisLog.Reopener {
   private static final Logger LOG = LoggerFactory.getLogger(ReopeningLog.class);
 
   private final LogSettings settings;
   private final LogListener listener;
   private volatile @Nullable RatisLog log;
+  private VoteFloor floor = new VoteFloor();
   private boolean closed;
 
   private ReopeningLog(LogSettings settings, LogListener listener) {
@@ -33,10 +35,28 @@ final class ReopeningLog implements ReplicatedLog {
   }
 
   private synchronized void openFolder() throws IOException {
-    log = RatisLog.open(settings, listener, this::startAfresh, this::grow);
+    floor = new VoteFloor();
+    log = RatisLog.open(settings, listener, floor, this);
   }
 
-  private synchronized void grow() {
+  /** It keeps its floor, since its disk can't have changed, and so waits for nobody. */
+  @Override
+  public synchronized void dropOverruledTail(RatisLog from) {
+    if (closed || !from.equals(log) || from.status().role() == LogStatus.Role.STOPPED) {
+      return;
+    }
+    try {
+      LOG.info("Opening the log again, to drop entries that a snapshot has overruled");
+      from.leave();
+      listener.reset();
+      log = RatisLog.open(settings, listener, floor, this);
+    } catch (IOException e) {
+      listener.failed(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public synchronized void grow() {
     if (closed || log().status().growthWaitsFor() == null) {
       return;
     }
@@ -51,7 +71,8 @@ final class ReopeningLog implements ReplicatedLog {
     }
   }
 
-  private synchronized void startAfresh() {
+  @Override
+  public synchronized void startAfresh() {
     if (closed) {
       return;
     }
@@ -93,8 +114,8 @@ final class ReopeningLog implements ReplicatedLog {
   }
 
   @Override
-  public void overrideWait() {
-    log().overrideWait();
+  public CompletableFuture<Void> overrideWait() {
+    return log().overrideWait();
   }
 
   @Override

@@ -50,9 +50,10 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /**
    * An operator's word that this member should stop waiting for members that are down. If its disk
-   * is not current, acknowledged entries can be lost.
+   * is not current, acknowledged entries can be lost. It takes effect now or never, and then fails
+   * with an {@link IOException} that says why.
    */
-  void overrideWait();
+  CompletableFuture<Void> overrideWait();
 
   /**
    * Gives one of the other members a new address. Call it on any member that stays, then start that

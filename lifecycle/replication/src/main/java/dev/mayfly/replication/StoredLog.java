@@ -37,7 +37,7 @@ public final class StoredLog {
         snapshot.accept(state);
       }
     }
-    long covered = latest == null ? -1 : latest.getIndex();
+    Position covered = Position.of(latest == null ? null : latest.getTermIndex());
     for (LogSegmentPath segment : Segments.among(files)) {
       List<byte[]> later = new ArrayList<>();
       read(
@@ -45,7 +45,10 @@ public final class StoredLog {
           // A torn write can only be at the end of the open segment.
           Segments.isOpen(segment) ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
           entry -> {
-            if (entry.getIndex() > covered && entry.hasStateMachineLogEntry()) {
+            // The snapshot has overruled any later entry of an earlier term.
+            if (entry.getIndex() > covered.index()
+                && entry.getTerm() >= covered.term()
+                && entry.hasStateMachineLogEntry()) {
               LogMachine.unwrap(entry).ifPresent(later::add);
             }
           });

@@ -134,6 +134,15 @@ final class Wire {
     }
   }
 
+  /** The other side is running, and has said why it does not answer. */
+  static final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(String cause) {
+      super(cause);
+    }
+  }
+
   /** Makes the other side's {@link #receive} throw. */
   void sendFailure(String cause) throws IOException {
     send(FAILURE, cause.getBytes(StandardCharsets.UTF_8));
@@ -167,7 +176,7 @@ final class Wire {
       in.readFully(body, at, Math.min(PIECE_BYTES, length - at));
     }
     if (kind == FAILURE) {
-      throw new IOException(new String(body, StandardCharsets.UTF_8));
+      throw new RefusedException(new String(body, StandardCharsets.UTF_8));
     }
     return new Frame(kind, body);
   }

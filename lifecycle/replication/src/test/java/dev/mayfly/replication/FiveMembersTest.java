@@ -92,12 +92,17 @@ class FiveMembersTest {
   }
 
   @Test
-  void anOverrideNeedsThreeMembers() throws Exception {
+  void anOverrideNeedsThreeMembersAndIsNotKeptForLater() throws Exception {
     try (Members members = five()) {
-      members.start("a").log().overrideWait();
-      members.start("b").log().overrideWait();
-      members.awaitGated("a", "waiting to hear from c");
-      members.start("c").log().overrideWait();
+      members.startAll();
+      members.stopAll();
+      for (Members.Node node : List.of(members.start("a"), members.start("b"))) {
+        assertThatThrownBy(node.log().overrideWait()::join).hasMessageContaining("no majority");
+      }
+      members.start("c").log().overrideWait().join();
+      members.awaitGated("a", "waiting to hear from d");
+      members.node("a").log().overrideWait().join();
+      members.node("b").log().overrideWait().join();
       members.commit(1);
       members.awaitAgreement();
     }

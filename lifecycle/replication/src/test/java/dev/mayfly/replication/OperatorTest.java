@@ -31,7 +31,7 @@ class OperatorTest {
       assertThat(members.node("b").log().status().gatedBecause())
           .startsWith("waiting to hear from c");
 
-      started.forEach(node -> node.log().overrideWait());
+      started.forEach(node -> node.log().overrideWait().join());
       members.commit(1);
       members.awaitAgreement();
     }

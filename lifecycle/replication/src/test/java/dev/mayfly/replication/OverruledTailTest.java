@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,34 @@ class OverruledTailTest {
       members.startAll();
 
       assertThat(members.leader().ledger().entries()).isEqualTo(members.acknowledged);
+    }
+  }
+
+  @Test
+  void aMemberThatCaughtUpByASnapshotAloneLeadsWithoutARestart() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      Holders holders = sendASnapshotOverALongTail(members);
+      members.stop(holders.leader());
+      members.wipe(holders.leader());
+      members.heal();
+      members.start(holders.leader());
+
+      assertThat(members.leader().name()).isEqualTo(holders.deposed());
+      members.commit(1);
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aReaderOfTheFolderIsNotGivenThem() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      Holders holders = sendASnapshotOverALongTail(members);
+      members.stopAll();
+
+      List<byte[]> afterTheSnapshot = new ArrayList<>();
+      StoredLog.read(members.settings(holders.deposed()), _ -> {}, afterTheSnapshot::add);
+
+      assertThat(afterTheSnapshot).noneMatch(entry -> entry[0] == 'x');
     }
   }
 

@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,8 +54,7 @@ final class MemberRoutes {
   MemberStatus overrideWait(Call call) {
     call.requireAdmin();
     LOG.warn("{} overrides the wait for the other members", call.caller().analyst());
-    log.overrideWait();
-    return status();
+    return statusAfter(log.overrideWait());
   }
 
   MemberStatus replace(Call call) {
@@ -69,15 +69,18 @@ final class MemberRoutes {
       throw Json.invalid(String.valueOf(e.getMessage()));
     }
     LOG.warn("{} moves {} to {}", call.caller().analyst(), member.name(), member.address());
+    return statusAfter(log.replaceMember(member));
+  }
+
+  private MemberStatus statusAfter(CompletableFuture<Void> repair) {
     return Call.await(
-        log.replaceMember(member)
-            .handle(
-                (_, failure) -> {
-                  if (failure != null) {
-                    throw new RefusedException(Refusal.Reason.CONFLICT, reason(failure));
-                  }
-                  return status();
-                }));
+        repair.handle(
+            (_, failure) -> {
+              if (failure != null) {
+                throw new RefusedException(Refusal.Reason.CONFLICT, reason(failure));
+              }
+              return status();
+            }));
   }
 
   private static String reason(Throwable failure) {

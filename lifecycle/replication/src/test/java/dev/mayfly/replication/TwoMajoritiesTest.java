@@ -1,0 +1,113 @@
+package dev.mayfly.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.testports.TestPorts;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's action on current disks must not make a second majority. */
+@Timeout(120)
+class TwoMajoritiesTest {
+  @TempDir Path root;
+
+  @Test
+  void anOverrideDuringGrowthDoesNotLeaveOutTwoOfTheFirstThree() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c", "d", "e")) {
+      members.tuning = Members.PATIENT;
+      for (String name : List.of("a", "b", "c")) {
+        members.startAmongThree(name);
+      }
+      members.commit(1);
+      members.awaitAgreement();
+      Members.Node ofThree = members.leader();
+      String grown = members.followers().getFirst();
+      members.stop(grown);
+      // As when it has found all four ready, and is cut off before the other two ask.
+      StoredMembers.store(members.settings(grown));
+      members.commit(5);
+
+      List<String> overridden = List.of(grown, "d", "e");
+      for (String name : overridden) {
+        members.start(name);
+      }
+      List<CompletableFuture<Void>> overrides =
+          overridden.stream().map(name -> members.node(name).log().overrideWait()).toList();
+      Thread.sleep(members.tuning.electionTimeout().multipliedBy(3));
+
+      assertThat(ofThree.log().readBarrier().join()).isTrue();
+      for (String name : overridden) {
+        Members.Node node = members.node(name);
+        assertThat(node.log().readBarrier().join())
+            .as("%s leads too, with %s of %s", name, node.ledger().entries(), members.acknowledged)
+            .isFalse();
+      }
+      for (CompletableFuture<Void> override : overrides) {
+        assertThatThrownBy(override::join).hasMessageContaining("never caught up as one of five");
+      }
+    }
+  }
+
+  @Test
+  void anOverrideDoesNotLeaveOutAMemberThatRefuses() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c", "d", "e")) {
+      members.start("c");
+      members.startAmongThree("a");
+      members.startAmongThree("b");
+      members.awaitGated("a", "c (its members are");
+
+      assertThatThrownBy(members.node("a").log().overrideWait()::join)
+          .hasMessageContaining("a member that refuses it is running");
+    }
+  }
+
+  @Test
+  void aReplacementThatTwoHaveMissedTakesNoPart() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c", "d", "e")) {
+      members.tuning = Members.PATIENT;
+      Member replacement = new Member("e", "127.0.0.1", TestPorts.reserve());
+      ReplicatedLog a = members.start("a").log();
+      members.start("b");
+      assertThatThrownBy(a.replaceMember(replacement)::join)
+          .hasMessageContaining("do not start the new member yet");
+      members.start("c");
+      members.start("d");
+      members.addresses.set(4, replacement);
+
+      members.start("e");
+      members.awaitGated("e", "c (it has missed this member's replacement");
+
+      a.replaceMember(replacement).join();
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aMemberThatHasForgottenAReplacementTakesNoPart() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c", "d", "e")) {
+      members.tuning = Members.PATIENT;
+      for (String name : List.of("a", "b", "c", "d")) {
+        members.start(name);
+      }
+      LogSettings before = members.settings("d");
+      Member replacement = new Member("e", "127.0.0.1", TestPorts.reserve());
+      members.node("a").log().replaceMember(replacement).join();
+      members.addresses.set(4, replacement);
+      members.start("e");
+      members.awaitAgreement();
+      members.stop("d");
+      members.wipe("d");
+
+      members.start(before);
+      members.awaitGated("d", "it has missed that e is now at");
+
+      members.node("a").log().replaceMember(replacement).join();
+      members.awaitAgreement();
+    }
+  }
+}
