@@ -12,7 +12,6 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | What is left | What was tried | Test |
 |---|---|---|
 | [A MinIO node that Mayfly does not start believes an old disk](minio-node-on-an-old-disk-gives-a-wrong-count.md) | Mayfly marks the disks of its own nodes, and can't see others' | None |
-| [An override during growth can make two leaders](override-during-growth.md) | Nothing | None |
 | [A folder can still change its kind in two rare ways](empty-export-turns-a-glob-into-an-output.md) | Marks, and a refusal of folders that have both kinds | None |
 | [Gaps in tables and rights](gaps-in-tables-and-rights.md) | See each | None |
 
@@ -296,6 +295,7 @@ An entry may name more tests than this one.
 | [After an old log was accepted, the repeat of an append that it knew was refused](old-log-refuses-the-repeat-of-a-kept-append.md) | `RecalledKeysTest.theNightsCommandsAreRepeatedAndEachAppendIsAppliedOnce` |
 | [A restored log showed a lost job as succeeded](old-log-revives-a-lost-job.md) | `ChangedDiskTest.aLostJobStaysLostWhenTheLogGoesBackToBeforeTheAcceptance` |
 | [One member's folder from before a restore dropped acknowledged jobs, or left no leader](old-member-drops-acknowledged-jobs.md) | `TwoHistoriesTest` |
+| [An override during growth, or a replacement that two missed, could make two leaders](override-during-growth.md) | `TwoMajoritiesTest` |
 | [After a replacement, an old profile never left a paused member](old-profile-hangs-on-a-paused-member.md) | `SchedulerApiTest.leavesAPausedMemberForALeaderThatTheProfileLacks` |
 | [An old manifest in braces or a glob read the newest version](old-version-in-a-glob-reads-the-newest.md) | `LocationsTest.anOldManifestIsThatVersion` |
 | [An old version in braces was read with the newest version's columns](old-version-in-braces-gets-the-newest-columns.md) | `TableColumnsTest.anOldVersionHasItsOwnColumnsHoweverItIsNamed` |
