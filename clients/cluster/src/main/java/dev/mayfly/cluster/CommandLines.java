@@ -1,6 +1,7 @@
 package dev.mayfly.cluster;
 
 import dev.mayfly.cluster.Topology.Node;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
@@ -16,6 +17,13 @@ import java.util.stream.IntStream;
 
 /** How each node of a local cluster is run. */
 record CommandLines(Installation installation, Path folder, Topology topology) {
+  /** The variable by which a running node shows the release and installation that started it. */
+  static final String PROGRAM = "MAYFLY_STARTED_BY";
+
+  /** It begins as {@link Release#parse} expects. */
+  String program() {
+    return Release.CURRENT + " " + installation.home().toUri().toASCIIString();
+  }
 
   List<String> command(Node node) throws IOException {
     if (topology.runsMinio(node)) {
@@ -33,9 +41,11 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
     if (node.role() == Role.SCHEDULER) {
       topology.nodes(Role.SCHEDULER).forEach(member -> command.add("--member=" + member(member)));
     }
-    if (node.role() == Role.HOST) {
+    if (node.role() == Role.HOST && spec.worker() == null) {
+      command.addAll(installation.workerArguments());
+    } else if (node.role() == Role.HOST) {
       command.add("--");
-      command.addAll(spec.worker() == null ? installation.workerCommand() : spec.worker());
+      command.addAll(spec.worker());
     }
     return command;
   }
@@ -46,6 +56,7 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
       return Minio.environment(Credentials.fromEnvironment(secrets, StorageSettings.PREFIX));
     }
     secrets.keySet().removeIf(variable -> !node.role().needs(variable));
+    secrets.put(PROGRAM, program());
     return secrets;
   }
 

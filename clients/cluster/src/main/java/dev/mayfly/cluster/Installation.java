@@ -1,5 +1,6 @@
 package dev.mayfly.cluster;
 
+import dev.mayfly.protocol.Release;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -84,6 +85,15 @@ public record Installation(Path home) {
       command.add(role.toString());
     }
     return command;
+  }
+
+  /** The last arguments of a host agent that runs this installation's workers. */
+  public List<String> workerArguments() throws IOException {
+    List<String> arguments = new ArrayList<>();
+    arguments.add("--alias=" + Release.aliasOf(Release.CURRENT.level()));
+    arguments.add("--");
+    arguments.addAll(workerCommand());
+    return arguments;
   }
 
   /** The command that a host agent runs for each sandbox. The first call after a build is slow. */

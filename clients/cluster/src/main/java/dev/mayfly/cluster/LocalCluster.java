@@ -28,6 +28,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,6 +42,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration ELECTION = Duration.ofSeconds(60);
+  private static final Duration CATCHING_UP = Duration.ofMinutes(2);
 
   private final Path folder;
   private volatile Topology topology;
@@ -236,6 +240,18 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /**
+   * Replaces each node in turn by one of this installation, which may be of the next release or of
+   * the one before. Jobs go on meanwhile.
+   *
+   * @param progress is told of each step
+   */
+  public void upgrade(Consumer<String> progress) throws IOException {
+    try (CommandLock _ = CommandLock.take(folder.resolve(Launch.LOCK), "the cluster")) {
+      new LocalUpgrade(this, topology, progress).run();
+    }
+  }
+
   void become(Topology grown) throws IOException {
     grown.write(folder);
     nodes = new Nodes(new CommandLines(Installation.find(), folder, grown));
@@ -338,6 +354,20 @@ public final class LocalCluster implements AutoCloseable {
     return Parallel.map(schedulers, schedulers.size(), this::ask).stream()
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  /** For a command that can be repeated. */
+  void awaitMember(
+      Node scheduler,
+      Predicate<MemberStatus> ready,
+      Function<MemberStatus, @Nullable String> whyNot)
+      throws IOException {
+    if (!Waits.until(CATCHING_UP, () -> ask(scheduler).filter(ready).isPresent())) {
+      throw new IOException(
+          "%s is not ready (%s); repeat this when it is"
+              .formatted(
+                  scheduler.name(), ask(scheduler).map(whyNot).orElse("it does not answer")));
+    }
   }
 
   Optional<MemberStatus> ask(Node scheduler) throws IOException {

@@ -4,7 +4,6 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Topology.Node;
 import dev.mayfly.scheduler.api.MemberStatus;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,8 +14,6 @@ import java.util.function.Predicate;
  * repeated.
  */
 record LocalGrowth(LocalCluster cluster, Topology before) {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
-
   void run() throws IOException {
     if (before.spec().schedulers() == 1) {
       throw new IOException("a cluster of one scheduler cannot grow; only one of three can");
@@ -52,16 +49,7 @@ record LocalGrowth(LocalCluster cluster, Topology before) {
 
   private void await(List<Node> schedulers, Predicate<MemberStatus> ready) throws IOException {
     for (Node node : schedulers) {
-      if (!Waits.until(PATIENCE, () -> cluster.ask(node).filter(ready).isPresent())) {
-        throw new IOException(
-            "%s is not ready (%s); repeat this when it is"
-                .formatted(
-                    node.name(),
-                    cluster
-                        .ask(node)
-                        .map(MemberStatus::whyNotAmongFive)
-                        .orElse("it does not answer")));
-      }
+      cluster.awaitMember(node, ready, MemberStatus::whyNotAmongFive);
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts and stops groups of a cluster's nodes, all at once. */
@@ -54,6 +55,15 @@ final class Nodes {
         folder.resolve(name),
         folder.resolve(PID_FOLDER).resolve(name + PID_SUFFIX),
         folder.resolve("logs").resolve(name + ".log"));
+  }
+
+  /** What started the node, if it runs. It is empty for one of 0.4.0 or earlier. */
+  Optional<String> programOf(Node node) throws IOException {
+    return process(node).running().map(each -> each.variable(CommandLines.PROGRAM).orElse(""));
+  }
+
+  String ownProgram() {
+    return lines.program();
   }
 
   /** Whether any process that was started from a folder still runs. */

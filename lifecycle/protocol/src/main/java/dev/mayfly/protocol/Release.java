@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
  * which only a record in its log raises, and takes in only programs that support that level.
  * Members, clients, gateways and workers all state their release as {@link #toString} writes it.
  *
- * @param oldestLevel the lowest level of a cluster in which it can take part
+ * @param oldestLevel the lowest level of a cluster in which it can take part, and of the jobs and
+ *     workers that its schedulers serve
  * @param level its own, in which it plans jobs and runs tasks
  */
 public record Release(String version, int oldestLevel, int level) {
@@ -34,6 +35,11 @@ public record Release(String version, int oldestLevel, int level) {
             new Release(
                 parts.group(1), Integer.parseInt(parts.group(2)), Integer.parseInt(parts.group(3))))
         : Optional.empty();
+  }
+
+  /** The alias of each worker function that gives the workers of a level. */
+  public static String aliasOf(int level) {
+    return "level-" + level;
   }
 
   public boolean supports(int clusterLevel) {

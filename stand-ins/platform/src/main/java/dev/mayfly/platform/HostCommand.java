@@ -1,6 +1,7 @@
 package dev.mayfly.platform;
 
 import dev.mayfly.platform.host.HostSettings;
+import dev.mayfly.platform.host.Programs;
 import dev.mayfly.platform.host.Uplink;
 import java.io.IOException;
 import java.net.URI;
@@ -34,6 +35,11 @@ final class HostCommand implements Callable<Integer> {
           "Processes that may be starting up at once; 0 is no limit. Default: one a core.")
   int startsAtOnce = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--alias",
+      description = "The functions' alias that WORKER serves. Default: every alias.")
+  String alias = "";
+
   @Parameters(
       arity = "1..*",
       paramLabel = "WORKER",
@@ -50,8 +56,6 @@ final class HostCommand implements Callable<Integer> {
     if (startsAtOnce < 0) {
       throw new IllegalArgumentException("--starts-at-once can't be negative");
     }
-    HostSettings settings =
-        new HostSettings(name, folder, slots, startsAtOnce, worker, System.getenv());
     // The kernel ends the workers with their host, but not the programs that their jobs started.
     Runtime.getRuntime()
         .addShutdownHook(
@@ -64,6 +68,8 @@ final class HostCommand implements Callable<Integer> {
       if (lock.tryLock() == null) {
         throw new IOException("another host is using " + folder);
       }
+      Programs programs = Programs.deploy(folder, new Programs.Program(alias, worker));
+      var settings = new HostSettings(name, folder, slots, startsAtOnce, programs, System.getenv());
       new Uplink(platform, settings, () -> System.out.println("ready " + name)).run();
     }
     return 0;

@@ -21,16 +21,23 @@ public final class LevelCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     LevelStatus status = raise == null ? api().level() : api().raiseLevel(raise);
+    report(status, describe(status));
+    return true;
+  }
+
+  static List<String> describe(LevelStatus status) {
     List<String> lines = new ArrayList<>();
     lines.add("the cluster is at level " + status.level());
     status.members().forEach((url, release) -> lines.add(url + ": " + release));
+    status
+        .jobs()
+        .forEach((level, jobs) -> lines.add("unfinished jobs of level " + level + ": " + jobs));
     status
         .obstacles()
         .forEach(obstacle -> lines.add("level " + status.highest() + " must wait: " + obstacle));
     if (status.level() < status.highest() && status.obstacles().isEmpty()) {
       lines.add("'mayfly level --raise " + status.highest() + "' completes the upgrade");
     }
-    report(status, lines);
-    return true;
+    return lines;
   }
 }

@@ -46,8 +46,7 @@ public final class RoleCommand extends Subcommand {
     }
     command.addAll(options);
     if (role == Role.HOST && !given("--") && !given("--help")) {
-      command.add("--");
-      command.addAll(installation.workerCommand());
+      command.addAll(installation.workerArguments());
     }
     PrintWriter out = terminal().rawOutput();
     if (Secrets.existIn(folder())) {

@@ -9,6 +9,7 @@ import dev.mayfly.client.http.Transport.Reply;
 import dev.mayfly.client.http.Transport.Request;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.Drain;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
@@ -277,6 +278,11 @@ public final class SchedulerApi implements LeaderChecks {
         notices.accept(e.refusal().message());
       }
     }
+  }
+
+  /** Moves the tasks off a host, and returns how many are still there. For administrators. */
+  public long drain(Drain drain) throws IOException {
+    return leader.call(Request.write("POST", "/v1/drain", drain)).as(Drain.Status.class).tasks();
   }
 
   /** Describes the level of the cluster's formats. */

@@ -10,6 +10,7 @@ import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +62,9 @@ public sealed interface Event {
     UNKNOWN
   }
 
+  /** An operator wants no task on a host for so long. Zero ends that. It is not answered. */
+  record Drain(String host, Duration period) implements Event {}
+
   /** Who sent a request. */
   record Caller(String analyst, boolean admin) {}
 
@@ -71,6 +75,7 @@ public sealed interface Event {
    * @param seen the newest manifest at that path in storage
    * @param machineMs the machine's own clock, if the core's may lag it
    * @param marks what storage says of the key, if it is one that leaves marks
+   * @param level that of the client's release, or zero for the leader's
    */
   record Reserve(
       long request,
@@ -78,10 +83,11 @@ public sealed interface Event {
       ReserveRequest body,
       PublishedVersion seen,
       long machineMs,
-      KeyMarks marks)
+      KeyMarks marks,
+      int level)
       implements Event {
     public Reserve(long request, Caller caller, ReserveRequest body, PublishedVersion seen) {
-      this(request, caller, body, seen, 0, KeyMarks.NONE);
+      this(request, caller, body, seen, 0, KeyMarks.NONE, 0);
     }
   }
 

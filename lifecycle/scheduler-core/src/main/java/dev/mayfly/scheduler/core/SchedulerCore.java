@@ -142,7 +142,9 @@ public final class SchedulerCore {
 
   /** Starts to lead. Every entry of earlier terms must have been applied. */
   public void lead(Instant now) {
-    leader = new Leader(state, timeline, settings, policy, cluster, random, effects, setAside, now);
+    leader =
+        new Leader(
+            state, timeline, settings, policy, release, cluster, random, effects, setAside, now);
   }
 
   /**

@@ -258,14 +258,14 @@ class AdmissionTest {
 
     assertThat(
             rig.request(
-                n -> new Event.Reserve(n, ANA, level, rig.published, machineMs, KeyMarks.NONE)))
+                n -> new Event.Reserve(n, ANA, level, rig.published, machineMs, KeyMarks.NONE, 0)))
         .isNotInstanceOf(Effect.Refuse.class);
     assertThat(
             refusalOf(
                     rig.request(
                         n ->
                             new Event.Reserve(
-                                n, ANA, ahead, rig.published, machineMs, KeyMarks.NONE)))
+                                n, ANA, ahead, rig.published, machineMs, KeyMarks.NONE, 0)))
                 .message())
         .contains("15 minutes ahead");
   }

@@ -18,10 +18,12 @@ import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.protocol.ReceiptKey;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -65,6 +67,7 @@ final class Rig {
   private final List<Effect.Chore> unanswered = new ArrayList<>();
   Predicate<Effect.StorageWork> storageFails = _ -> false;
   boolean logStalled;
+  int clientLevel;
   SchedulerCore core;
   Instant now = Instant.parse("2027-01-05T00:00:00Z");
 
@@ -136,6 +139,17 @@ final class Rig {
     settle();
   }
 
+  /** A member of another release takes over. */
+  void handOverTo(Release release) {
+    byte[] state = core.snapshot();
+    core = new SchedulerCore(settings, new Remedies(), release, "ours", random, effects::add);
+    core.restore(state);
+    workers.forEach(worker -> worker.connection = 0);
+    invocations.clear();
+    core.lead(now);
+    settle();
+  }
+
   static StageSpec.Builder stage(int tasks, Integer... inputs) {
     StageSpec.Builder stage = StageSpec.newBuilder().setName("stage").addAllInputs(List.of(inputs));
     for (int i = 0; i < tasks; i++) {
@@ -157,7 +171,8 @@ final class Rig {
   Effect reserve(Event.Caller caller, ReserveRequest body) {
     return request(
         number ->
-            new Event.Reserve(number, caller, body, published, 0, marksOf(caller, body.key())));
+            new Event.Reserve(
+                number, caller, body, published, 0, marksOf(caller, body.key()), clientLevel));
   }
 
   private KeyMarks marksOf(Event.Caller caller, String key) {
@@ -192,7 +207,7 @@ final class Rig {
   }
 
   Effect plan(Event.Caller caller, String job, JobSpec.Builder spec, StageSpec.Builder... stages) {
-    spec.setName("job");
+    spec.setName("job").setLevel(clientLevel);
     Arrays.stream(stages).forEach(spec::addStages);
     return request(number -> new Event.Submit(number, caller, job, spec.build()));
   }

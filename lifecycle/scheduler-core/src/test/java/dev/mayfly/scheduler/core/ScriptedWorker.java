@@ -54,6 +54,7 @@ final class ScriptedWorker {
   long bytesPerBeat = 1;
   long timeLeftMs = 500_000;
   long startedAtMs;
+  int level;
 
   private final Rig rig;
   private final String host;
@@ -79,7 +80,7 @@ final class ScriptedWorker {
     connection = rig.nextNumber();
     Hello.Builder hello =
         Hello.newBuilder().setHost(host).setMemoryMb(memoryMb).setTimeLeftMs(timeLeftMs);
-    hello.setStartedAtMs(startedAtMs);
+    hello.setStartedAtMs(startedAtMs).setProtocolVersion(level);
     if (grant != null && OwnCode.isIn(grant.getJar())) {
       hello.setDedicatedTo(grant.getLease().getJob());
     }

@@ -17,6 +17,7 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ToWorker.MessageCase;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
@@ -45,7 +46,8 @@ class JobLifecycleTest {
 
       StringBuilder called = new StringBuilder();
       for (int i = 0; i < 6; i++) {
-        called.append(rig.platform.nextCall().path().replaceAll(".*functions/|/invocations", ""));
+        called.append(
+            rig.platform.nextCall().path().replaceAll(".*functions/|:level-\\d+/invocations", ""));
       }
       assertThat(called.chars().sorted())
           .containsExactlyElementsOf("aabbcc".chars().boxed().toList());
@@ -60,7 +62,8 @@ class JobLifecycleTest {
       var poll = api.start("GET", "/v1/jobs/" + job + "?wait=60000", "");
 
       Exchange call = rig.platform.nextCall();
-      assertThat(call.path()).isEqualTo("/2015-03-31/functions/nightly/invocations");
+      assertThat(call.path())
+          .isEqualTo("/2015-03-31/functions/nightly:level-%d/invocations", Release.CURRENT.level());
       assertThat(call.header("X-Amz-Invocation-Type")).isEqualTo("RequestResponse");
       assertThat(call.header("Authorization")).contains("platform-access/", "/eu-west-9/lambda/");
       Invocation invocation = ScriptedPlatform.payload(call);

@@ -123,7 +123,7 @@ public final class PlatformClient {
     if (response.statusCode() != 200) {
       throw new Refused(response.statusCode(), new String(response.body(), UTF_8));
     }
-    return PlatformJson.MAPPER.readValue(response.body(), answer);
+    return PlatformJson.ofAnyRelease(response.body(), answer);
   }
 
   /** As the JDK's client writes it. */

@@ -86,9 +86,9 @@ public final class Dispatcher {
       return ThrottleCause.CONCURRENCY;
     }
     int memoryMb = profile.memoryMbOf(request.function());
-    SandboxName sandbox = fleet.takeWarm(memoryMb);
+    SandboxName sandbox = fleet.takeWarm(request.alias(), memoryMb);
     if (sandbox == null) {
-      Host host = fleet.leastLoaded();
+      Host host = fleet.leastLoaded(request.alias());
       if (host == null) {
         return ThrottleCause.NO_HOST;
       }
@@ -100,7 +100,8 @@ public final class Dispatcher {
     }
     ledger.invocations++;
     String id = UUID.randomUUID().toString();
-    Run run = new Run(id, request, origin, sandbox, specOf(sandbox, memoryMb), caller);
+    Run run =
+        new Run(id, request, origin, sandbox, specOf(sandbox, request.alias(), memoryMb), caller);
     track(run);
     Fault beforeStart = dealer.admitted(run);
     if (beforeStart == null) {
@@ -140,10 +141,11 @@ public final class Dispatcher {
   }
 
   /** Multiples of the golden ratio spread slow downloaders evenly without favouring any host. */
-  private SandboxSpec specOf(SandboxName sandbox, int memoryMb) {
+  private SandboxSpec specOf(SandboxName sandbox, String alias, int memoryMb) {
     double place = (sandbox.number() + Math.floorMod(profile.seed(), 1000)) * GOLDEN_RATIO % 1;
     boolean slow = place * 100 < profile.slowDownloaders();
     return new SandboxSpec(
+        alias,
         memoryMb,
         profile.mbPerCore() == 0 ? 0 : (double) memoryMb / profile.mbPerCore(),
         profile.diskMb(),
@@ -208,7 +210,8 @@ public final class Dispatcher {
   /** The caller is gone, but the run must still hold a slot and be billed. */
   private void adopt(Host host, ToHost.Invoke invoke) {
     InvokeRequest request =
-        new InvokeRequest(invoke.requestId(), invoke.function(), invoke.payload());
+        new InvokeRequest(
+            invoke.requestId(), invoke.function(), invoke.spec().alias(), invoke.payload());
     SandboxName sandbox = fleet.existingSandbox(invoke.sandbox(), host);
     track(new Run(invoke.run(), request, Origin.ADOPTED, sandbox, invoke.spec(), _ -> {}));
   }
@@ -263,14 +266,14 @@ public final class Dispatcher {
       return;
     }
     if (ending.keepsSandbox()) {
-      fleet.keepWarm(run.sandbox, run.pid, run.spec.memoryMb());
+      fleet.keepWarm(run.sandbox, run.pid, run.spec);
     }
     end(run, new InvokeRequest.Result(ending, finished.payload()), finished.worked());
   }
 
   /** The function never saw the request, so trying elsewhere is not a second run. */
   private boolean moveToHealthyHost(Run run) {
-    Host other = fleet.leastLoaded();
+    Host other = fleet.leastLoaded(run.spec.alias());
     if (++run.failedStarts >= MAX_FAILED_STARTS || other == null || other.benched()) {
       return false;
     }
@@ -300,6 +303,11 @@ public final class Dispatcher {
   private void tick() {
     fleet.retireIdleFor(profile.warmFor());
     events.pump();
+  }
+
+  /** Whether hosts have joined, and none has a program for the alias. */
+  public boolean lacks(String alias) {
+    return fleet.lacks(alias);
   }
 
   public Profile profile() {

@@ -21,6 +21,10 @@ public final class Host {
     this.link = link;
   }
 
+  boolean serves(String alias) {
+    return alias.isEmpty() || hello.aliases().isEmpty() || hello.aliases().contains(alias);
+  }
+
   boolean hasRoom() {
     return running < hello.slots() && !link.quiet();
   }

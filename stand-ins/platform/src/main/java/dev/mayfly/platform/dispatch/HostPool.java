@@ -2,6 +2,7 @@ package dev.mayfly.platform.dispatch;
 
 import dev.mayfly.platform.admin.HostView;
 import dev.mayfly.platform.admin.InvocationView;
+import dev.mayfly.platform.link.SandboxSpec;
 import dev.mayfly.platform.link.ToHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The hosts and their idle sandboxes, and the choice of where an invocation goes. */
 final class HostPool {
-  private record Idle(SandboxName sandbox, long pid, int memoryMb, long sinceNanos) {}
+  private record Idle(SandboxName sandbox, long pid, SandboxSpec spec, long sinceNanos) {}
 
   /** Sandboxes outlive a platform, so their names must differ between its starts. */
   private final String namePrefix = UUID.randomUUID().toString().substring(0, 8) + "-";
@@ -43,10 +44,12 @@ final class HostPool {
   }
 
   /** Takes the most recently used sandbox of a size. One on a benched host is a last resort. */
-  @Nullable SandboxName takeWarm(int memoryMb) {
+  @Nullable SandboxName takeWarm(String alias, int memoryMb) {
     Idle onBenchedHost = null;
     for (Idle idle : warm.reversed().values()) {
-      if (idle.memoryMb() != memoryMb || idle.sandbox().host().link.quiet()) {
+      if (idle.spec().memoryMb() != memoryMb
+          || !idle.spec().alias().equals(alias)
+          || idle.sandbox().host().link.quiet()) {
         continue;
       }
       if (!idle.sandbox().host().benched()) {
@@ -59,7 +62,7 @@ final class HostPool {
     if (onBenchedHost == null) {
       return null;
     }
-    Host other = leastLoaded();
+    Host other = leastLoaded(alias);
     return other == null || other.benched() ? take(onBenchedHost) : null;
   }
 
@@ -69,17 +72,23 @@ final class HostPool {
   }
 
   /** The host with room that runs the least, preferring any that is not benched. */
-  @Nullable Host leastLoaded() {
+  @Nullable Host leastLoaded(String alias) {
     Host best = null;
     long bestLoad = Long.MAX_VALUE;
     for (Host host : hostsByInstance.values()) {
       long load = host.running + (host.benched() ? (long) Integer.MAX_VALUE : 0);
-      if (host.hasRoom() && load < bestLoad) {
+      if (load < bestLoad && host.hasRoom() && host.serves(alias)) {
         best = host;
         bestLoad = load;
       }
     }
     return best;
+  }
+
+  /** Whether there are hosts, and none of them serves the alias. */
+  boolean lacks(String alias) {
+    return !hostsByInstance.isEmpty()
+        && hostsByInstance.values().stream().noneMatch(host -> host.serves(alias));
   }
 
   SandboxName newSandbox(Host host) {
@@ -91,8 +100,8 @@ final class HostPool {
     return new SandboxName(id, host, ++sandboxesMade);
   }
 
-  void keepWarm(SandboxName sandbox, long pid, int memoryMb) {
-    warm.putLast(sandbox.id(), new Idle(sandbox, pid, memoryMb, System.nanoTime()));
+  void keepWarm(SandboxName sandbox, long pid, SandboxSpec spec) {
+    warm.putLast(sandbox.id(), new Idle(sandbox, pid, spec, System.nanoTime()));
   }
 
   void forget(String sandbox) {

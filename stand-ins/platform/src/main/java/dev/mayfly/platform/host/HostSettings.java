@@ -1,7 +1,6 @@
 package dev.mayfly.platform.host;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,8 +8,6 @@ import java.util.Map;
  *
  * @param slots how many invocations it takes at once
  * @param startsAtOnce how many processes may be starting up, or 0 for no limit
- * @param command the worker's command line, in which {@code {tmp}} stands for its own folder, and
- *     {@code {memory}} for its megabytes
  * @param environment the agent's variables, of which workers get a chosen few
  */
 public record HostSettings(
@@ -18,5 +15,5 @@ public record HostSettings(
     Path folder,
     int slots,
     int startsAtOnce,
-    List<String> command,
+    Programs programs,
     Map<String, String> environment) {}

@@ -104,7 +104,7 @@ final class Launcher {
     Path folder = folders.resolve(folderName);
     List<String> command = new ArrayList<>(DIE_WITH_PARENT);
     String memory = String.valueOf(invoke.spec().memoryMb());
-    for (String word : settings.command()) {
+    for (String word : settings.programs().commandOf(invoke.spec().alias())) {
       command.add(word.replace("{memory}", memory).replace("{tmp}", folder.toString()));
     }
     ProcessBuilder builder =

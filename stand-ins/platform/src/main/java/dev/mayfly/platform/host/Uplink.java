@@ -49,7 +49,12 @@ public final class Uplink {
     this.onFirstJoin = onFirstJoin;
     client = new PlatformClient(platform, settings.environment());
     tls = Tls.fromEnvironment(settings.environment());
-    hello = new ToPlatform.Hello(settings.name(), UUID.randomUUID().toString(), settings.slots());
+    hello =
+        new ToPlatform.Hello(
+            settings.name(),
+            UUID.randomUUID().toString(),
+            settings.slots(),
+            settings.programs().aliases());
     agent = new HostAgent(loop, settings);
     Thread.startVirtualThread(() -> WarmUp.run(loop));
   }

@@ -86,7 +86,7 @@ public final class HostLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     heardAtNanos = System.nanoTime();
     if (frame.isReadable()) {
-      listener.received(PlatformJson.MAPPER.readValue(ByteBufUtil.getBytes(frame), incoming));
+      listener.received(PlatformJson.ofAnyRelease(ByteBufUtil.getBytes(frame), incoming));
     }
   }
 

@@ -9,7 +9,7 @@ public final class Rehearsal {
   private Rehearsal() {}
 
   public static void run() {
-    var spec = new SandboxSpec(1, 1, 1, false, 1);
+    var spec = new SandboxSpec("", 1, 1, 1, false, 1);
     convert(
         new ToHost.Invoke("", "", "", new byte[1], Duration.ZERO, "", spec, Duration.ZERO),
         ToHost.class);
@@ -23,6 +23,6 @@ public final class Rehearsal {
   }
 
   private static <T> void convert(T message, Class<T> type) {
-    var _ = PlatformJson.MAPPER.readValue(PlatformJson.MAPPER.writeValueAsBytes(message), type);
+    var _ = PlatformJson.ofAnyRelease(PlatformJson.MAPPER.writeValueAsBytes(message), type);
   }
 }

@@ -3,12 +3,17 @@ package dev.mayfly.platform.link;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.mayfly.platform.admin.Ending;
 import java.time.Duration;
+import java.util.List;
 
 /** A host's reports. They carry no times: the platform stamps them with its own clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ToPlatform {
-  /** A link's first message. {@code instance} is new with each start of the host's process. */
-  record Hello(String name, String instance, int slots) implements ToPlatform {}
+  /**
+   * A link's first message. {@code instance} is new with each start of the host's process. A host
+   * with no aliases serves all.
+   */
+  record Hello(String name, String instance, int slots, List<String> aliases)
+      implements ToPlatform {}
 
   /** A run that outlived an earlier link, or an earlier platform. */
   record StillRunning(ToHost.Invoke invoke) implements ToPlatform {}

@@ -27,6 +27,16 @@ public final class PlatformJson {
 
   private PlatformJson() {}
 
+  /**
+   * Reads what a platform or a host wrote, which may be of the next release and have more fields.
+   */
+  public static <T> T ofAnyRelease(byte[] json, Class<T> type) {
+    return MAPPER
+        .readerFor(type)
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .readValue(json);
+  }
+
   /** One line that names the field and what is wrong with it. */
   public static String explain(JacksonException failure) {
     String field =

@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** Lambda's Invoke. Every function name stands for the one function that the hosts run. */
+/**
+ * Lambda's Invoke. Every function name stands for what the hosts run, and an alias chooses among
+ * that.
+ */
 final class InvokeApi {
   /** A name, or an ARN, with or without a version or an alias. */
   private static final Pattern PATH =
       Pattern.compile(
-          "/2015-03-31/functions/(?:[\\w:-]*:function:)?([\\w.-]{1,170})(?::[\\w$.-]+)?/invocations");
+          "/2015-03-31/functions/(?:[\\w:-]*:function:)?([\\w.-]{1,170})(?::\\$LATEST|:([\\w$.-]+))?/invocations");
 
   private final SelectorLoop loop;
   private final Dispatcher dispatcher;
@@ -40,6 +43,11 @@ final class InvokeApi {
     return exchange.method().equals("POST") && path.matches() ? path.group(1) : null;
   }
 
+  private static String aliasOf(Exchange exchange) {
+    Matcher path = PATH.matcher(exchange.path());
+    return path.matches() && path.group(2) != null ? path.group(2) : "";
+  }
+
   static Response tooLarge(int limit) {
     return LambdaErrors.of(
         413, "RequestTooLargeException", "The request may hold at most " + limit + " bytes");
@@ -49,7 +57,8 @@ final class InvokeApi {
   void invoke(Exchange exchange, String function) {
     byte[] payload =
         exchange.body().length == 0 ? "{}".getBytes(StandardCharsets.UTF_8) : exchange.body();
-    InvokeRequest request = new InvokeRequest(UUID.randomUUID().toString(), function, payload);
+    InvokeRequest request =
+        new InvokeRequest(UUID.randomUUID().toString(), function, aliasOf(exchange), payload);
     Consumer<Response> answer =
         response -> exchange.respond(response.withHeader("x-amzn-RequestId", request.id()));
     String type =
@@ -67,6 +76,12 @@ final class InvokeApi {
     Breakage broken = dispatcher.profile().brokenFunctions().get(request.function());
     if (broken != null) {
       answer.accept(LambdaErrors.of(broken.status, broken.type, broken.message));
+      return;
+    }
+    if (dispatcher.lacks(request.alias())) {
+      answer.accept(
+          LambdaErrors.of(
+              404, "ResourceNotFoundException", "No host has the alias " + request.alias()));
       return;
     }
     switch (type) {

@@ -14,7 +14,14 @@ class LauncherTest {
   @Test
   void filesThatVanishDuringACountDoNotHideTheOthers(@TempDir Path folder) throws Exception {
     Launcher launcher =
-        new Launcher(new HostSettings("a", folder, 1, 1, List.of("true"), Map.of()));
+        new Launcher(
+            new HostSettings(
+                "a",
+                folder,
+                1,
+                1,
+                Programs.deploy(folder, new Programs.Program("", List.of("true"))),
+                Map.of()));
     Path sandbox = Files.createDirectory(folder.resolve("sandboxes/one"));
     Files.write(sandbox.resolve("big"), new byte[1 << 20]);
     FutureTask<Void> churn =

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.leader;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SplitTask;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -16,6 +17,7 @@ import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.failures.Budgets;
 import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.failures.Setbacks;
@@ -64,6 +66,7 @@ public final class Leader {
   private final Attempts attempts;
   private final Recovery recovery;
   private final Reception reception;
+  private final Drains drains;
   private final Vouching vouching;
   private final Inquiries inquiries;
   private final Publisher publisher;
@@ -87,13 +90,15 @@ public final class Leader {
       Timeline timeline,
       Settings settings,
       StragglerPolicy policy,
+      Release release,
       String cluster,
       RandomGenerator random,
       Consumer<Effect> effects,
       Set<String> setAside,
       Instant now) {
     context =
-        new LeaderContext(state, settings, random, effects.andThen(this::emitted), setAside, now);
+        new LeaderContext(
+            state, settings, release, random, effects.andThen(this::emitted), setAside, now);
     billing = new Billing(context);
     chores = new Chores(context);
     executors = new Executors(context);
@@ -126,6 +131,7 @@ public final class Leader {
             room,
             transactions,
             policy);
+    drains = new Drains(executors, hosts, new Recalls(context, executors), workforce);
     recovery = new Recovery(context, stages, chores);
 
     reception =
@@ -153,7 +159,7 @@ public final class Leader {
 
   private void expect(Job reserved, ReserveRequest request) {
     billing.expect(reserved);
-    WorkerClass wanted = context.classes.askedFor(request.workerMemoryMb());
+    WorkerClass wanted = context.classes.askedFor(reserved.planFormat(), request.workerMemoryMb());
     fleet.expect(wanted, request.workers() - placement.idle(wanted));
   }
 
@@ -174,6 +180,7 @@ public final class Leader {
           reception.received(connection, message);
       case Event.Disconnected(long connection) -> reception.disconnected(connection);
       case Event.InvocationEnded end -> reception.invocationEnded(end);
+      case Event.Drain drain -> drains.drain(drain);
       case Event.Reserve request -> requests.reserve(request);
       case Event.Submit request -> requests.submit(request);
       case Event.Cancel request -> requests.cancel(request);

@@ -9,6 +9,7 @@ import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Welcome;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
@@ -45,14 +46,22 @@ record Reception(
     }
     boolean known = executors.knows(dial.worker());
     if (!known && dial.ticketExpired()) {
-      turnAway(dial);
+      turnAway(dial, Dismiss.newBuilder().setReason("the ticket has expired"));
       return;
     }
-    context.count(Metric.DIAL_BACKS, known ? "redial" : "first");
+    int level = context.classes.level(hello.getProtocolVersion());
     WorkerClass workerClass =
         fleet
             .classOf(dial.invocation())
-            .orElseGet(() -> context.classes.ofWorker(hello.getMemoryMb()));
+            .orElseGet(() -> context.classes.ofWorker(level, hello.getMemoryMb()));
+    if (workerClass.level() != level) {
+      String reason =
+          "the function's alias %s gave a worker of level %d; point it at the right release"
+              .formatted(Release.aliasOf(workerClass.level()), level);
+      turnAway(dial, Dismiss.newBuilder().setReason(reason).setRefused(true));
+      return;
+    }
+    context.count(Metric.DIAL_BACKS, known ? "redial" : "first");
     ExecutorProxy proxy =
         executors.obtain(dial.worker(), hello.getHost(), workerClass, hello.getMemoryMb());
     // It is dialling, so a reported end was that of another run of its invocation.
@@ -83,14 +92,12 @@ record Reception(
     workforce.update(proxy);
   }
 
-  private void turnAway(Event.Dialled dial) {
+  private void turnAway(Event.Dialled dial, Dismiss.Builder dismissal) {
     context.count(Metric.DIAL_BACKS, "refused");
     if (dial.hello().hasLease() && !endedByHolder(dial.hello().getLease())) {
       fenced(dial.hello().getLease().getToken(), "hello");
     }
-    context.send(
-        dial.connection(),
-        ToWorker.newBuilder().setDismiss(Dismiss.newBuilder().setReason("the ticket has expired")));
+    context.send(dial.connection(), ToWorker.newBuilder().setDismiss(dismissal));
     context.emit(new Effect.Close(dial.connection()));
   }
 

@@ -16,7 +16,6 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.Outcome;
-import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.retries.KeyPolicy;
@@ -95,7 +94,7 @@ final class Requests {
             .setAnalyst(request.caller().analyst())
             .setAdmin(request.caller().admin())
             .setKey(body.key())
-            .setPlanFormat(SchedulerCore.PLAN_FORMAT)
+            .setPlanFormat(context.classes.level(request.level()))
             .setRequestHash(body.requestHash())
             .setFirstTriedAtMs(body.firstTriedAt())
             .setOutput(body.output())

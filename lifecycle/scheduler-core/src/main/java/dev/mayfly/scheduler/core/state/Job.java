@@ -152,7 +152,8 @@ public final class Job {
   }
 
   public int planFormat() {
-    return reservation.getPlanFormat();
+    // A try of another release may have joined the reservation, and made the plan.
+    return spec.getLevel() == 0 ? reservation.getPlanFormat() : spec.getLevel();
   }
 
   public long firstTriedAtMs() {

@@ -2,6 +2,8 @@ package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import java.util.function.Function;
 
@@ -26,9 +28,22 @@ record LevelRules(State state) {
     int planned = request.getPlanFormat() == 0 ? state.level : request.getPlanFormat();
     return planned >= state.level
         ? admission.apply(request.toBuilder().setPlanFormat(planned).build())
-        : Verdict.refused(
-            Refusal.Reason.INVALID,
-            "the job was planned at level %d, and the cluster is now at %d; upgrade its client"
-                .formatted(planned, state.level));
+        : tooOld(planned);
+  }
+
+  /** A plan may be older than its reservation. A job that has started still answers a repeat. */
+  Verdict submit(SubmitJob request, Function<SubmitJob, Verdict> admission) {
+    int planned = request.getSpec().getLevel();
+    Job job = state.job(request.getJob());
+    return planned != 0 && planned < state.level && job != null && job.state == JobState.RESERVED
+        ? tooOld(planned)
+        : admission.apply(request);
+  }
+
+  private Verdict tooOld(int planned) {
+    return Verdict.refused(
+        Refusal.Reason.INVALID,
+        "the job was planned at level %d, and the cluster is now at %d; upgrade its client"
+            .formatted(planned, state.level));
   }
 }

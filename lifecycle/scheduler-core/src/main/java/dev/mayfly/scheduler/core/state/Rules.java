@@ -44,7 +44,7 @@ public final class Rules {
       case RAISE_LEVEL -> levels.raise(record.getRaiseLevel());
       case RESERVE ->
           levels.reserve(record.getReserve(), request -> admission.reserve(request, at));
-      case SUBMIT -> admission.submit(record.getSubmit(), at);
+      case SUBMIT -> levels.submit(record.getSubmit(), request -> admission.submit(request, at));
       case CANCEL -> admission.cancel(record.getCancel(), at);
       case RELEASE -> admission.release(record.getRelease(), at);
       case EXPIRE -> admission.expire(record.getExpire(), at);

@@ -129,6 +129,7 @@ public final class Api implements RequestHandler, AutoCloseable {
                 call -> Json.ok(member.overrideWait(call))),
             new Route("GET /v1/level", 0, onLeader(_ -> level.status())),
             new Route("POST /v1/level", SMALL_BODY, onLeader(level::raise)),
+            new Route("POST /v1/drain", SMALL_BODY, evenIfStale(level::drain)),
             new Route("GET /v1/me", 0, call -> Json.ok(member.signedIn(call))),
             new Route("GET /metrics", 0, _ -> scrape()));
     threads.execute(() -> WarmUp.run(services.outputs()));
@@ -234,10 +235,7 @@ public final class Api implements RequestHandler, AutoCloseable {
       access.require(request);
       if (services.driver().leads()) {
         releases.admit(
-            Releases.statedIn(exchange),
-            access.caller().analyst(),
-            request,
-            services.driver().level());
+            Releases.statedIn(exchange), access.caller().analyst(), services.driver().level());
       }
       for (Route route : routes) {
         Matcher matcher = route.request().matcher(request);

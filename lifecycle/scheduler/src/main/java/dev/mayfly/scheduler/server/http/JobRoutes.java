@@ -81,13 +81,14 @@ final class JobRoutes {
   }
 
   JobStatus reserve(Call call) {
+    int level = Releases.levelOfJobIn(call.exchange());
     ReserveRequest body = checked(call.json(ReserveRequest.class));
     // A try that its client gave up on must not reserve the path after a later one was refused.
     return reservations.take(
-        List.of(call.caller().analyst(), body.key()), () -> reserve(call, body));
+        List.of(call.caller().analyst(), body.key()), () -> reserve(call, body, level));
   }
 
-  private JobStatus reserve(Call call, ReserveRequest body) {
+  private JobStatus reserve(Call call, ReserveRequest body, int level) {
     // A repeat gets its answer even on a full disk. If it proves to be none, its plan is refused.
     // A removal may be what frees the disk.
     if (log.diskShortage().isPresent()
@@ -117,7 +118,8 @@ final class JobRoutes {
                     body,
                     seen,
                     machineMs,
-                    Objects.requireNonNull(marks.get()))));
+                    Objects.requireNonNull(marks.get()),
+                    level)));
   }
 
   /** The log is asked first, since a mark leaves it once the bucket has it. */
@@ -268,10 +270,13 @@ final class JobRoutes {
   }
 
   JobStatus submit(Call call) {
+    int level = Releases.levelOfJobIn(call.exchange());
     SubmitRequest plan = call.json(SubmitRequest.class);
     JobSpec spec =
         secrecy.marked(
-            call.access(), SubmittedPlans.encode(plan, limits.defaults()), plan.transaction());
+            call.access(),
+            SubmittedPlans.encode(plan, limits.defaults()).toBuilder().setLevel(level).build(),
+            plan.transaction());
     call.access().require(plan.transaction());
     if (!call.caller().admin()) {
       limits.requireWithinCeilings(spec);

@@ -4,8 +4,11 @@ import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.protocol.Release;
+import dev.mayfly.scheduler.api.Drain;
 import dev.mayfly.scheduler.api.LevelStatus;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Peers;
 import java.time.Duration;
@@ -14,8 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
-/** Shows the cluster's level, and raises it once nothing of an earlier release remains. */
+/** The steps of an upgrade: draining hosts, and raising the level once nothing older remains. */
 record LevelRoutes(Api.Services services, Releases releases) {
   private static final int JOBS_NAMED = 5;
 
@@ -23,7 +27,17 @@ record LevelRoutes(Api.Services services, Releases releases) {
     if (!Call.await(services.log().readBarrier())) {
       throw RefusedException.unavailable("the leader is changing");
     }
+    var _ = releases.stillToWatch(services.log().status().term());
     return statusFor(Release.CURRENT.level());
+  }
+
+  Drain.Status drain(Call call) {
+    call.requireAdmin();
+    Drain drain = call.json(Drain.class);
+    Json.check(drain.seconds() >= 0 && drain.seconds() <= 3600, "seconds must be from 0 to 3600");
+    var event =
+        new Event.Drain(Json.text(drain.host(), "host", 255), Duration.ofSeconds(drain.seconds()));
+    return new Drain.Status(Call.await(services.driver().drain(event)));
   }
 
   /** It can be repeated. The log itself looks at the jobs once more. */
@@ -84,6 +98,16 @@ record LevelRoutes(Api.Services services, Releases releases) {
         .forEach(job -> obstacles.add("job " + job + " of an earlier release has not ended"));
     int level = Call.await(services.driver().query(core -> core.state().level()));
     return new LevelStatus(
-        level, Release.CURRENT.level(), members, wanted > level ? obstacles : List.of());
+        level,
+        Release.CURRENT.level(),
+        members,
+        Call.await(services.driver().query(LevelRoutes::jobsByLevel)),
+        wanted > level ? obstacles : List.of());
+  }
+
+  private static Map<Integer, Integer> jobsByLevel(SchedulerCore core) {
+    Map<Integer, Integer> counts = new TreeMap<>();
+    core.state().activeJobs().forEach(job -> counts.merge(job.planFormat(), 1, Integer::sum));
+    return counts;
   }
 }

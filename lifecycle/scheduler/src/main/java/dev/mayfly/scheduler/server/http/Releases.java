@@ -44,18 +44,23 @@ final class Releases {
                 () -> Json.invalid(Release.HEADER + " must be like '" + Release.CURRENT + "'"));
   }
 
-  synchronized void admit(Release stated, String user, String request, int level) {
+  /** The level of the job that a request brings. A leader serves no later one than its own. */
+  static int levelOfJobIn(Exchange request) {
+    Release stated = statedIn(request);
+    Json.check(
+        stated.level() <= Release.CURRENT.level(),
+        "the leader is from Mayfly %s, and can't run a job that %s plans; upgrade the schedulers first"
+            .formatted(Release.CURRENT.version(), stated.version()));
+    return stated.level();
+  }
+
+  synchronized void admit(Release stated, String user, int level) {
     Optional<String> problem = stated.problemAt(level, "this client");
     if (problem.isPresent()) {
       throw Json.invalid(problem.get());
     }
     if (stated.level() < own.level()) {
       older.put(stated.level(), new Sighting(stated, user, nanos.getAsLong()));
-    }
-    if (stated.level() != own.level() && request.equals("POST /v1/jobs")) {
-      throw Json.invalid(
-          "the cluster's workers are from Mayfly %s, and can't run a job that %s plans"
-              .formatted(own.version(), stated.version()));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.mayfly.protocol.Invocation;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.InvocationResult;
+import dev.mayfly.scheduler.core.FunctionSpec;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.server.invoker.Connections.Reply;
 import dev.mayfly.storage.Credentials;
@@ -150,7 +151,7 @@ public final class LambdaInvoker implements AutoCloseable {
         root
             + (root.endsWith("/") ? "" : "/")
             + "2015-03-31/functions/"
-            + UrlText.encode(function)
+            + UrlText.encode(FunctionSpec.qualified(function))
             + "/invocations";
     Map<String, String> covered =
         Map.of("host", platform.endpoint().getRawAuthority(), "x-amz-invocation-type", type);

@@ -191,6 +191,16 @@ public final class Driver implements AutoCloseable {
         });
   }
 
+  /** Moves the tasks off a host, and says how many are still there. */
+  public CompletableFuture<Long> drain(Event.Drain drain) {
+    loop.post(() -> handle(drain));
+    return query(
+        core ->
+            core.workers().stream()
+                .filter(worker -> worker.host().equals(drain.host()) && worker.job() != null)
+                .count());
+  }
+
   /** Sends the core a request, given its number. Fails with a {@link RefusedException}. */
   public CompletableFuture<JobStatus> request(LongFunction<Event> request) {
     return send(request, JobStatus.class);

@@ -7,7 +7,6 @@ import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.Redirect;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Writing;
-import dev.mayfly.protocol.Frames;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.protocol.Tickets;
 import dev.mayfly.protocol.WorkerIds;
@@ -108,21 +107,22 @@ final class WorkerConnection extends SimpleChannelInboundHandler<FromWorker> imp
   private void greet(Hello hello) {
     cancelHelloDeadline();
     Optional<Tickets.Ticket> ticket = services.tickets().verify(hello.getTicket());
-    if (hello.getProtocolVersion() != Frames.PROTOCOL_VERSION) {
+    if (ticket.isEmpty()) {
+      refuse("the ticket was not signed by this cluster");
+    } else if (hello.getSecret().size() != WorkerIds.SECRET_BYTES) {
+      refuse("a worker's secret must have " + WorkerIds.SECRET_BYTES + " bytes");
+    } else if (!services.driver().leads()) {
+      // The leader may be of another release, and so takes other workers.
+      redirect();
+    } else if (!Release.CURRENT.supports(hello.getProtocolVersion())) {
       refuse(
-          "the worker, from Mayfly %s, speaks protocol %d and the scheduler %d; deploy the same version of both"
+          "the worker, from Mayfly %s, speaks protocol %d, and the leader, from Mayfly %s, does not"
               .formatted(
                   Release.parse(hello.getRelease())
                       .map(Release::version)
                       .orElse("0.4.0 or earlier"),
                   hello.getProtocolVersion(),
-                  Frames.PROTOCOL_VERSION));
-    } else if (ticket.isEmpty()) {
-      refuse("the ticket was not signed by this cluster");
-    } else if (hello.getSecret().size() != WorkerIds.SECRET_BYTES) {
-      refuse("a worker's secret must have " + WorkerIds.SECRET_BYTES + " bytes");
-    } else if (!services.driver().leads()) {
-      redirect();
+                  Release.CURRENT.version()));
     } else {
       handedOver = true;
       String worker = WorkerIds.of(hello.getSecret().toByteArray());

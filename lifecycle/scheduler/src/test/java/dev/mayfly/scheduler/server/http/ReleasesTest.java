@@ -15,13 +15,13 @@ class ReleasesTest {
 
   @Test
   void anOlderCallerHoldsTheLevelDownUntilItHasBeenSilent() {
-    releases.admit(OLD, "a gateway", "GET /v1/cluster", 5);
-    releases.admit(NEW, "ana", "POST /v1/jobs", 5);
+    releases.admit(OLD, "a gateway", 5);
+    releases.admit(NEW, "ana", 5);
     assertThat(releases.obstaclesTo(6)).singleElement().asString().contains("a gateway", "0.5.0");
 
     nanos += Releases.WINDOW.toNanos();
     assertThat(releases.obstaclesTo(6)).isEmpty();
-    assertThatThrownBy(() -> releases.admit(OLD, "a gateway", "GET /v1/cluster", 6))
+    assertThatThrownBy(() -> releases.admit(OLD, "a gateway", 6))
         .hasMessageContaining("does not support level 6");
   }
 
@@ -31,11 +31,5 @@ class ReleasesTest {
     nanos += Releases.WINDOW.toNanos();
     assertThat(releases.stillToWatch(1)).isZero();
     assertThat(releases.stillToWatch(3)).isEqualTo(Releases.WINDOW);
-  }
-
-  @Test
-  void aPlanOfAnotherReleaseIsRefused() {
-    assertThatThrownBy(() -> releases.admit(OLD, "ana", "POST /v1/jobs", 5))
-        .hasMessageContaining("can't run a job that 0.5.0 plans");
   }
 }

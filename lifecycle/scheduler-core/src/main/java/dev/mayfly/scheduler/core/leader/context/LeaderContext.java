@@ -4,6 +4,7 @@ import dev.mayfly.proto.DropMerge;
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.JobFault;
 import dev.mayfly.scheduler.core.Metric;
@@ -39,6 +40,7 @@ public final class LeaderContext {
   public LeaderContext(
       State state,
       Settings settings,
+      Release release,
       RandomGenerator random,
       Consumer<Effect> effects,
       Set<String> setAside,
@@ -46,7 +48,7 @@ public final class LeaderContext {
     this.setAside = setAside;
     this.state = state;
     this.settings = settings;
-    classes = new WorkerClasses(settings.functionSpecs());
+    classes = new WorkerClasses(settings.functionSpecs(), release);
     this.random = random;
     this.effects = effects;
     wallMs = now.toEpochMilli();

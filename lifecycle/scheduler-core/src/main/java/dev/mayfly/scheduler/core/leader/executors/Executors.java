@@ -69,7 +69,7 @@ public final class Executors {
         : obtain(
             lease.worker(),
             lease.host(),
-            context.classes.ofWorker(lease.memoryMb()),
+            context.classes.ofWorker(lease.task().job().planFormat(), lease.memoryMb()),
             lease.memoryMb());
   }
 

@@ -306,8 +306,18 @@ public final class Fleet {
         .findFirst();
   }
 
+  /** An earlier release's aliases matter only while it has jobs. */
   private List<FunctionStatus> statuses() {
-    return byClass.values().stream().flatMap(each -> each.statuses().stream()).toList();
+    int own = context.classes.usual().level();
+    return byClass.entrySet().stream()
+        .filter(each -> each.getKey().level() == own || hasJobsOf(each.getKey().level()))
+        .flatMap(each -> each.getValue().statuses().stream())
+        .toList();
+  }
+
+  private boolean hasJobsOf(int level) {
+    return context.state.level() <= level
+        && context.state.activeJobs().stream().anyMatch(job -> job.planFormat() == level);
   }
 
   public ClusterStatus status(int workers, FairQueue queue, @Nullable String storageProblem) {

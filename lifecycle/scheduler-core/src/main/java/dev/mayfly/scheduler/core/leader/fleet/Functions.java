@@ -19,8 +19,7 @@ final class Functions {
 
   Functions(LeaderContext context, WorkerClass workerClass) {
     all =
-        context.settings.functionSpecs().stream()
-            .filter(spec -> spec.workerClass().equals(workerClass))
+        context.classes.functionsOf(workerClass).stream()
             .map(spec -> new WorkerFunction(spec, context))
             .toList();
   }

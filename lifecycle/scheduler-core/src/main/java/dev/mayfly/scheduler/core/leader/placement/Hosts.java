@@ -4,10 +4,12 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Task;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class Hosts {
     long suspectSinceMs;
 
     long badUntilMs;
+    long drainedUntilMs;
     long succeededAtMs = LeaderContext.NEVER;
 
     /** Until when each job that has failed here keeps away. */
@@ -55,6 +58,12 @@ public final class Hosts {
     if (hosts.putIfAbsent(host, new Host()) == null && hosts.size() > MOST_HOSTS) {
       hosts.pollFirstEntry();
     }
+  }
+
+  /** Treats a host as bad for so long, whatever succeeds on it. */
+  public void drain(String name, Duration period) {
+    seen(name);
+    Objects.requireNonNull(hosts.get(name)).drainedUntilMs = context.nowMs() + period.toMillis();
   }
 
   public boolean several() {
@@ -84,7 +93,7 @@ public final class Hosts {
   boolean suits(String name, Job job) {
     Host host = hosts.get(name);
     return host == null
-        || Math.max(host.badUntilMs, host.avoidedUntilMs.getOrDefault(job, 0L)) <= context.nowMs();
+        || (!quarantined(name) && host.avoidedUntilMs.getOrDefault(job, 0L) <= context.nowMs());
   }
 
   public @Nullable String lastFailedOn(Task task) {
@@ -108,7 +117,7 @@ public final class Hosts {
   /** Whether failures on the host have been shown to be its own. */
   public boolean quarantined(String name) {
     Host host = hosts.get(name);
-    return host != null && host.badUntilMs > context.nowMs();
+    return host != null && Math.max(host.badUntilMs, host.drainedUntilMs) > context.nowMs();
   }
 
   public void succeeded(Lease lease) {

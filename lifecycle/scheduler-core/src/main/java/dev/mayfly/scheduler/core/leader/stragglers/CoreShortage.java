@@ -30,7 +30,7 @@ public record CoreShortage(LeaderContext context, Executors executors, Recalls r
   private static final double LEAST_SECONDS_LEFT = 12;
 
   public void review() {
-    if (context.classes.all().getLast().equals(context.classes.usual())) {
+    if (context.classes.all().getLast().memoryMb() == context.classes.usual().memoryMb()) {
       return;
     }
     for (Job job : context.state.activeJobs()) {

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.InvocationResult;
@@ -41,6 +42,7 @@ class FunctionsTest {
       new LeaderContext(
           new State(SchedulerCore.LOG_FORMAT),
           Settings.DEFAULTS.withFunctions(List.of("a", "b", "c")),
+          Release.CURRENT,
           new Random(1),
           effect -> {
             if (effect instanceof Effect.Invoke call) {

@@ -1,0 +1,27 @@
+package dev.mayfly.cli.operate;
+
+import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cluster.Installation;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.scheduler.api.LevelStatus;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+/** {@code mayfly upgrade}. */
+@Command(
+    description = {
+      "Move the running local cluster to this installation, one node at a time.",
+      "Jobs go on. The earlier release's command goes back, until the level is raised."
+    })
+public final class UpgradeCommand extends ReportingCommand {
+  @Override
+  protected boolean run() throws IOException {
+    LocalCluster cluster = LocalCluster.open(folder());
+    // This trains the workers' start-up cache, for which no stopped host should wait.
+    var _ = Installation.find().workerCommand();
+    cluster.upgrade(terminal()::note);
+    LevelStatus status = api().level();
+    report(status, LevelCommand.describe(status));
+    return true;
+  }
+}
