@@ -133,8 +133,27 @@ public final class Batch {
   /** Replaces the rows with the first of {@code rows[from..to)} that are {@link #fitting}. */
   public void fill(Batch source, int[] rows, int from, int to) {
     clear();
-    appendRows(
-        source, rows, from, from + fitting(to - from, at -> source.bytesOf(rows[from + at])));
+    int count = Math.min(to - from, ROWS);
+    if (source.usedBytes() >= BYTES && source.bytesOf(rows, from, from + count) >= BYTES) {
+      count = fitting(count, at -> source.bytesOf(rows[from + at]));
+    }
+    appendRows(source, rows, from, from + count);
+  }
+
+  /** Adding up a column at a time is far quicker than a row at a time. */
+  private long bytesOf(int[] rows, int from, int to) {
+    long total = 0;
+    for (Vector column : columns) {
+      if (column.isText()) {
+        int[] offsets = column.offsets();
+        for (int at = from; at < to && total < BYTES; at++) {
+          total += Integer.BYTES + (long) offsets[rows[at] + 1] - offsets[rows[at]];
+        }
+      } else {
+        total += column.bytesOf(0) * (to - from);
+      }
+    }
+    return total;
   }
 
   /** Appends the rows {@code rows[from..to)} of another batch with the same types. */

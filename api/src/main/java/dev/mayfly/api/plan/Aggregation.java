@@ -1,7 +1,9 @@
 package dev.mayfly.api.plan;
 
+import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Type;
 import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One aggregate of a group. Nulls are skipped; with no values a count is 0 and the rest are null.
@@ -10,8 +12,10 @@ import java.io.Serializable;
  * @param type BIGINT for a count and the argument's for MIN and MAX. A SUM or AVG of doubles is
  *     DOUBLE, and one of exact numbers is any numeric type, rounded half up (an integral AVG,
  *     towards zero). A variance is DOUBLE.
+ * @param fraction that of a PERCENTILE, and otherwise null
  */
-public record Aggregation(Function function, Expr argument, Type type) implements Serializable {
+public record Aggregation(Function function, Expr argument, Type type, @Nullable Fraction fraction)
+    implements Serializable {
   /** The aggregate functions. */
   public enum Function {
     COUNT,
@@ -37,12 +41,20 @@ public record Aggregation(Function function, Expr argument, Type type) implement
      * INTEGER, which says how many to keep.
      */
     GREATEST_FEW,
-    LEAST_FEW;
+    LEAST_FEW,
+    /** An exact percentile of a type that {@link #hasPercentiles}. No window can compute it. */
+    PERCENTILE;
 
     /** Whether a window can compute it over a frame that values leave. */
     public boolean slides() {
       return switch (this) {
-        case APPROX_COUNT_DISTINCT, COUNT_LOW_BITS, BITWISE_OR, GREATEST_FEW, LEAST_FEW -> false;
+        case APPROX_COUNT_DISTINCT,
+            COUNT_LOW_BITS,
+            BITWISE_OR,
+            GREATEST_FEW,
+            LEAST_FEW,
+            PERCENTILE ->
+            false;
         default -> true;
       };
     }
@@ -61,12 +73,27 @@ public record Aggregation(Function function, Expr argument, Type type) implement
           case COUNT_LOW_BITS -> input.isIntegral() && type.equals(Type.BIGINT);
           case VAR_POP, VAR_SAMP -> input.isNumeric() && type.equals(Type.DOUBLE);
           case MIN, MAX, GREATEST_FEW, LEAST_FEW -> type.equals(input);
+          case PERCENTILE ->
+              fraction != null
+                  && hasPercentiles(input)
+                  && type.equals(fraction.continuous() ? Type.DOUBLE : input);
           case UNROUNDED_SUM -> input.equals(Type.DOUBLE) && type.equals(Type.VARCHAR);
           case BITWISE_OR -> input.isIntegral() && type.equals(Type.BIGINT);
           case SUM, AVG ->
               input.isExact() ? type.isNumeric() : input.equals(Type.DOUBLE) && type.equals(input);
         };
     Checks.require(valid, "Cannot take the %s of %s as %s", function, input, type);
+  }
+
+  public Aggregation(Function function, Expr argument, Type type) {
+    this(function, argument, type, null);
+  }
+
+  /** Whether every value of a type is one long. */
+  public static boolean hasPercentiles(Type type) {
+    return !type.variesInSize()
+        && !type.isZoned()
+        && (type.kind() != Type.Kind.DECIMAL || type.precision() <= Decimals.LONG_DIGITS);
   }
 
   /** An aggregate with the usual result type. */
@@ -80,7 +107,7 @@ public record Aggregation(Function function, Expr argument, Type type) implement
         switch (function) {
           case COUNT, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS, BITWISE_OR -> Type.BIGINT;
           case UNROUNDED_SUM -> Type.VARCHAR;
-          case MIN, MAX, GREATEST_FEW, LEAST_FEW -> input;
+          case MIN, MAX, GREATEST_FEW, LEAST_FEW, PERCENTILE -> input;
           case SUM ->
               decimal
                   ? Type.decimal(Type.MAX_PRECISION, input.scale())
@@ -92,6 +119,6 @@ public record Aggregation(Function function, Expr argument, Type type) implement
 
   /** The same aggregate of another argument. */
   public Aggregation withArgument(Expr other) {
-    return new Aggregation(function, other, type);
+    return new Aggregation(function, other, type, fraction);
   }
 }

@@ -146,6 +146,7 @@ final class Reference {
           VAR_SAMP,
           APPROX_COUNT_DISTINCT,
           COUNT_LOW_BITS,
+          PERCENTILE,
           UNROUNDED_SUM,
           BITWISE_OR,
           GREATEST_FEW,

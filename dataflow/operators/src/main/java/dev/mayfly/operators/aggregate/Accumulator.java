@@ -47,6 +47,11 @@ interface Accumulator {
     return 0;
   }
 
+  /** Whether some group's state has grown as large as one should, and must be passed on. */
+  default boolean isFull() {
+    return false;
+  }
+
   static Accumulator of(Aggregation aggregation) {
     Type input = aggregation.argument().type();
     return switch (aggregation.function()) {
@@ -61,6 +66,7 @@ interface Accumulator {
       case BITWISE_OR -> new BitwiseOr();
       case GREATEST_FEW -> new FewExtremes(input, 1);
       case LEAST_FEW -> new FewExtremes(input, -1);
+      case PERCENTILE -> new SortedValues();
       case MIN -> new Extreme(input, -1);
       case MAX -> new Extreme(input, 1);
     };

@@ -76,6 +76,16 @@ final class GroupTable {
     return fixed * roomFor(size() + Batch.ROWS) * 5 / 4 + varying * 5 / 2;
   }
 
+  /** See {@link Accumulator#isFull}. */
+  boolean hasAFullGroup() {
+    for (Accumulator accumulator : accumulators) {
+      if (accumulator.isFull()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static int roomFor(int groups) {
     return 2 * Integer.highestOneBit(groups);
   }

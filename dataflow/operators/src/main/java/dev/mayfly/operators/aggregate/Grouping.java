@@ -23,7 +23,8 @@ public record Grouping(List<Type> keyTypes, List<Aggregation> aggregations, bool
    */
   public boolean grows() {
     for (Aggregation aggregation : aggregations) {
-      if (aggregation.function() == Aggregation.Function.COUNT_LOW_BITS) {
+      if (aggregation.function() == Aggregation.Function.COUNT_LOW_BITS
+          || aggregation.function() == Aggregation.Function.PERCENTILE) {
         return true;
       }
     }

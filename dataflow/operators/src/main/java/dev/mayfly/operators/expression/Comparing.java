@@ -129,11 +129,19 @@ public final class Comparing implements ScalarFunction {
   }
 
   /** Orders doubles by their bits. The two zeros tie, and so do all NaNs, above everything else. */
-  private static long rank(long bits) {
+  public static long rank(long bits) {
     long magnitude = bits & Long.MAX_VALUE;
     long sign = bits >> 63;
     long ifNaN = (INFINITY - magnitude) >> 63;
     return (((magnitude ^ sign) - sign) & ~ifNaN) | (ifNaN >>> 1);
+  }
+
+  /** The bits of a double that has this {@link #rank}. */
+  public static long ofRank(long rank) {
+    if (rank > INFINITY) {
+      return Double.doubleToLongBits(Double.NaN);
+    }
+    return rank < 0 ? -rank | Long.MIN_VALUE : rank;
   }
 
   private static boolean areNarrowAndAlike(Vector left, Vector right) {

@@ -91,6 +91,9 @@ final class Conditionals {
       long[] choices = condition.evaluate(input).longs();
       chosen.selectWhere(choices, 1, input.size());
       others.selectWhere(choices, 0, input.size());
+      if (chosen.size() == 0 || others.size() == 0) {
+        return (chosen.size() == 0 ? otherwise : then).evaluate(input);
+      }
       Vector first = then.evaluate(input, chosen);
       Vector second = otherwise.evaluate(input, others);
       both.clear();

@@ -13,6 +13,7 @@ import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Numbers;
 import dev.mayfly.operators.expression.ScalarFunction;
 import dev.mayfly.operators.nested.NestedFunction;
+import dev.mayfly.operators.percentile.Place;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Set;
@@ -51,7 +52,7 @@ public final class GenericFunctions {
       case JsonCasts.MEMBERS -> ScalarFunction.strict(JsonCasts.members(call.type()));
       case "high bits" -> GenericFunctions::highBits;
       case "only value" -> GenericFunctions::onlyValue;
-      case "interpolate" -> ScalarFunction.strict(GenericFunctions::interpolate);
+      case Place.BEFORE, Place.AFTER, Place.BETWEEN -> Place.function(call.name());
       case "pack pair" -> ScalarFunction.strict(new Pairs()::pack);
       case "unpack pair" -> ScalarFunction.strict(Pairs::unpack);
       case "try_cast" -> tryCast(Casts.ofRow(call));
@@ -116,20 +117,6 @@ public final class GenericFunctions {
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).setScale(digits, mode).doubleValue()
         : value;
-  }
-
-  /** The number that lies a share of the way from the first argument to the second. */
-  private static void interpolate(Vector[] in, int row, Vector out) {
-    if (in[0].type().isExact()) {
-      BigDecimal low = in[0].getDecimal(row);
-      Numbers.append(
-          out, low.add(in[1].getDecimal(row).subtract(low).multiply(in[2].getDecimal(row))));
-    } else {
-      double low = in[0].getDouble(row);
-      double high = in[1].getDouble(row);
-      double share = in[2].getDecimal(row).doubleValue();
-      out.appendDouble(low == high ? low : (1 - share) * low + share * high);
-    }
   }
 
   /** Skips nulls. */

@@ -3,6 +3,7 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.task.TaskGraph;
@@ -10,10 +11,12 @@ import dev.mayfly.operators.aggregate.FinalAggregation;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.exchange.PartKeeper;
 import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.row.Closures;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.row.FlatMap;
 import dev.mayfly.operators.row.Fold;
+import dev.mayfly.operators.row.Repeat;
 import dev.mayfly.operators.row.Unnest;
 import dev.mayfly.operators.row.WantedParts;
 import dev.mayfly.operators.sort.Sort;
@@ -28,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +45,7 @@ final class Compiler {
   private final Map<Plan.Shared, Exchanges.Sent> kept = new HashMap<>();
   private final FirstRows firstRows;
   private final RangeSort rangeSort;
+  private final PercentileStages percentiles;
 
   Compiler(
       Function<Plan.Scan, Scans.Reading> scans,
@@ -50,6 +55,7 @@ final class Compiler {
       FirstRows firstRows,
       RangeSort rangeSort) {
     this.rangeSort = rangeSort;
+    this.percentiles = new PercentileStages(exchanges, rangeSort.costs());
     this.firstRows = firstRows;
     this.scans = scans;
     this.sizes = sizes;
@@ -62,16 +68,21 @@ final class Compiler {
   }
 
   private Flow compile(Plan plan, Consumer consumer) {
+    return compile(plan, consumer, RankLimits.NONE);
+  }
+
+  private Flow compile(Plan plan, Consumer consumer, RankLimits limits) {
     return switch (plan) {
       case Plan.Scan scan -> scans.apply(scan).rest();
       case Plan.Values values -> values(values);
       case Plan.Filter filter -> {
         Evaluator.check(filter.condition());
-        Flow flow = compile(filter.input(), consumer);
+        Flow flow = compile(filter.input(), consumer, limits.below(filter));
         yield flow.then(new Filter.Spec(filter.condition()), flow.types());
       }
       case Plan.Project project ->
-          compile(project.input(), consumer.through(project.exprs())).project(project.exprs());
+          compile(project.input(), consumer.through(project.exprs()), limits.below(project))
+              .project(project.exprs());
       case Plan.FlatMap map -> {
         requireSerializable(map.function());
         yield compile(map.input(), consumer.withoutColumns())
@@ -80,13 +91,14 @@ final class Compiler {
                 map.schema().types())
             .partitionBy(List.of());
       }
+      case Plan.Join join when onlyRepeats(join) -> repeat(join, consumer);
       case Plan.Join join -> joins.compile(join, consumer, this::compile);
       case Plan.Aggregate aggregate -> aggregate(aggregate, consumer.preferred());
       case Plan.UnionAll union -> union(union);
       case Plan.Sort sort when sort.keepsTableOrder() -> firstRows.compile(sort, scans);
       case Plan.Sort sort -> sort.keepsInputOrder() ? limit(sort) : sort(sort);
       case Plan.Fold fold -> fold(fold);
-      case Plan.Window window -> window(window);
+      case Plan.Window window -> window(window, limits.thinning(window));
       case Plan.Unnest unnest -> unnest(unnest);
       case Plan.Shared shared -> shared(shared);
       case Plan.Internal internal -> internal(internal, consumer);
@@ -134,6 +146,23 @@ final class Compiler {
     values.rows().forEach(rows::append);
     TaskGraph.Task task = new TaskGraph.Task(0, 1, 0, new Blocks().encode(rows, 0));
     return new Flow(new ValuesSource.Spec(types), types, 1, () -> List.of(task), 0).named("values");
+  }
+
+  /** Whether it pairs every row with each of some constant numbers, as subtotals do. */
+  private static boolean onlyRepeats(Plan.Join join) {
+    return join.kind() == Plan.JoinKind.INNER
+        && join.keys().isEmpty()
+        && join.condition().equals(Exprs.TRUE)
+        && join.right() instanceof Plan.Values values
+        && !values.rows().isEmpty()
+        && values.schema().types().stream().noneMatch(Type::variesInSize);
+  }
+
+  private Flow repeat(Plan.Join join, Consumer consumer) {
+    Flow flow = compile(join.left(), consumer.leftOf(join.left().schema().size()));
+    return flow.then(
+            new Repeat.Spec(flow.types(), (Plan.Values) join.right()), join.schema().types())
+        .named("repeat");
   }
 
   private Flow unnest(Plan.Unnest unnest) {
@@ -189,7 +218,10 @@ final class Compiler {
     Flow flow = rows;
     Grouping grouping = ofRows;
     List<Integer> keyColumns = IntStream.of(grouping.keyColumns()).boxed().toList();
-    if ((grouping.grows() && !grouping.fromStates())
+    if (PercentileStages.areNeededBy(grouping)) {
+      flow = percentiles.find(flow, grouping, sizes.bytes(Plans.inputs(aggregate).getFirst()));
+      grouping = PercentileStages.finishing(grouping);
+    } else if ((grouping.grows() && !grouping.fromStates())
         || (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keyColumns))) {
       long bytes = sizes.bytes(aggregate);
       List<Integer> by =
@@ -240,7 +272,7 @@ final class Compiler {
 
   private Flow fold(Plan.Fold fold) {
     requireSerializable(fold.folder());
-    return sortedByKeys(fold.input(), fold.keys(), fold.order())
+    return sortedByKeys(fold.input(), fold.keys(), fold.order(), Optional.empty())
         .then(
             new Fold.Spec(fold.folder(), fold.keys(), fold.input().schema(), fold.schema()),
             fold.schema().types())
@@ -248,9 +280,9 @@ final class Compiler {
         .named("fold");
   }
 
-  private Flow window(Plan.Window window) {
+  private Flow window(Plan.Window window, Optional<Operator.Spec> thinning) {
     List<SortKey> order = Stream.concat(window.order().stream(), window.ties().stream()).toList();
-    Flow flow = sortedByKeys(window.input(), window.keys(), order);
+    Flow flow = sortedByKeys(window.input(), window.keys(), order, thinning);
     return flow.then(
             new Window.Spec(flow.types(), window.keys(), window.order(), window.calls()),
             window.schema().types())
@@ -258,9 +290,10 @@ final class Compiler {
   }
 
   /** Brings the rows of each key to one task, where they follow one another in an order. */
-  private Flow sortedByKeys(Plan input, List<Integer> keys, List<SortKey> within) {
+  private Flow sortedByKeys(
+      Plan input, List<Integer> keys, List<SortKey> within, Optional<Operator.Spec> thinning) {
     List<Expr> columns = Plans.identity(input.schema().types());
-    Flow flow = compile(input, Consumer.SENDS.preferring(keys));
+    Flow flow = thin(compile(input, Consumer.SENDS.preferring(keys)), thinning);
     if (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keys)) {
       List<Integer> hashed =
           flow.addColumns(keys.stream().map(columns::get).map(Plans::asKey).toList());
@@ -271,12 +304,18 @@ final class Compiler {
                   new Exchanges.Shuffle(hashed, sizes.bytes(input), null),
                   Measured::heapBytes)
               .project(columns);
+      thin(flow, thinning);
     }
     List<SortKey> order =
         Stream.concat(keys.stream().map(key -> new SortKey(key, false, false)), within.stream())
             .toList();
     return flow.then(new Sort.Spec(flow.types(), order, 0, Plan.Sort.NO_LIMIT), flow.types())
         .unsplittable();
+  }
+
+  private static Flow thin(Flow flow, Optional<Operator.Spec> thinning) {
+    thinning.ifPresent(spec -> flow.then(spec, flow.types()).named("first of each key"));
+    return flow;
   }
 
   private static void requireSerializable(Serializable function) {

@@ -133,6 +133,10 @@ final class SplitAggregate {
   private List<Term> termsOf(Aggregation.Function function, Expr argument) {
     if (argument instanceof Expr.Literal constant && constant.value() == null) {
       return List.of();
+    } else if (function == Aggregation.Function.PERCENTILE) {
+      // A stored state must be one row of a bounded size, so each value is a key, with its count.
+      Expr value = isOwn(argument) ? key(argument) : lift(argument);
+      return List.of(new Term(List.of(value), false, rows()));
     } else if (isOwn(argument)) {
       return List.of(
           new Term(inner.state(function, guarded(argument)), true, failingWith(argument, ONCE)));
@@ -152,9 +156,11 @@ final class SplitAggregate {
           case MIN, MAX, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS -> false;
           default -> true;
         };
-    Expr times =
-        countsRepeats ? inner.state(Aggregation.Function.COUNT, Exprs.TRUE).getFirst() : ONCE;
-    return List.of(new Term(List.of(lift(argument)), false, times));
+    return List.of(new Term(List.of(lift(argument)), false, countsRepeats ? rows() : ONCE));
+  }
+
+  private Expr rows() {
+    return inner.state(Aggregation.Function.COUNT, Exprs.TRUE).getFirst();
   }
 
   /** A term that adds nothing, and can't fail, where the choice falls on its second operand. */

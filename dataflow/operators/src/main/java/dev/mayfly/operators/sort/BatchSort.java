@@ -3,13 +3,15 @@ package dev.mayfly.operators.sort;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.formats.value.Words;
+import dev.mayfly.operators.expression.Comparing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Sorts a batch one key at a time. A key's leading bits and the row's number share a long, so most
- * of the work is a sort of plain longs. Rows that tie go on to the next bits, and at last to {@link
+ * Sorts a batch. The leading bits of the keys and the row's number share a long, so most of the
+ * work is a sort of plain longs. Rows that tie go on to the next bits, and at last to {@link
  * RowOrder}.
  */
 final class BatchSort {
@@ -29,6 +31,7 @@ final class BatchSort {
   private final RowOrder order;
   private final int[] rows;
   private final long[] words;
+  private final long[] ofOneKey;
   private final int rowBits;
 
   private BatchSort(Batch batch, List<SortKey> keys) {
@@ -37,6 +40,7 @@ final class BatchSort {
     this.order = new RowOrder(keys);
     this.rows = IntStream.range(0, batch.size()).toArray();
     this.words = new long[rows.length];
+    this.ofOneKey = new long[rows.length];
     this.rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.length);
   }
 
@@ -57,6 +61,10 @@ final class BatchSort {
     }
     SortKey key = keys.get(index);
     Vector values = batch.column(key.column());
+    if (values.nulls() == null) {
+      byWord(from, to, index, 0);
+      return;
+    }
     int middle = from;
     for (int at = from; at < to; at++) {
       int row = rows[at];
@@ -75,57 +83,95 @@ final class BatchSort {
       byComparing(from, to);
       return;
     }
-    Vector values = batch.column(keys.get(index).column());
-    int dropped = sortWords(from, to, values, keys.get(index).descending(), offset);
+    Arrays.fill(words, from, to, 0);
+    int last = index;
+    int spare = pack(from, to, keys.get(index), offset, Long.SIZE - 1 - rowBits);
+    while (spare > 0 && !column(last).isText() && canFollow(last + 1)) {
+      spare = pack(from, to, keys.get(++last), 0, spare);
+    }
+    sortWords(from, to);
     for (int start = from, end = from; start < to; start = end) {
       while (end < to && words[end] >> rowBits == words[start] >> rowBits) {
         end++;
       }
-      if (dropped > 0) {
-        byWord(start, end, index, offset);
-      } else if (values.isText() && bytesFrom(values, rows[start], offset) >= WORD_BYTES) {
-        byWord(start, end, index, offset + WORD_BYTES);
+      if (end - start == 1) {
+        continue;
+      }
+      if (spare < 0) {
+        byWord(start, end, last, offset);
+      } else if (column(last).isText()
+          && bytesFrom(column(last), rows[start], offset) >= WORD_BYTES) {
+        byWord(start, end, last, offset + WORD_BYTES);
       } else {
-        byKey(start, end, index + 1);
+        byKey(start, end, last + 1);
       }
     }
   }
 
-  /** Sorts by as many bits of the words as fit beside a row's number. Returns how many did not. */
-  private int sortWords(int from, int to, Vector values, boolean descending, int offset) {
+  private Vector column(int key) {
+    return batch.column(keys.get(key).column());
+  }
+
+  /** Whether a key's bits alone give its order, so that they can follow another's in a word. */
+  private boolean canFollow(int key) {
+    return key < Math.min(MAX_KEYS, keys.size())
+        && column(key).nulls() == null
+        && column(key).highs() == null;
+  }
+
+  /**
+   * Appends as many of a key's leading bits to the words as they have room for. Returns the room
+   * that is left, which is negative if some did not fit.
+   */
+  private int pack(int from, int to, SortKey key, int offset, int room) {
+    load(from, to, batch.column(key.column()), offset);
     long least = Long.MAX_VALUE;
     long greatest = Long.MIN_VALUE;
     for (int at = from; at < to; at++) {
-      words[at] = word(values, rows[at], offset) ^ (descending ? -1 : 0);
-      least = Math.min(least, words[at]);
-      greatest = Math.max(greatest, words[at]);
+      least = Math.min(least, ofOneKey[at]);
+      greatest = Math.max(greatest, ofOneKey[at]);
     }
-    int dropped = Math.max(0, rowBits + 1 - Long.numberOfLeadingZeros(greatest - least));
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
+    int kept = Math.min(bits, room);
+    // Inverting the bits reverses the order.
+    long flip = key.descending() ? -1 : 0;
+    long first = key.descending() ? ~greatest : least;
     for (int at = from; at < to; at++) {
-      words[at] = (((words[at] - least) >>> dropped) << rowBits) | rows[at];
+      words[at] = (words[at] << kept) | (((ofOneKey[at] ^ flip) - first) >>> (bits - kept));
+    }
+    return room - bits;
+  }
+
+  private void sortWords(int from, int to) {
+    for (int at = from; at < to; at++) {
+      words[at] = (words[at] << rowBits) | rows[at];
     }
     Arrays.sort(words, from, to);
     for (int at = from; at < to; at++) {
       rows[at] = (int) (words[at] & ((1L << rowBits) - 1));
     }
-    return dropped;
   }
 
-  /** A long that compares as the value does, or as some bytes of a text do. */
-  private static long word(Vector values, int row, int offset) {
+  /** Loads longs that compare as the values do, or as some bytes of each text do. */
+  private void load(int from, int to, Vector values, int offset) {
+    long[] longs = values.longs();
     if (values.isText()) {
-      int start = values.offsets()[row] + offset;
-      int size = Math.min(WORD_BYTES, bytesFrom(values, row, offset));
-      long word = size;
-      for (int at = 0; at < size; at++) {
-        word |= (values.bytes()[start + at] & 0xFFL) << (Byte.SIZE * (WORD_BYTES - at));
+      byte[] text = values.bytes();
+      int[] starts = values.offsets();
+      for (int at = from; at < to; at++) {
+        int start = starts[rows[at]] + offset;
+        int size = Math.min(WORD_BYTES, starts[rows[at] + 1] - start);
+        ofOneKey[at] = (Long.reverseBytes(Words.first(text, start, size)) | size) ^ Long.MIN_VALUE;
       }
-      return word ^ Long.MIN_VALUE;
     } else if (values.type().isFloating()) {
-      long bits = Double.doubleToLongBits(values.getDouble(row) + 0.0);
-      return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+      for (int at = from; at < to; at++) {
+        ofOneKey[at] = Comparing.rank(longs[rows[at]]);
+      }
+    } else {
+      for (int at = from; at < to; at++) {
+        ofOneKey[at] = longs[rows[at]];
+      }
     }
-    return values.getLong(row);
   }
 
   private static int bytesFrom(Vector texts, int row, int offset) {

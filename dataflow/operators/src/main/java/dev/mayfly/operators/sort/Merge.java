@@ -2,6 +2,7 @@ package dev.mayfly.operators.sort;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
 import dev.mayfly.operators.state.Spool;
@@ -10,12 +11,17 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
-/** Merges sorted runs. It is idle until it is given some, and again when they are used up. */
+/**
+ * Merges sorted runs. It is idle until it is given some, and again when they are used up.
+ *
+ * <p>It takes the rows up to one bound from every run, and sorts those in the processor's cache.
+ * That copies and compares whole columns, where a heap of runs would do so for each row.
+ */
 final class Merge implements Closeable {
   /** A run's current block, and the rest of it. */
   private static final class Run {
@@ -27,24 +33,43 @@ final class Merge implements Closeable {
       this.rest = rest;
       this.block = block;
     }
+
+    boolean isStarved() {
+      return row == block.size();
+    }
+
+    /** Where its next rows end, if they are at most so many and take about so many bytes. */
+    int end(int rows, long bytes) {
+      long rowBytes = 1 + block.usedBytes() / block.size();
+      return row + Math.clamp(bytes / rowBytes, 1, Math.min(rows, block.size() - row));
+    }
   }
+
+  private record Bound(Batch block, int row) {}
 
   private final List<Type> types;
   private final Blocks codec = new Blocks();
-  private final PriorityQueue<Run> runs;
+  private final List<Run> runs = new ArrayList<>();
 
   /** Runs whose block is used up. Each must get its next one before any row can be chosen. */
   private final Deque<Run> starved = new ArrayDeque<>();
 
   private final Batch output;
   private final RowOrder order;
-  private @Nullable Run leader;
+  private final List<SortKey> keys;
 
-  Merge(List<Type> types, RowOrder order, Setup setup) throws IOException {
+  /** The rows up to the bound, and the place among the runs of each one's own. */
+  private final Batch fronts;
+
+  private int[] owners = {};
+
+  Merge(List<Type> types, List<SortKey> keys, Setup setup) throws IOException {
     this.types = types;
-    this.order = order;
+    this.keys = keys;
+    this.order = new RowOrder(keys);
+    this.fronts = new Batch(types);
     this.output = new Batch(types);
-    this.runs = new PriorityQueue<>((a, b) -> order.compare(a.block, a.row, b.block, b.row));
+
     for (int count = setup.saved() == null ? 0 : setup.saved().readInt(); count > 0; count--) {
       enqueue(new Run(setup.spool(setup.memory()), setup.rows(types)));
     }
@@ -69,7 +94,7 @@ final class Merge implements Closeable {
   }
 
   private void enqueue(Run run) {
-    (run.row < run.block.size() ? runs : starved).add(run);
+    (run.isStarved() ? starved : runs).add(run);
   }
 
   boolean isIdle() {
@@ -86,41 +111,64 @@ final class Merge implements Closeable {
       empty.row = 0;
       enqueue(empty);
     }
-    while (starved.isEmpty()
-        && !runs.isEmpty()
-        && output.size() < wanted
-        && output.usedBytes() < Batch.BYTES) {
-      Run least = runs.remove();
-      int end = endOfLead(least, wanted - output.size());
-      output.appendRange(least.block, least.row, end);
-      least.row = end;
-      enqueue(least);
+    if (starved.isEmpty() && !runs.isEmpty()) {
+      takeFronts(wanted);
+      int[] sorted = BatchSort.sort(fronts, keys);
+      output.fill(fronts, sorted, 0, Math.min(wanted, sorted.length));
+      // Only identical rows tie, so each run has as good as given its first ones.
+      for (int row = 0; row < output.size(); row++) {
+        runs.get(owners[sorted[row]]).row++;
+      }
+      runs.stream().filter(Run::isStarved).forEach(starved::add);
+      runs.removeIf(Run::isStarved);
     }
     return output;
   }
 
-  /**
-   * How far to take the least run's rows at once. It looks ahead only in a run that has just led
-   * twice, so runs that interleave cost hardly a comparison more.
-   */
-  private int endOfLead(Run least, int room) {
-    int most = Math.min(room, least.block.size() - least.row);
-    Run next = runs.peek();
-    int count = 1;
-    while (least.equals(leader) && count < most) {
-      int more = Math.min(most, 2 * count);
-      if (next != null
-          && order.compare(least.block, least.row + more - 1, next.block, next.row) > 0) {
-        break;
+  private void takeFronts(int wanted) {
+    Bound farthest = leastEnd(runs, wanted, Batch.BYTES);
+    // Runs of an input that came nearly in order have few rivals, and so can give more at once.
+    List<Run> rivals = runs.stream().filter(run -> !isPast(run, run.row, farthest)).toList();
+    int rowsEach = Math.ceilDiv(wanted, rivals.size());
+    long bytesEach = Batch.BYTES / rivals.size();
+    Bound bound = leastEnd(rivals, rowsEach, bytesEach);
+    fronts.clear();
+    owners = owners.length < wanted + runs.size() ? new int[wanted + runs.size()] : owners;
+    for (Run run : rivals) {
+      int before = fronts.size();
+      fronts.appendRange(run.block, run.row, firstPast(run, run.end(rowsEach, bytesEach), bound));
+      Arrays.fill(owners, before, fronts.size(), runs.indexOf(run));
+    }
+  }
+
+  /** The least of the rows at which the runs have each given this much. */
+  private Bound leastEnd(List<Run> among, int rows, long bytes) {
+    Bound least = null;
+    for (Run run : among) {
+      int last = run.end(rows, bytes) - 1;
+      if (least == null || !isPast(run, last, least)) {
+        least = new Bound(run.block, last);
       }
-      count = more;
     }
-    leader = least;
-    if (count > 1) {
-      long rowBytes = 1 + least.block.usedBytes() / least.block.size();
-      count = Math.clamp((Batch.BYTES - output.usedBytes()) / rowBytes, 1, count);
+    return Objects.requireNonNull(least);
+  }
+
+  private int firstPast(Run run, int end, Bound bound) {
+    int from = run.row;
+    int to = end;
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      if (isPast(run, middle, bound)) {
+        to = middle;
+      } else {
+        from = middle + 1;
+      }
     }
-    return least.row + count;
+    return from;
+  }
+
+  private boolean isPast(Run run, int row, Bound bound) {
+    return order.compare(run.block, row, bound.block(), bound.row()) > 0;
   }
 
   @Override

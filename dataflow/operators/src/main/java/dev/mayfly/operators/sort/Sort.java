@@ -81,7 +81,7 @@ public final class Sort implements Operator {
     this.unsorted = new Batch(spec.types());
     this.output = new Batch(spec.types());
     this.cutoff = setup.rows(spec.types());
-    this.merge = new Merge(spec.types(), order, setup);
+    this.merge = new Merge(spec.types(), spec.keys(), setup);
     StateReader saved = setup.saved();
     if (saved != null) {
       runs.addAll(Spool.readAll(setup.context(), setup.memory() / 2, saved));
@@ -173,19 +173,27 @@ public final class Sort implements Operator {
       writeRun();
       phase = Phase.REDUCING;
     } else if (batch.size() > 0) {
-      chosen.clear(batch.size());
-      for (int row = 0; row < batch.size(); row++) {
-        if (cutoff.size() == 0 || order.compare(batch, row, cutoff, 0) < 0) {
-          chosen.add(row);
-        }
-      }
-      unsorted.appendRows(batch, chosen.rows(), 0, chosen.size());
+      take(batch);
       if (unsorted.size() >= runRows() || unsorted.usedBytes() > setup.memory() / 2) {
         writeRun();
       } else if (spec.end() > 0 && spec.end() <= Math.min(Batch.ROWS, unsorted.size() / 2)) {
         keepFirst((int) spec.end());
       }
     }
+  }
+
+  private void take(Batch batch) {
+    if (cutoff.size() == 0) {
+      unsorted.appendRange(batch, 0, batch.size());
+      return;
+    }
+    chosen.clear(batch.size());
+    for (int row = 0; row < batch.size(); row++) {
+      if (order.compare(batch, row, cutoff, 0) < 0) {
+        chosen.add(row);
+      }
+    }
+    unsorted.appendRows(batch, chosen.rows(), 0, chosen.size());
   }
 
   /**
@@ -196,11 +204,16 @@ public final class Sort implements Operator {
     cutoff.clear();
     cutoff.appendRows(unsorted, sorted, count - 1, count);
     Arrays.sort(sorted, 0, count);
-    Chosen first = new Chosen(unsorted.size(), sorted, count);
-    for (int column = 0; column < unsorted.width(); column++) {
-      first.keepIn(unsorted.column(column));
+    keep(unsorted, sorted, count);
+  }
+
+  /** Leaves a batch with only some of its rows, whose numbers ascend. */
+  static void keep(Batch batch, int[] rows, int count) {
+    Chosen kept = new Chosen(batch.size(), rows, count);
+    for (int column = 0; column < batch.width(); column++) {
+      kept.keepIn(batch.column(column));
     }
-    unsorted.setSize(count);
+    batch.setSize(count);
   }
 
   /** Under a small limit the first runs are short, since each lets fewer rows into the next. */

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.sort.RowOrder;
 import dev.mayfly.operators.state.Blocks;
@@ -87,11 +88,20 @@ final class Tape {
     return tailStart + tail.size();
   }
 
+  /** Takes one step of an input, and returns false if that has ended. */
+  boolean appendNext(Operator input) throws Exception {
+    Batch rows = input.next(Batch.ROWS);
+    if (rows != null && rows.size() > 0) {
+      append(rows);
+    }
+    return rows != null;
+  }
+
   void append(Batch rows) throws IOException {
-    tail.appendRange(rows, 0, rows.size());
     if (first - tailStart > Math.max(Batch.ROWS, tail.size() / 2)) {
       keepInTail(first);
     }
+    tail.appendRange(rows, 0, rows.size());
     // Half stays, so that adding and removing rows at one place does not seal a chunk each time.
     if (tail.size() > 1 && tail.usedBytes() > 2 * chunkBytes) {
       long middle = tailStart + tail.size() / 2;
@@ -112,7 +122,10 @@ final class Tape {
   }
 
   private void keepInTail(long start) {
-    tail = copy(start, end());
+    Batch kept = copy(start, end());
+    // Arrays that had to grow again would cost more than this second copy.
+    tail.clear();
+    tail.appendRange(kept, 0, kept.size());
     tailStart = start;
   }
 
@@ -186,6 +199,11 @@ final class Tape {
         seenReopenings = reopenings;
       }
       row = (int) (number - chunkStart);
+    }
+
+    /** Its row and that row's neighbours. */
+    Batch batch() {
+      return rows;
     }
 
     Vector column(int index) {

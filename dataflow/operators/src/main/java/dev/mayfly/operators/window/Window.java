@@ -3,6 +3,7 @@ package dev.mayfly.operators.window;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.plan.WindowCall;
@@ -12,6 +13,7 @@ import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the values of window calls to rows that are sorted by their keys and then in order. */
@@ -40,6 +42,7 @@ public final class Window implements Operator {
   private final Partition partition;
   private final List<Computation> computations = new ArrayList<>();
   private final Batch output;
+  private final Batch textResults;
   private boolean inputEnded;
 
   private Window(Spec spec, Operator input, Setup setup) throws IOException {
@@ -54,6 +57,11 @@ public final class Window implements Operator {
       types.add(call.type());
     }
     this.output = new Batch(types);
+    this.textResults =
+        output.select(
+            IntStream.range(spec.types().size(), types.size())
+                .filter(column -> types.get(column).variesInSize())
+                .toArray());
     this.inputEnded = setup.saved() != null && setup.saved().readBoolean();
   }
 
@@ -101,43 +109,52 @@ public final class Window implements Operator {
       if (inputEnded) {
         return null;
       }
-      Batch rows = input.next(Batch.ROWS);
-      inputEnded = rows == null;
-      if (rows != null && rows.size() > 0) {
-        tape.append(rows);
-      }
+      inputEnded = !tape.appendNext(input);
     }
     output.clear();
     partition.startStep();
-    while (output.size() < wanted
-        && output.usedBytes() < Batch.BYTES
-        && partition.isReady(inputEnded)
-        && advance()) {
-      writeRow();
+    if (!partition.isReady(inputEnded)) {
+      return output;
+    }
+    // The rows' own columns are copied together, so a step stays within one batch of the tape.
+    Batch rows = partition.current().batch();
+    int first = partition.current().row();
+    int most = fitting(rows, first, Math.min(wanted, rows.size() - first));
+    int count = 0;
+    for (; count < most && hasRoom() && partition.isReady(inputEnded) && advance(); count++) {
+      for (int call = 0; call < computations.size(); call++) {
+        computations.get(call).write(output.column(rows.width() + call));
+      }
       partition.nextRow();
     }
+    for (int column = 0; column < rows.width(); column++) {
+      output.column(column).appendRange(rows.column(column), first, first + count);
+    }
+    output.setSize(count);
     return output;
   }
 
+  /** Halves a number of rows until their text makes one batch. */
+  private static int fitting(Batch rows, int first, int count) {
+    long bytes = 0;
+    for (int column = 0; column < rows.width(); column++) {
+      Vector values = rows.column(column);
+      bytes += values.isText() ? values.offsets()[first + count] - values.offsets()[first] : 0;
+    }
+    return count > 1 && bytes > Batch.BYTES ? fitting(rows, first, count / 2) : count;
+  }
+
+  private boolean hasRoom() {
+    return textResults.usedBytes() < Batch.BYTES;
+  }
+
   private boolean advance() throws IOException {
-    for (Computation computation : computations) {
-      if (!computation.advance()) {
+    for (int call = 0; call < computations.size(); call++) {
+      if (!computations.get(call).advance()) {
         return false;
       }
     }
     return true;
-  }
-
-  private void writeRow() throws IOException {
-    Tape.Cursor current = partition.current();
-    int column = 0;
-    for (; column < spec.types().size(); column++) {
-      output.column(column).appendFrom(current.column(column), current.row());
-    }
-    for (Computation computation : computations) {
-      computation.write(output.column(column++));
-    }
-    output.setSize(output.size() + 1);
   }
 
   @Override

@@ -28,11 +28,11 @@ final class BatchSortTest {
 
   @Test
   void givesTheOrderOfRowOrder() {
-    for (int seed = 0; seed < 200; seed++) {
+    for (int seed = 0; seed < 600; seed++) {
       Random random = new Random(new SplittableRandom(seed).nextLong());
       Batch batch = new Batch(SCHEMA.types());
       for (int rows = random.nextInt(1500); rows > 0; rows--) {
-        batch.append(row(random, seed % 4 == 0));
+        batch.append(row(random, seed % 4 == 0, seed % 3 == 0));
       }
       List<SortKey> keys =
           Stream.generate(
@@ -58,7 +58,7 @@ final class BatchSortTest {
     }
   }
 
-  private static Row row(Random random, boolean wide) {
+  private static Row row(Random random, boolean wide, boolean nulls) {
     return Row.of(
         Stream.of(
                 pick(LONGS, random) + random.nextInt(3),
@@ -66,7 +66,7 @@ final class BatchSortTest {
                 pick(TEXTS, random) + pick(TEXTS, random),
                 BigDecimal.valueOf(random.nextInt(-3, 4), wide ? -20 : 2),
                 random.nextBoolean())
-            .map(value -> random.nextInt(8) == 0 ? null : value)
+            .map(value -> nulls && random.nextInt(8) == 0 ? null : value)
             .toArray());
   }
 

@@ -10,10 +10,9 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.WindowCall;
-import dev.mayfly.operators.scalar.Coercion;
+import dev.mayfly.operators.percentile.Place;
 import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.subquery.Relations;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,11 +22,6 @@ import java.util.stream.IntStream;
  * go through a window first, so a group of any size spills.
  */
 final class Pass {
-  /** A double keeps any number of this many digits. */
-  private static final int EXACT_DIGITS = 15;
-
-  /** A place among a group's values, which may lie between two. */
-  private static final Type PLACE = Type.decimal(36, 20);
 
   private final Plan input;
   private final List<Expr> keys;
@@ -99,29 +93,22 @@ final class Pass {
         windows.aggregate(
             layout, new WindowCall.Frame(WindowCall.Edge.FIRST, new WindowCall.Rows(1)), rows);
     Expr all = windows.aggregate(layout, WindowCall.Frame.WHOLE, rows);
+    List<Expr> fraction =
+        List.of(Exprs.literal(percentile.fraction()), Exprs.literal(percentile.continuous()));
+    List<Expr> place = Relations.concat(fraction, List.of(all));
+    Expr low =
+        first(
+            percentile,
+            Scalars.apply(">", reached, new Expr.Call(Place.BEFORE, place, Type.BIGINT)));
     if (!percentile.continuous()) {
-      // The share is rounded as the fraction was, so five of six rows reach the double nearest 5/6.
-      Expr share =
-          Scalars.apply(
-              "/",
-              Exprs.cast(reached, Type.DOUBLE),
-              Scalars.apply("greatest", all, Exprs.literal(1)));
-      return first(percentile, Scalars.apply(">=", share, Exprs.literal(percentile.fraction())));
+      return low;
     }
-    Expr place = times(percentile.fraction(), Scalars.apply("-", all, Exprs.literal(1)));
-    Expr below = Scalars.apply("floor", place);
-    Expr low = first(percentile, Scalars.apply(">", reached, below));
-    Expr high = first(percentile, Scalars.apply(">", reached, Scalars.apply("ceil", place)));
-    Expr part = add(Aggregation.of(MAX, Scalars.apply("-", place, below)));
-    return new Expr.Call("interpolate", List.of(low, high, part), Type.DOUBLE);
-  }
-
-  /** A short fraction is exact. A long one stands for a ratio, so its product is rounded too. */
-  private static Expr times(double fraction, Expr count) {
-    BigDecimal digits = BigDecimal.valueOf(fraction).stripTrailingZeros();
-    return digits.scale() <= EXACT_DIGITS
-        ? Scalars.apply("*", Coercion.number(digits), count)
-        : Exprs.cast(Scalars.apply("*", Exprs.literal(fraction), count), PLACE);
+    Expr high =
+        first(
+            percentile,
+            Scalars.apply(">", reached, new Expr.Call(Place.AFTER, place, Type.BIGINT)));
+    return new Expr.Call(
+        Place.BETWEEN, Relations.concat(fraction, List.of(add(rows), low, high)), Type.DOUBLE);
   }
 
   private Expr first(SqlAggregate.Percentile percentile, Expr condition) {

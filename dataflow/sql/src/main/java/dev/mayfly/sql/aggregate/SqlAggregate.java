@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Fraction;
 import java.util.List;
 
 /** An aggregate of SQL, which may take more than one of the engine's. Each skips null values. */
@@ -99,6 +100,21 @@ public sealed interface SqlAggregate {
     public SqlAggregate of(Expr other) {
       return new Distinct(measure.of(other));
     }
+  }
+
+  /** The same measure as one of the engine's, if it is a percentile that the engine has. */
+  default SqlAggregate plainIfPossible() {
+    return this
+                instanceof
+                Percentile(Expr value, double share, boolean descending, boolean continuous)
+            && Aggregation.hasPercentiles(value.type())
+        ? new Plain(
+            new Aggregation(
+                Aggregation.Function.PERCENTILE,
+                value,
+                type(),
+                new Fraction(share, descending, continuous)))
+        : this;
   }
 
   /** Whether the result of no values is 0, and not null. */

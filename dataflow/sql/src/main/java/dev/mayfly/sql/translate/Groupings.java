@@ -50,8 +50,9 @@ final class Groupings {
                     set ->
                         set.asList().stream().map(keyColumns::indexOf).collect(Collectors.toSet()))
                 .toList();
-    GroupingSets several = sets.size() > 1 ? new GroupingSets(input, keys, sets, measures) : null;
-    Plan plan = several == null ? GroupingPlan.of(input, keys, measures) : several.plan();
+    List<SqlAggregate> planned = measures.stream().map(SqlAggregate::plainIfPossible).toList();
+    GroupingSets several = sets.size() > 1 ? new GroupingSets(input, keys, sets, planned) : null;
+    Plan plan = several == null ? GroupingPlan.of(input, keys, planned) : several.plan();
     List<Expr> results = Relations.columns(plan);
     List<Expr> outputs = new ArrayList<>(results.subList(0, keys.size()));
     int next = 0;

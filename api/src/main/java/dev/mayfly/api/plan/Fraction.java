@@ -1,0 +1,16 @@
+package dev.mayfly.api.plan;
+
+import java.io.Serializable;
+
+/**
+ * Which of a group's sorted values a percentile is.
+ *
+ * @param continuous whether it lies between the two nearest values, or is the first that reaches
+ *     the share
+ */
+public record Fraction(double share, boolean descending, boolean continuous)
+    implements Serializable {
+  public Fraction {
+    Checks.require(share >= 0 && share <= 1, "A percentile's fraction must be from 0 to 1");
+  }
+}
