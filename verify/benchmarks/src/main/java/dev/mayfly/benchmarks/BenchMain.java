@@ -1,5 +1,6 @@
 package dev.mayfly.benchmarks;
 
+import dev.mayfly.benchmarks.night.BurstBench;
 import dev.mayfly.benchmarks.finish.FinishBench;
 import dev.mayfly.benchmarks.front.FrontCommand;
 import dev.mayfly.benchmarks.fullsize.FullSizeBench;
@@ -45,7 +46,7 @@ public final class BenchMain {
         NightBench.class,
         SqlNightBench.class,
         OutageBench.class,
-        CrowdBench.class,
+        CrowdBench.class, BurstBench.class,
         RecoveryBench.class,
         StragglerBench.class,
         SmallBench.class,

@@ -42,7 +42,10 @@ public final class Options {
               + " Default: ${DEFAULT-VALUE}.")
   double connectionMib = Double.parseDouble(S3Limits.CONNECTION_MIB);
 
-  @Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
+  @Option(names = "--base-port", description = "The temporary cluster's first port. Default: a free one.")
+int basePort;
+
+@Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
   boolean keep;
 
   @Option(names = "--json", description = "Print the report as JSON.")
@@ -71,6 +74,7 @@ public final class Options {
 
   /** Finishes a benchmark's specification with the user's profile. */
   ClusterSpec build(ClusterSpec.Builder spec) throws IOException {
+if (basePort != 0) { spec.basePort(basePort); }
     if (likeAws()) {
       spec.option(Role.STORAGE, "connection-mib", "" + connectionMib);
     }

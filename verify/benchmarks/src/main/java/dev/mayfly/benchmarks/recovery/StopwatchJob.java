@@ -14,35 +14,37 @@ import java.util.Collections;
 import java.util.List;
 
 /** One checked run of {@link StopwatchTask}s, and the starts that they noted. */
-record StopwatchJob(JobStatus status, double seconds, List<StopwatchJob.Start> starts) {
+public record StopwatchJob(JobStatus status, double seconds, List<StopwatchJob.Start> starts) {
 
   /**
    * The first step of an attempt whose work was saved.
    *
    * @param stoppedAt the last saved step before it, or zero
    */
-  record Start(int origin, long stoppedAt, long at) {}
+  public record Start(int origin, long stoppedAt, long at) {}
 
   /** What happens to the cluster while the job runs. */
   interface Disturbance {
     void run() throws IOException, InterruptedException;
   }
 
-  static List<TaskGraph.Task> tasks(int count, Duration each) {
+  /** How long one position of a task takes. */
+public static final Duration STEP = Duration.ofMillis(StopwatchTask.STEP_MS);
+
+public static List<TaskGraph.Task> tasks(int count, Duration each) {
     return new ArrayList<>(
         Collections.nCopies(count, new TaskGraph.Task(0, each.toMillis() / StopwatchTask.STEP_MS)));
   }
 
-  static StopwatchJob run(
+  public static TaskGraph graph(List<TaskGraph.Task> tasks, boolean splittable) {
+var stage = new TaskGraph.Stage("stopwatch", new StopwatchTask(), List.of(), tasks, splittable ? 5 : 0);
+return new TaskGraph(List.of(stage), "txt", List.of());
+}
+
+static StopwatchJob run(
       Testbed bed, List<TaskGraph.Task> tasks, boolean splittable, Disturbance disturbance)
       throws IOException, InterruptedException {
-    TaskGraph graph =
-        new TaskGraph(
-            List.of(
-                new TaskGraph.Stage(
-                    "stopwatch", new StopwatchTask(), List.of(), tasks, splittable ? 5 : 0)),
-            "txt",
-            List.of());
+    TaskGraph graph = graph(tasks, splittable);
     String output = "bench-out/" + System.nanoTime();
     String job =
         bed.client()
@@ -54,9 +56,15 @@ record StopwatchJob(JobStatus status, double seconds, List<StopwatchJob.Start> s
     if (status.state() != JobState.SUCCEEDED) {
       throw new IOException("the job ended as " + status.state() + ": " + status.failure());
     }
-    List<Start> starts = new ArrayList<>();
+    double seconds = (double) (status.endedAt() - status.submittedAt()) / 1000;
+return new StopwatchJob(status, seconds, check(tasks, bed.lines(output)));
+}
+
+/** Fails unless the output covers each task's positions once, and returns the starts in it. */
+public static List<Start> check(List<TaskGraph.Task> tasks, List<String> lines) {
+List<Start> starts = new ArrayList<>();
     long[] sums = new long[tasks.size()];
-    for (String line : bed.lines(output)) {
+    for (String line : lines) {
       String[] words = line.split(" ", -1);
       int origin = Integer.parseInt(words[1]);
       if (words[0].equals("sum")) {
@@ -69,8 +77,7 @@ record StopwatchJob(JobStatus status, double seconds, List<StopwatchJob.Start> s
         sums, tasks.stream().mapToLong(task -> task.end() * (task.end() + 1) / 2).toArray())) {
       throw new IllegalStateException("WRONG ANSWER: the sums are " + Arrays.toString(sums));
     }
-    return new StopwatchJob(
-        status, (double) (status.endedAt() - status.submittedAt()) / 1000, starts);
+    return starts;
   }
 
   /** The seconds from an instant until the task next took a first step. */

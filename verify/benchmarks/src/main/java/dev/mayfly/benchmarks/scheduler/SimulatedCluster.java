@@ -27,10 +27,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Three real schedulers with a heap of 1 GB each and a real store, whose Lambda API is this
+ * Real schedulers with a heap of 1 GB each and a real store, whose Lambda API is this
  * process: each invocation starts a {@link SimulatedWorker}.
  */
-final class SimulatedCluster implements AutoCloseable {
+public final class SimulatedCluster implements AutoCloseable {
   /** A checked job, timed from before its plan was encoded until its manifest was reported. */
   record Timed(JobStatus status, double seconds) {}
 
@@ -50,7 +50,7 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Invokes as a real cluster does, and each call has a cold start. */
-  static SimulatedCluster likeLambda(Options options, ClusterSpec.Builder spec) throws IOException {
+  public static SimulatedCluster likeLambda(Options options, ClusterSpec.Builder spec) throws IOException {
     return new SimulatedCluster(options, spec, "RequestResponse", "1s");
   }
 
@@ -88,7 +88,17 @@ final class SimulatedCluster implements AutoCloseable {
         Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tally, ended);
   }
 
-  long leaderPid() throws IOException {
+  public Testbed bed() { return bed; }
+
+/** From now on, workers take so long for each position of a task, and save when asked. */
+public void pace(Duration step) { tally.step = step; }
+
+/** Fails unless workers were told exactly once that each task's result is durable. */
+public void check(String job, int tasks) throws IOException, InterruptedException {
+tally.check(job, tasks);
+}
+
+long leaderPid() throws IOException {
     return Objects.requireNonNull(
         bed.local().nodes().stream().filter(NodeStatus::leader).findAny().orElseThrow().pid());
   }

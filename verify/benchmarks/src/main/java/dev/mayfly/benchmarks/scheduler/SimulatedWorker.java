@@ -54,7 +54,8 @@ final class SimulatedWorker {
   private @Nullable Future<?> timer;
   private Duration wakeAt = LIFETIME;
   private @Nullable LeaseRef lease;
-  private long progress;
+  private @Nullable PacedAttempt paced;
+private long progress;
 
   SimulatedWorker(Invocation invocation, EventLoop loop, Tally tally, Runnable ended) {
     this.ended = ended;
@@ -75,15 +76,18 @@ final class SimulatedWorker {
 
   private void wake() {
     wakeAt = LIFETIME;
-    if (lease != null) {
-      // A task that is held back looks like a long fetch.
+    if (paced != null) {
+paced.report(now());
+} else if (lease != null) {
+// A task that is held back looks like a long fetch.
       keeper.progressed(lease.getToken(), Heartbeat.Phase.FETCHING, 0, ++progress);
     }
     tell(keeper::tick);
   }
 
-  private void tell(Consumer<Duration> news) {
-    Duration now = Duration.ofNanos(System.nanoTime() - began);
+  private Duration now() { return Duration.ofNanos(System.nanoTime() - began); }
+
+private void tell(Consumer<Duration> news) { Duration now = now();
     news.accept(now);
     if (keeper.nextTick().compareTo(wakeAt) < 0 && !loop.isShuttingDown()) {
       if (timer != null) {
@@ -102,15 +106,26 @@ final class SimulatedWorker {
       case Action.Close(int id) -> loop.execute(() -> close(connections.remove(id)));
       case Action.Start(Grant grant) -> {
         lease = grant.getLease();
-        tally.started(grant, () -> loop.execute(() -> finish(grant)));
+        if (tally.step.isZero()) { tally.started(grant, () -> loop.execute(() -> finish(grant))); } else { pace(grant); }
       }
-      case Action.Stop(long _, Action.How how) -> {
+      case Action.Stop(long token, Action.How how) -> {
+if (paced != null) {
+paced = null;
+loop.execute(() -> tell(now -> keeper.stopped(token, now)));
+}
         if (how == Action.How.FINISHED) {
           tally.acknowledged(Objects.requireNonNull(lease));
         }
         lease = null;
       }
-      case Action.Save _, Action.Write _, Action.OpenAhead _ -> {}
+      case Action.Save save -> {
+PacedAttempt asked = paced;
+if (asked != null) {
+Saved.Sequel sequel = save.last() ? Saved.Sequel.STOPS : Saved.Sequel.CONTINUES;
+loop.execute(() -> tell(now -> asked.save(sequel, now)));
+}
+}
+case Action.Write _, Action.OpenAhead _ -> {}
       case Action.End _ ->
           loop.execute(
               () -> {
@@ -120,7 +135,14 @@ final class SimulatedWorker {
     }
   }
 
-  private void finish(Grant grant) {
+  private void pace(Grant grant) {
+PacedAttempt attempt = new PacedAttempt(keeper, tally, grant, now());
+paced = attempt;
+loop.execute(() -> tell(now -> keeper.restored(grant.getLease().getToken(), now)));
+var _ = loop.schedule(() -> tell(now -> attempt.save(Saved.Sequel.FINISHES, now)), attempt.length().toNanos(), TimeUnit.NANOSECONDS);
+}
+
+private void finish(Grant grant) {
     long token = grant.getLease().getToken();
     Checkpoint result = Checkpoint.newBuilder().setPosition(grant.getEnd()).build();
     var saved =

@@ -23,6 +23,14 @@ final class Tally {
   private IntPredicate holding = _ -> false;
   private long wrong;
 
+/** How long a position takes. Zero for the tasks of {@link NoOpJob}. */
+volatile Duration step = Duration.ZERO;
+
+/** Takes how many positions a task's attempts have covered between them, by its saved state. */
+synchronized void covered(Grant grant, long positions) {
+wrong += positions == grant.getEnd() - grant.getStart() ? 0 : 1;
+}
+
   /** Takes a grant of a task from {@link NoOpJob#of}, and finishes it unless it is to be held. */
   synchronized void started(Grant grant, Runnable finish) {
     int task = grant.getLease().getTask();
