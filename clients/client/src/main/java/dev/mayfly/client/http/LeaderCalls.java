@@ -1,5 +1,6 @@
 package dev.mayfly.client.http;
 
+import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mayfly.client.Parallel;
@@ -50,16 +51,23 @@ final class LeaderCalls {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(100);
   private static final Duration QUIET_FOR = Duration.ofSeconds(3);
 
-  private final List<URI> members;
+  /** What the calls of all users of one client know. A probe is always younger than a call that uses it. */
+private record Shared(AtomicReference<URI> presumedLeader, SharedProbes<URI, MemberStatus> targets, SharedProbes<List<URI>, Optional<URI>> others) {
+Shared(URI first) {
+this(new AtomicReference<>(first), new SharedProbes<>(WATCH_EVERY.dividedBy(4)), new SharedProbes<>(WATCH_EVERY.dividedBy(4)));
+}
+}
+
+private final List<URI> members;
   private final Transport transport;
   private final WaitLimits limits;
   private final Consumer<String> notices;
-  private final AtomicReference<URI> presumedLeader;
+  private final Shared shared;
   private volatile boolean everAnswered;
   private volatile boolean expectsRestart;
 
   LeaderCalls(List<URI> members, Transport transport, WaitLimits limits, Consumer<String> notices) {
-    this(members, transport, limits, notices, new AtomicReference<>(members.getFirst()));
+    this(members, transport, limits, notices, new Shared(members.getFirst()));
   }
 
   private LeaderCalls(
@@ -67,17 +75,17 @@ final class LeaderCalls {
       Transport transport,
       WaitLimits limits,
       Consumer<String> notices,
-      AtomicReference<URI> presumedLeader) {
+      Shared shared) {
     this.members = members;
     this.transport = transport;
     this.limits = limits;
     this.notices = notices;
-    this.presumedLeader = presumedLeader;
+    this.shared = shared;
   }
 
   /** Calls with other credentials, which share what these learn of who leads. */
   LeaderCalls over(Transport other) {
-    return new LeaderCalls(members, other, limits, notices, presumedLeader);
+    return new LeaderCalls(members, other, limits, notices, shared);
   }
 
   /** Returns the leader's successful reply, and waits out refusals that give a time to retry. */
@@ -121,7 +129,7 @@ final class LeaderCalls {
     Map<URI, String> problems = new LinkedHashMap<>();
     Set<URI> absent = new HashSet<>();
     boolean announced = false;
-    URI target = Objects.requireNonNull(presumedLeader.get());
+    URI target = Objects.requireNonNull(shared.presumedLeader().get());
     int turn = -1;
     for (int tries = 1; ; tries++) {
       // A hint to an address outside the profile must not start the round again.
@@ -137,7 +145,7 @@ final class LeaderCalls {
         } else if (reply.status() >= 500) {
           problems.put(target, explain(reply));
         } else {
-          presumedLeader.set(target);
+          shared.presumedLeader().set(target);
           return reply;
         }
       } catch (Deposed e) {
@@ -183,7 +191,7 @@ final class LeaderCalls {
     Callable<Reply> send = () -> transport.send(target, request, LONGEST_CALL);
     FutureTask<Reply> call = new FutureTask<>(send);
     Threads.start(call);
-    FutureTask<MemberStatus> own = null;
+    Future<MemberStatus> own = null;
     try (Repeats repeats = new Repeats(request, limits, send)) {
       while (true) {
         try {
@@ -207,8 +215,7 @@ final class LeaderCalls {
           }
           repeats.sendIfDue();
           if (own == null || own.isDone()) {
-            own = new FutureTask<>(() -> describe(target));
-            Threads.start(own);
+            own = shared.targets().of(target, () -> describe(target));
           }
         }
       }
@@ -217,7 +224,7 @@ final class LeaderCalls {
     }
   }
 
-  private static boolean wasRefused(@Nullable FutureTask<MemberStatus> probe) {
+  private static boolean wasRefused(@Nullable Future<MemberStatus> probe) {
     return probe != null
         && probe.state() == FutureTask.State.FAILED
         && probe.exceptionNow() instanceof ConnectException;
@@ -226,15 +233,14 @@ final class LeaderCalls {
   /** Gives up as soon as the call ends, so that a paused follower never delays an answer. */
   private @Nullable URI otherLeader(URI target, FutureTask<Reply> call)
       throws InterruptedException {
-    List<FutureTask<Optional<URI>>> probes =
+    List<Future<Optional<URI>>> probes =
         members.stream()
             .filter(member -> !member.equals(target))
-            .map(member -> new FutureTask<>(() -> leaderAccordingTo(member, target)))
+            .map(member -> shared.others().of(List.of(member, target), () -> leaderAccordingTo(member, target)))
             .toList();
-    probes.forEach(Threads::start);
-    while (!call.isDone()) {
-      boolean allAnswered = probes.stream().allMatch(FutureTask::isDone);
-      for (FutureTask<Optional<URI>> probe : probes) {
+    for (long pauseMs = 5; !call.isDone(); pauseMs = Math.min(2 * pauseMs, BETWEEN_ROUNDS.toMillis())) {
+      boolean allAnswered = probes.stream().allMatch(Future::isDone);
+      for (Future<Optional<URI>> probe : probes) {
         if (probe.state() == FutureTask.State.SUCCESS && probe.resultNow().isPresent()) {
           return probe.resultNow().get();
         }

@@ -1,5 +1,7 @@
 package dev.mayfly.benchmarks.night;
 
+import dev.mayfly.scheduler.api.SignedIn;
+import java.util.Objects;
 import dev.mayfly.benchmarks.harness.Run;
 import dev.mayfly.benchmarks.night.NightPlan.Arrival;
 import dev.mayfly.client.MayflyClient;
@@ -13,22 +15,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** A user, a token and a client for each analyst. Thread-safe. */
+/** A user, a token and a client for each analyst. They share connections, as behind a gateway. Thread-safe. */
 final class Analysts implements AutoCloseable {
   /** A job that succeeded, timed from the call that submits it, refusals included. */
   record Finished(Arrival arrival, JobStatus status, double seconds) {}
 
-  private final List<MayflyClient> clients = new ArrayList<>();
+  private final MayflyClient shared;
+private final List<MayflyClient> clients = new ArrayList<>();
   private final AtomicInteger refusals = new AtomicInteger();
 
   Analysts(LocalCluster cluster, int count) throws IOException {
-    for (int i = 0; i < count; i++) {
-      clients.add(
-          MayflyClient.connect(
-              cluster.profile().withToken(cluster.addUser(name(i), false)),
-              WaitLimits.DEFAULT,
-              notice -> refusals.addAndGet(notice.contains("trying again in") ? 1 : 0)));
-    }
+    shared = MayflyClient.connect(cluster.profile(), WaitLimits.DEFAULT,
+notice -> refusals.addAndGet(notice.contains("trying again in") ? 1 : 0));
+String secret = Objects.requireNonNull(cluster.environment().get(SignedIn.GATEWAY_VARIABLE));
+for (int i = 0; i < count; i++) {
+clients.add(shared.actingFor(cluster.addUser(name(i), false), secret));
+}
   }
 
   static String name(int analyst) {
@@ -59,6 +61,6 @@ final class Analysts implements AutoCloseable {
 
   @Override
   public void close() {
-    clients.forEach(MayflyClient::close);
+    shared.close();
   }
 }

@@ -1,5 +1,9 @@
 package dev.mayfly.benchmarks.night;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.TreeMap;
+import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Run;
@@ -58,6 +62,9 @@ private int lose;
 @Option(names = "--storage-outage", description = "For how long the store then stands still.")
 private Duration outage = Duration.ZERO;
 
+@Option(names = "--warm-ups", description = "Jobs that run first, if workers are simulated. Default: ${DEFAULT-VALUE}.")
+private int warmUps = 1000;
+
 @Option(names = "--real", description = "Use real workers. Every job then has its own code, whose tasks sleep. Try --jobs 60 --slots 32.")
 private boolean real;
 
@@ -79,7 +86,7 @@ if (jobs < 20 || lose < 0 || lose > schedulers / 2) {
 throw new IllegalArgumentException("it needs at least 20 jobs, and most of the schedulers must live");
 }
 BurstPlan plan = BurstPlan.of(options.seed(), jobs, window);
-ClusterSpec.Builder spec = ClusterSpec.builder().schedulers(schedulers).gateways(0).workers(slots).roomForLostWorkers();
+ClusterSpec.Builder spec = ClusterSpec.builder().schedulers(schedulers).gateways(0).schedulerOption("max-jobs", "10000").workers(slots).roomForLostWorkers();
 Report report = options.newReport("burst");
 report.figure("workers", real ? "real" : "simulated");
 if (real) {
@@ -102,6 +109,8 @@ return 0;
 private List<Done> run(Testbed bed, BurstPlan plan, @Nullable Path jar, Report report) throws IOException, InterruptedException, ExecutionException {
 List<Done> all = new ArrayList<>();
 try (Analysts users = new Analysts(bed.local(), plan.analysts())) {
+if (!real) { warmUp(users, plan); }
+Map<String, Double> before = processorSeconds(bed);
 long startMs = System.currentTimeMillis();
 Future<Boolean> faults = begin(() -> strike(bed, plan.idealSeconds(slots)));
 List<Future<Done>> running = plan.jobs().stream().map(job -> begin(() -> run(users.client(job.analyst()), job, jar, startMs))).toList();
@@ -114,11 +123,33 @@ if (!faults.isDone() || !faults.get()) {
 throw new IOException("the burst ended before all its faults had struck");
 }
 for (Future<Done> each : running) { all.add(each.get()); }
+Map<String, Double> used = processorSeconds(bed);
+used.replaceAll((name, seconds) -> Math.rint(seconds - before.getOrDefault(name, 0.0)));
+report.figure("processor seconds", used);
 report.figure("refusals for load", users.refusals());
 }
 requirePublishedOnce(bed, all);
 addFigures(report, plan, all);
 return all;
+}
+
+/** A cluster has been up for long before a night, so its compilers have done their work. */
+private void warmUp(Analysts users, BurstPlan plan) throws IOException {
+Job job = new Job(0, Duration.ZERO, StopwatchJob.tasks(8, StopwatchJob.STEP));
+var _ = Parallel.map(IntStream.range(0, warmUps).boxed().toList(), CHECKS_AT_ONCE * 4,
+each -> run(users.client(each % plan.analysts()), job, null, System.currentTimeMillis()));
+}
+
+private static Map<String, Double> processorSeconds(Testbed bed) throws IOException {
+Map<String, Double> seconds = new TreeMap<>(Map.of("this benchmark", secondsOf(ProcessHandle.current())));
+for (NodeStatus node : bed.local().nodes()) {
+Optional.ofNullable(node.pid()).flatMap(ProcessHandle::of).ifPresent(process -> seconds.put(node.name(), secondsOf(process)));
+}
+return seconds;
+}
+
+private static double secondsOf(ProcessHandle process) {
+return (double) process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000;
 }
 
 private static Done run(MayflyClient client, Job job, @Nullable Path jar, long startMs) throws IOException, InterruptedException {
@@ -155,7 +186,8 @@ return true;
 }
 
 private static void requirePublishedOnce(Testbed bed, List<Done> all) throws IOException {
-long started = bed.client().api().jobs().stream().filter(job -> job.submittedAt() > 0).count();
+long fromMs = all.getFirst().dueAtMs();
+long started = bed.client().api().jobs().stream().filter(job -> job.submittedAt() >= fromMs).count();
 if (started != all.size()) {
 throw new IOException(all.size() + " submits started " + started + " jobs");
 }
