@@ -1,6 +1,5 @@
 package dev.mayfly.benchmarks;
 
-import dev.mayfly.benchmarks.night.BurstBench;
 import dev.mayfly.benchmarks.finish.FinishBench;
 import dev.mayfly.benchmarks.front.FrontCommand;
 import dev.mayfly.benchmarks.fullsize.FullSizeBench;
@@ -8,6 +7,7 @@ import dev.mayfly.benchmarks.fullsize.OutageBench;
 import dev.mayfly.benchmarks.fullsize.StragglerBench;
 import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.longtask.LongBench;
+import dev.mayfly.benchmarks.night.BurstBench;
 import dev.mayfly.benchmarks.night.CrowdBench;
 import dev.mayfly.benchmarks.night.NightBench;
 import dev.mayfly.benchmarks.night.SqlNightBench;
@@ -46,7 +46,8 @@ public final class BenchMain {
         NightBench.class,
         SqlNightBench.class,
         OutageBench.class,
-        CrowdBench.class, BurstBench.class,
+        CrowdBench.class,
+        BurstBench.class,
         RecoveryBench.class,
         StragglerBench.class,
         SmallBench.class,

@@ -1,6 +1,5 @@
 package dev.mayfly.client.http;
 
-import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mayfly.client.Parallel;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -51,14 +51,23 @@ final class LeaderCalls {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(100);
   private static final Duration QUIET_FOR = Duration.ofSeconds(3);
 
-  /** What the calls of all users of one client know. A probe is always younger than a call that uses it. */
-private record Shared(AtomicReference<URI> presumedLeader, SharedProbes<URI, MemberStatus> targets, SharedProbes<List<URI>, Optional<URI>> others) {
-Shared(URI first) {
-this(new AtomicReference<>(first), new SharedProbes<>(WATCH_EVERY.dividedBy(4)), new SharedProbes<>(WATCH_EVERY.dividedBy(4)));
-}
-}
+  /**
+   * What the calls of all users of one client know. A probe is always younger than a call that uses
+   * it.
+   */
+  private record Shared(
+      AtomicReference<URI> presumedLeader,
+      SharedProbes<URI, MemberStatus> targets,
+      SharedProbes<List<URI>, Optional<URI>> others) {
+    Shared(URI first) {
+      this(
+          new AtomicReference<>(first),
+          new SharedProbes<>(WATCH_EVERY.dividedBy(4)),
+          new SharedProbes<>(WATCH_EVERY.dividedBy(4)));
+    }
+  }
 
-private final List<URI> members;
+  private final List<URI> members;
   private final Transport transport;
   private final WaitLimits limits;
   private final Consumer<String> notices;
@@ -236,9 +245,15 @@ private final List<URI> members;
     List<Future<Optional<URI>>> probes =
         members.stream()
             .filter(member -> !member.equals(target))
-            .map(member -> shared.others().of(List.of(member, target), () -> leaderAccordingTo(member, target)))
+            .map(
+                member ->
+                    shared
+                        .others()
+                        .of(List.of(member, target), () -> leaderAccordingTo(member, target)))
             .toList();
-    for (long pauseMs = 5; !call.isDone(); pauseMs = Math.min(2 * pauseMs, BETWEEN_ROUNDS.toMillis())) {
+    for (long pauseMs = 5;
+        !call.isDone();
+        pauseMs = Math.min(2 * pauseMs, BETWEEN_ROUNDS.toMillis())) {
       boolean allAnswered = probes.stream().allMatch(Future::isDone);
       for (Future<Optional<URI>> probe : probes) {
         if (probe.state() == FutureTask.State.SUCCESS && probe.resultNow().isPresent()) {

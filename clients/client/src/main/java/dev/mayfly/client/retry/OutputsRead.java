@@ -75,7 +75,7 @@ public final class OutputsRead {
     List<List<ManifestKey>> read = byLocation();
     // JSON may spell a byte as two, and the rest of the request needs room too.
     AtomicInteger room = new AtomicInteger(ReserveRequest.MOST_BYTES / 2 - (16 << 10));
-    return IntStream.range(0, ReserveRequest.MOST_READS)
+    return IntStream.range(0, read.stream().mapToInt(List::size).max().orElse(0))
         .boxed()
         .flatMap(age -> read.stream().filter(all -> age < all.size()).map(all -> all.get(age)))
         .map(ManifestKey::toString)

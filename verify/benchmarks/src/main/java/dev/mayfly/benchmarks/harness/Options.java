@@ -42,10 +42,12 @@ public final class Options {
               + " Default: ${DEFAULT-VALUE}.")
   double connectionMib = Double.parseDouble(S3Limits.CONNECTION_MIB);
 
-  @Option(names = "--base-port", description = "The temporary cluster's first port. Default: a free one.")
-int basePort;
+  @Option(
+      names = "--base-port",
+      description = "The temporary cluster's first port. Default: a free one.")
+  int basePort;
 
-@Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
+  @Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
   boolean keep;
 
   @Option(names = "--json", description = "Print the report as JSON.")
@@ -74,7 +76,9 @@ int basePort;
 
   /** Finishes a benchmark's specification with the user's profile. */
   ClusterSpec build(ClusterSpec.Builder spec) throws IOException {
-if (basePort != 0) { spec.basePort(basePort); }
+    if (basePort != 0) {
+      spec.basePort(basePort);
+    }
     if (likeAws()) {
       spec.option(Role.STORAGE, "connection-mib", "" + connectionMib);
     }

@@ -29,19 +29,20 @@ public record StopwatchJob(JobStatus status, double seconds, List<StopwatchJob.S
   }
 
   /** How long one position of a task takes. */
-public static final Duration STEP = Duration.ofMillis(StopwatchTask.STEP_MS);
+  public static final Duration STEP = Duration.ofMillis(StopwatchTask.STEP_MS);
 
-public static List<TaskGraph.Task> tasks(int count, Duration each) {
+  public static List<TaskGraph.Task> tasks(int count, Duration each) {
     return new ArrayList<>(
         Collections.nCopies(count, new TaskGraph.Task(0, each.toMillis() / StopwatchTask.STEP_MS)));
   }
 
   public static TaskGraph graph(List<TaskGraph.Task> tasks, boolean splittable) {
-var stage = new TaskGraph.Stage("stopwatch", new StopwatchTask(), List.of(), tasks, splittable ? 5 : 0);
-return new TaskGraph(List.of(stage), "txt", List.of());
-}
+    var stage =
+        new TaskGraph.Stage("stopwatch", new StopwatchTask(), List.of(), tasks, splittable ? 5 : 0);
+    return new TaskGraph(List.of(stage), "txt", List.of());
+  }
 
-static StopwatchJob run(
+  static StopwatchJob run(
       Testbed bed, List<TaskGraph.Task> tasks, boolean splittable, Disturbance disturbance)
       throws IOException, InterruptedException {
     TaskGraph graph = graph(tasks, splittable);
@@ -57,12 +58,12 @@ static StopwatchJob run(
       throw new IOException("the job ended as " + status.state() + ": " + status.failure());
     }
     double seconds = (double) (status.endedAt() - status.submittedAt()) / 1000;
-return new StopwatchJob(status, seconds, check(tasks, bed.lines(output)));
-}
+    return new StopwatchJob(status, seconds, check(tasks, bed.lines(output)));
+  }
 
-/** Fails unless the output covers each task's positions once, and returns the starts in it. */
-public static List<Start> check(List<TaskGraph.Task> tasks, List<String> lines) {
-List<Start> starts = new ArrayList<>();
+  /** Fails unless the output covers each task's positions once, and returns the starts in it. */
+  public static List<Start> check(List<TaskGraph.Task> tasks, List<String> lines) {
+    List<Start> starts = new ArrayList<>();
     long[] sums = new long[tasks.size()];
     for (String line : lines) {
       String[] words = line.split(" ", -1);

@@ -27,8 +27,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Real schedulers with a heap of 1 GB each and a real store, whose Lambda API is this
- * process: each invocation starts a {@link SimulatedWorker}.
+ * Real schedulers with a heap of 1 GB each and a real store, whose Lambda API is this process: each
+ * invocation starts a {@link SimulatedWorker}.
  */
 public final class SimulatedCluster implements AutoCloseable {
   /** A checked job, timed from before its plan was encoded until its manifest was reported. */
@@ -50,7 +50,8 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Invokes as a real cluster does, and each call has a cold start. */
-  public static SimulatedCluster likeLambda(Options options, ClusterSpec.Builder spec) throws IOException {
+  public static SimulatedCluster likeLambda(Options options, ClusterSpec.Builder spec)
+      throws IOException {
     return new SimulatedCluster(options, spec, "RequestResponse", "1s");
   }
 
@@ -88,17 +89,21 @@ public final class SimulatedCluster implements AutoCloseable {
         Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tally, ended);
   }
 
-  public Testbed bed() { return bed; }
+  public Testbed bed() {
+    return bed;
+  }
 
-/** From now on, workers take so long for each position of a task, and save when asked. */
-public void pace(Duration step) { tally.step = step; }
+  /** From now on, workers take so long for each position of a task, and save when asked. */
+  public void pace(Duration step) {
+    tally.step = step;
+  }
 
-/** Fails unless workers were told exactly once that each task's result is durable. */
-public void check(String job, int tasks) throws IOException, InterruptedException {
-tally.check(job, tasks);
-}
+  /** Fails unless each task of a paced job was covered exactly once. */
+  public void check(String job, int tasks) throws IOException {
+    tally.checkResults(job, tasks);
+  }
 
-long leaderPid() throws IOException {
+  long leaderPid() throws IOException {
     return Objects.requireNonNull(
         bed.local().nodes().stream().filter(NodeStatus::leader).findAny().orElseThrow().pid());
   }

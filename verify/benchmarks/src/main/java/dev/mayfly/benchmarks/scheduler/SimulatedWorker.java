@@ -55,7 +55,7 @@ final class SimulatedWorker {
   private Duration wakeAt = LIFETIME;
   private @Nullable LeaseRef lease;
   private @Nullable PacedAttempt paced;
-private long progress;
+  private long progress;
 
   SimulatedWorker(Invocation invocation, EventLoop loop, Tally tally, Runnable ended) {
     this.ended = ended;
@@ -77,17 +77,20 @@ private long progress;
   private void wake() {
     wakeAt = LIFETIME;
     if (paced != null) {
-paced.report(now());
-} else if (lease != null) {
-// A task that is held back looks like a long fetch.
+      paced.report(now());
+    } else if (lease != null) {
+      // A task that is held back looks like a long fetch.
       keeper.progressed(lease.getToken(), Heartbeat.Phase.FETCHING, 0, ++progress);
     }
     tell(keeper::tick);
   }
 
-  private Duration now() { return Duration.ofNanos(System.nanoTime() - began); }
+  private Duration now() {
+    return Duration.ofNanos(System.nanoTime() - began);
+  }
 
-private void tell(Consumer<Duration> news) { Duration now = now();
+  private void tell(Consumer<Duration> news) {
+    Duration now = now();
     news.accept(now);
     if (keeper.nextTick().compareTo(wakeAt) < 0 && !loop.isShuttingDown()) {
       if (timer != null) {
@@ -106,26 +109,30 @@ private void tell(Consumer<Duration> news) { Duration now = now();
       case Action.Close(int id) -> loop.execute(() -> close(connections.remove(id)));
       case Action.Start(Grant grant) -> {
         lease = grant.getLease();
-        if (tally.step.isZero()) { tally.started(grant, () -> loop.execute(() -> finish(grant))); } else { pace(grant); }
+        if (tally.step.isZero()) {
+          tally.started(grant, () -> loop.execute(() -> finish(grant)));
+        } else {
+          pace(grant);
+        }
       }
       case Action.Stop(long token, Action.How how) -> {
-if (paced != null) {
-paced = null;
-loop.execute(() -> tell(now -> keeper.stopped(token, now)));
-}
+        if (paced != null) {
+          paced = null;
+          loop.execute(() -> tell(now -> keeper.stopped(token, now)));
+        }
         if (how == Action.How.FINISHED) {
           tally.acknowledged(Objects.requireNonNull(lease));
         }
         lease = null;
       }
       case Action.Save save -> {
-PacedAttempt asked = paced;
-if (asked != null) {
-Saved.Sequel sequel = save.last() ? Saved.Sequel.STOPS : Saved.Sequel.CONTINUES;
-loop.execute(() -> tell(now -> asked.save(sequel, now)));
-}
-}
-case Action.Write _, Action.OpenAhead _ -> {}
+        PacedAttempt asked = paced;
+        if (asked != null) {
+          Saved.Sequel sequel = save.last() ? Saved.Sequel.STOPS : Saved.Sequel.CONTINUES;
+          loop.execute(() -> tell(now -> asked.save(sequel, now)));
+        }
+      }
+      case Action.Write _, Action.OpenAhead _ -> {}
       case Action.End _ ->
           loop.execute(
               () -> {
@@ -136,13 +143,17 @@ case Action.Write _, Action.OpenAhead _ -> {}
   }
 
   private void pace(Grant grant) {
-PacedAttempt attempt = new PacedAttempt(keeper, tally, grant, now());
-paced = attempt;
-loop.execute(() -> tell(now -> keeper.restored(grant.getLease().getToken(), now)));
-var _ = loop.schedule(() -> tell(now -> attempt.save(Saved.Sequel.FINISHES, now)), attempt.length().toNanos(), TimeUnit.NANOSECONDS);
-}
+    PacedAttempt attempt = new PacedAttempt(keeper, tally, grant, now());
+    paced = attempt;
+    loop.execute(() -> tell(now -> keeper.restored(grant.getLease().getToken(), now)));
+    var _ =
+        loop.schedule(
+            () -> tell(now -> attempt.save(Saved.Sequel.FINISHES, now)),
+            attempt.length().toNanos(),
+            TimeUnit.NANOSECONDS);
+  }
 
-private void finish(Grant grant) {
+  private void finish(Grant grant) {
     long token = grant.getLease().getToken();
     Checkpoint result = Checkpoint.newBuilder().setPosition(grant.getEnd()).build();
     var saved =

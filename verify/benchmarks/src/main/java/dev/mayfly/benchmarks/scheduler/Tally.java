@@ -19,17 +19,21 @@ final class Tally {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Map<String, BitSet> acknowledged = new HashMap<>();
+  private final Map<String, BitSet> results = new HashMap<>();
   private final List<Runnable> held = new ArrayList<>();
   private IntPredicate holding = _ -> false;
   private long wrong;
 
-/** How long a position takes. Zero for the tasks of {@link NoOpJob}. */
-volatile Duration step = Duration.ZERO;
+  /** How long a position takes. Zero for the tasks of {@link NoOpJob}. */
+  volatile Duration step = Duration.ZERO;
 
-/** Takes how many positions a task's attempts have covered between them, by its saved state. */
-synchronized void covered(Grant grant, long positions) {
-wrong += positions == grant.getEnd() - grant.getStart() ? 0 : 1;
-}
+  /** Takes how many positions a task's attempts have covered between them, by its saved state. */
+  synchronized void covered(Grant grant, long positions) {
+    results
+        .computeIfAbsent(grant.getLease().getJob(), _ -> new BitSet())
+        .set(grant.getLease().getTask());
+    wrong += positions == grant.getEnd() - grant.getStart() ? 0 : 1;
+  }
 
   /** Takes a grant of a task from {@link NoOpJob#of}, and finishes it unless it is to be held. */
   synchronized void started(Grant grant, Runnable finish) {
@@ -76,6 +80,16 @@ wrong += positions == grant.getEnd() - grant.getStart() ? 0 : 1;
       if (wrong > 0 || Objects.requireNonNull(acknowledged.remove(job)).length() != tasks) {
         throw new IOException("a task was committed twice, or granted with another's range");
       }
+    }
+  }
+
+  /**
+   * Fails unless each task of a paced job has a result that covers it, and none was acknowledged
+   * twice. An acknowledgement may die with a leader.
+   */
+  synchronized void checkResults(String job, int tasks) throws IOException {
+    if (wrong > 0 || results.getOrDefault(job, new BitSet()).cardinality() != tasks) {
+      throw new IOException("a task was committed twice, or its input was not covered once");
     }
   }
 

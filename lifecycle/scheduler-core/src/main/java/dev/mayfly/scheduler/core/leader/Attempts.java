@@ -41,6 +41,9 @@ final class Attempts {
   /** Time to end the present task, and still be worth another. */
   private static final Duration LEAST_LIFE_FOR_A_HINT = Duration.ofSeconds(3);
 
+  /** Setting shares visits every job, so with thousands it is not done at each tick. */
+  private static final int JOBS_SHARED_PER_MS = 10;
+
   private final LeaderContext context;
   private final Executors executors;
   private final Workforce workforce;
@@ -53,6 +56,7 @@ final class Attempts {
   private final Recalls recalls;
   private final Stragglers stragglers;
   private final Compaction compaction;
+  private long sharedAtMs;
   private final CoreShortage shortage;
 
   Attempts(
@@ -84,14 +88,18 @@ final class Attempts {
   /** Takes slots from the jobs that hold more than their share. */
   void tick() {
     writes.tick();
+    if (context.since(sharedAtMs) < queue.jobs() / JOBS_SHARED_PER_MS) {
+      return;
+    }
+    sharedAtMs = context.nowMs();
     int capacity = workforce.capacity();
-    recalls.reclaim(Shares.rebalance(queue, capacity), queue.urgent(), capacity);
+    recalls.reclaim(Shares.rebalance(queue, capacity), queue.pressing(), capacity);
     placement.mix.review();
   }
 
   /** Helps the stages that are held up, and merges what they have passed on. */
   void review() {
-    stragglers.review(workforce::spareFor);
+    stragglers.review(workforce.spareByJob());
     compaction.review(workforce.spare());
     shortage.review();
   }
@@ -261,10 +269,11 @@ final class Attempts {
     if (attempt != null) {
       writes.ended(attempt);
       budgets.ended(attempt, end.ending());
-      stragglers.attemptEnded(attempt, end.ending(), workforce::spareFor);
+      stragglers.attemptEnded(attempt, end.ending(), workforce.spareByJob());
     }
     placement.requeue(lease.task());
     if (end.ending() == Ending.FINISHED) {
+      queue.finished();
       compaction.taskFinished(lease.task().stage());
     }
   }

@@ -9,7 +9,7 @@ import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
-import dev.mayfly.scheduler.core.leader.sharing.Shares;
+import dev.mayfly.scheduler.core.leader.sharing.SpareSlots;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.time.Duration;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /** Keeps as many workers as the waiting tasks can use, and gives them those tasks. */
 final class Workforce {
@@ -112,9 +113,9 @@ final class Workforce {
     return capacity() - queue.held() - queue.waiting();
   }
 
-  /** Slots that more tasks of this job would get. Negative when its analyst's tasks queue. */
-  int spareFor(Job job) {
-    return Shares.spareFor(job, queue, capacity());
+  /** Slots that more tasks of a job would get. Negative when its analyst's tasks queue. */
+  ToIntFunction<Job> spareByJob() {
+    return new SpareSlots(queue, capacity());
   }
 
   /** Whether no worker is idle, and no other can be invoked until one has ended. */

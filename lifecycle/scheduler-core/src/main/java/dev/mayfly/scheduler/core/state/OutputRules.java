@@ -45,10 +45,8 @@ final class OutputRules {
       return Verdict.REFUSED;
     }
     long newest = seal.getSeen().getVersion();
-    for (Job other : state.jobs()) {
-      if (other.output().equals(job.output())) {
-        newest = Math.max(newest, other.seal.getVersion());
-      }
+    for (Job other : state.byPath.at(job.output())) {
+      newest = Math.max(newest, other.seal.getVersion());
     }
     problem = PathRules.versionProblem(job.reservation, newest);
     if (problem.isPresent()) {

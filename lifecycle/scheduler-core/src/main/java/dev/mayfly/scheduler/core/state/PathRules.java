@@ -7,6 +7,7 @@ import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
+import java.util.List;
 import java.util.Optional;
 
 /** Who may publish at a path, or remove what is there. It is asked at a reservation and a seal. */
@@ -18,7 +19,7 @@ public final class PathRules {
     if (request.getOutput().isEmpty()) {
       return Optional.empty();
     }
-    for (Job other : state.activeJobs()) {
+    for (Job other : mayClash(state, request) ? state.activeJobs() : List.<Job>of()) {
       String wanted = request.getOutput() + "/";
       String held = other.output() + "/";
       if (held.startsWith(wanted) || wanted.startsWith(held)) {
@@ -42,6 +43,15 @@ public final class PathRules {
           new Refusal(Reason.OVERLOADED, "'" + request.getOutput() + "' was just removed", 1));
     }
     return problem(request, newest).or(() -> versionProblem(request, newest.getVersion()));
+  }
+
+  private static boolean mayClash(State state, ReserveJob request) {
+    String path = request.getOutput();
+    String topFolder = path.substring(0, path.indexOf('/') + 1);
+    return state.activeByPath.anyNestsWith(path)
+        || (request.getSeen().hasFolder()
+            && !topFolder.isEmpty()
+            && state.activeByPath.anyStartsWith(topFolder));
   }
 
   /** Anyone can store a file with any version in its name. The last is kept for a removal. */
@@ -83,7 +93,7 @@ public final class PathRules {
   static PublishedVersion newestAt(State state, ReserveJob request) {
     long lookedAtMs = request.getSeen().getLookedAtMs();
     PublishedVersion.Builder newest = request.getSeen().toBuilder();
-    for (Job other : state.jobs()) {
+    for (Job other : state.byPath.at(request.getOutput())) {
       if (lookedAtMs > 0
           && other.endedAtMs >= lookedAtMs
           && other.seal.getVersion() > newest.getVersion()

@@ -14,7 +14,11 @@ public final class PlanLoad {
   }
 
   public static long tasks(Job job) {
-    return job.stages.stream().mapToLong(Stage::taskCount).sum();
+    long tasks = 0;
+    for (Stage stage : job.stages) {
+      tasks += stage.taskCount();
+    }
+    return tasks;
   }
 
   public static long tasks(State state) {

@@ -26,6 +26,9 @@ public final class State {
   private final Map<String, Job> jobs = new LinkedHashMap<>();
   private final Set<Job> active = new LinkedHashSet<>();
 
+  final JobIndex byPath = new JobIndex();
+  final JobIndex activeByPath = new JobIndex();
+  private final JobIndex activeByAnalyst = new JobIndex();
   final SubmitKeys keys = new SubmitKeys();
   final ClosedTries closedTries = new ClosedTries();
   final Lineage lineage = new Lineage();
@@ -69,6 +72,10 @@ public final class State {
   /** The jobs that have not ended, oldest first. Each holds its output path. */
   public Collection<Job> activeJobs() {
     return Collections.unmodifiableCollection(active);
+  }
+
+  public Collection<Job> activeJobsOf(String analyst) {
+    return activeByAnalyst.at(analyst);
   }
 
   public @Nullable Job job(String id) {
@@ -176,18 +183,24 @@ public final class State {
   void add(Job job) {
     jobs.put(job.id(), job);
     keys.add(job);
+    byPath.add(job.output(), job);
     if (!job.state.ended()) {
       active.add(job);
+      activeByPath.add(job.output(), job);
+      activeByAnalyst.add(job.analyst(), job);
     }
   }
 
   void deactivate(Job job) {
     active.remove(job);
+    activeByPath.remove(job.output(), job);
+    activeByAnalyst.remove(job.analyst(), job);
   }
 
   void forget(Job job) {
     jobs.remove(job.id());
     keys.forget(job);
+    byPath.remove(job.output(), job);
     closedTries.forgotten(job);
     forgottenUntilMs = Math.max(forgottenUntilMs, job.firstTriedAtMs());
   }

@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,9 @@ public final class Recalls {
    * short tasks give up their slots by finishing, and waste nothing that they have fetched.
    */
   private static final int PRICES_IN_A_TURN = 8;
+
+  /** An attempt that will have finished its task within this many turns is left to. */
+  private static final int TURNS_TO_FINISH = 4;
 
   /**
    * Its turn while a job with a head start or a higher priority waits. In a burst, most attempts
@@ -45,45 +49,87 @@ public final class Recalls {
    * Takes so many slots from each job. So that every job advances, its oldest attempt is spared
    * until it has done more than stopping it would undo. While a job with a head start waits, the
    * spared hold at most half of the slots, and the oldest of them stay.
+   *
+   * @param pressing how many of those slots are for head starts, and so can't wait
    */
-  public void reclaim(Map<Job, Integer> excess, boolean urgent, int slots) {
+  public void reclaim(Map<Job, Integer> excess, int pressing, int slots) {
     if (excess.isEmpty()) {
       return;
     }
+    boolean urgent = pressing > 0;
     Set<Long> spared =
         context.state.activeJobs().stream()
             .flatMap(job -> leases(job).map(Lease::token).min(Long::compare).stream())
             .sorted()
             .limit(urgent ? Math.ceilDiv(slots, 2) : Long.MAX_VALUE)
             .collect(Collectors.toSet());
-    excess.forEach((job, count) -> shrink(job, count, urgent, spared));
+    Map<Job, List<LiveAttempt>> holders = new LinkedHashMap<>();
+    excess.keySet().forEach(job -> holders.put(job, holdersOf(job)));
+    if (urgent) {
+      press(excess, holders, pressing, spared);
+    }
+    holders.forEach(
+        (job, attempts) -> shrink(job, attempts, excess.getOrDefault(job, 0), urgent, spared));
   }
 
   private static Stream<Lease> leases(Job job) {
     return job.stages().stream().flatMap(Stage::attempts);
   }
 
-  private void shrink(Job job, int excess, boolean urgent, Set<Long> spared) {
-    List<LiveAttempt> attempts =
-        leases(job)
-            .map(executors::holder)
-            .filter(holder -> holder.responsive() && holder.worksFor() != null)
-            .map(ExecutorProxy::attempt)
-            .filter(Objects::nonNull)
-            .toList();
-    boolean pressed = urgent || isOutranked(job);
-    long leaving = attempts.stream().filter(each -> !each.working()).count();
-    attempts.stream()
-        .filter(
-            each ->
-                each.working() && (each.hasPaidItsWay() || !spared.contains(each.lease.token())))
-        .filter(
-            each ->
-                context.since(each.startedAtMs)
-                    >= (pressed ? URGENT_TURN_MS : upToALease(PRICES_IN_A_TURN * each.priceMs())))
+  private List<LiveAttempt> holdersOf(Job job) {
+    return leases(job)
+        .map(executors::holder)
+        .filter(holder -> holder.responsive() && holder.worksFor() != null)
+        .map(ExecutorProxy::attempt)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Stops the cheapest attempts of all the jobs, and only as many as head starts need. */
+  private void press(
+      Map<Job, Integer> excess, Map<Job, List<LiveAttempt>> holders, int wanted, Set<Long> spared) {
+    long coming =
+        holders.values().stream().flatMap(List::stream).filter(each -> !each.working()).count();
+    holders.entrySet().stream()
+        .flatMap(
+            own -> stoppable(own.getValue(), excess.getOrDefault(own.getKey(), 0), true, spared))
         .sorted(CHEAPEST_FIRST)
-        .limit(Math.max(0, excess - leaving))
+        .limit(Math.max(0, wanted - coming))
         .forEach(this::askToYield);
+  }
+
+  /** Unless it is pressed, a job gives up first the slots of tasks that are about to finish. */
+  private Stream<LiveAttempt> stoppable(
+      List<LiveAttempt> attempts, int excess, boolean pressed, Set<Long> spared) {
+    List<LiveAttempt> staying =
+        attempts.stream()
+            .filter(each -> each.working() && (pressed || !finishesSoon(each)))
+            .toList();
+    return staying.stream()
+        .filter(each -> each.hasPaidItsWay() || !spared.contains(each.lease.token()))
+        .filter(
+            each -> context.since(each.startedAtMs) >= (pressed ? URGENT_TURN_MS : turnMs(each)))
+        .sorted(CHEAPEST_FIRST)
+        .limit(Math.max(0, excess - (attempts.size() - staying.size())));
+  }
+
+  private long turnMs(LiveAttempt attempt) {
+    return upToALease(PRICES_IN_A_TURN * attempt.priceMs());
+  }
+
+  /** A task may work on for long after its last position, so only a short one is believed. */
+  private boolean finishesSoon(LiveAttempt attempt) {
+    double perSecond = 1000 * attempt.headway.pace().weight();
+    return perSecond > 0
+        && attempt.headway.stillMs() == 0
+        && (double) context.since(attempt.startedAtMs)
+                + 1000 * attempt.headway.secondsLeft(perSecond, context.nowMs())
+            <= (double) upToALease(TURNS_TO_FINISH * turnMs(attempt));
+  }
+
+  private void shrink(
+      Job job, List<LiveAttempt> attempts, int excess, boolean urgent, Set<Long> spared) {
+    stoppable(attempts, excess, isOutranked(job), spared).forEach(this::askToYield);
     attempts.stream()
         .filter(each -> !spared.contains(each.lease.token()) && outstays(each, urgent))
         .limit(Math.max(0, excess - attempts.stream().filter(each -> !each.running()).count()))
@@ -111,11 +157,8 @@ public final class Recalls {
   }
 
   private boolean isOutranked(Job job) {
-    return context.state.activeJobs().stream()
-        .anyMatch(
-            other ->
-                other.analyst().equals(job.analyst())
-                    && other.spec().getPriority() > job.spec().getPriority());
+    return context.state.activeJobsOf(job.analyst()).stream()
+        .anyMatch(other -> other.spec().getPriority() > job.spec().getPriority());
   }
 
   private long upToALease(long millis) {

@@ -34,7 +34,11 @@ public final class FairQueue {
     int waiting;
   }
 
+  /** About as long as a yield takes. */
+  private static final long SOON_MS = 250;
+
   private final LeaderContext context;
+  private final RecentRate turnover;
   private final HeadStarts headStarts;
   private final Map<String, Analyst> analysts = new LinkedHashMap<>();
   private final Map<Job, JobQueue> jobs = new LinkedHashMap<>();
@@ -51,6 +55,7 @@ public final class FairQueue {
   public FairQueue(LeaderContext context) {
     this.context = context;
     headStarts = new HeadStarts(context);
+    turnover = new RecentRate(context);
   }
 
   public void tick() {
@@ -67,8 +72,28 @@ public final class FairQueue {
   }
 
   /** Whether a task with a head start has no worker. */
-  public boolean urgent() {
-    return headStarts.firstWaiting().isPresent();
+  boolean urgent() {
+    return firstAhead().isPresent();
+  }
+
+  private Optional<JobQueue> firstAhead() {
+    return headStarts.firstWaiting(
+        Math.ceilDiv(context.settings.slots(), Math.max(1, analysts.size())));
+  }
+
+  /** A task has finished, and so has freed its slot at no cost. */
+  public void finished() {
+    turnover.note();
+  }
+
+  /** How many slots head starts lack, beyond those that finishing tasks will soon give them. */
+  public int pressing() {
+    List<JobQueue> lacking = headStarts.lacking().toList();
+    int firstSlots = (int) lacking.stream().filter(queue -> queue.held == 0).count();
+    int allSlots = lacking.stream().mapToInt(headStarts::lack).sum();
+    // Where many slots come free, each has its taker, and a yield only reorders them.
+    int soon = turnover.within(SOON_MS);
+    return soon == 0 ? allSlots : Math.max(0, firstSlots - soon);
   }
 
   /** Says of which classes more workers can be had. */
@@ -96,12 +121,17 @@ public final class FairQueue {
   }
 
   Shares.Claim claim(JobQueue queue) {
-    ClassCounts demand = demand(queue);
+    int slots = queue.held + queue.waiting();
+    long megabytes = queue.holds.megabytes() + queue.waiting.megabytes();
+    for (WorkerClass each : lacking) {
+      slots -= queue.waiting(each);
+      megabytes -= (long) queue.waiting(each) * each.memoryMb();
+    }
     return new Shares.Claim(
-        Math.min(demand.total(), headStarts.slots(queue)),
+        slots == 0 ? 0 : Math.min(slots, headStarts.slots(queue)),
         queue.held,
-        demand.total(),
-        (double) demand.megabytes() / context.classes.all().getLast().memoryMb());
+        slots,
+        (double) megabytes / context.classes.all().getLast().memoryMb());
   }
 
   /** The classes that tasks wait for, the largest first. */
@@ -132,6 +162,11 @@ public final class FairQueue {
     JobQueue own = jobs.get(job);
     double others = held() - (own == null ? 0 : own.held);
     return Math.max(1 - others / context.settings.slots(), 1.0 / Math.max(1, jobs.size()));
+  }
+
+  /** How many jobs have been submitted, and have not ended. */
+  public int jobs() {
+    return jobs.size();
   }
 
   Collection<Analyst> analysts() {
@@ -219,13 +254,12 @@ public final class FairQueue {
 
   /** The job whose turn it is, among those that can use a worker and have a task waiting. */
   public Optional<JobQueue> next(Predicate<JobQueue> able) {
-    return headStarts.firstWaiting().filter(able).or(() -> neediest(able));
+    return firstAhead().filter(able).or(() -> neediest(able));
   }
 
   /** Whether a worker that this job gives back now would surely be its own again. */
   public boolean keepsItsWorker(JobQueue queue) {
-    return headStarts
-        .firstWaiting()
+    return firstAhead()
         .map(queue::equals)
         .orElseGet(
             () ->

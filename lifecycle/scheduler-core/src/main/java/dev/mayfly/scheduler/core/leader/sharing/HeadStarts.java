@@ -3,12 +3,13 @@ package dev.mayfly.scheduler.core.leader.sharing;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
-import java.util.Comparator;
+import dev.mayfly.scheduler.core.state.Stage;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Lets a job that may be small go before all others, until it has shown that it is not.
@@ -43,14 +44,37 @@ final class HeadStarts {
 
   /**
    * Of the jobs whose head start covers a waiting task, the one that would end first on a slot of
-   * its own. So few tasks go before many, and no job is passed by those that come much later.
+   * its own. So few tasks go before many, and no job is passed by those that come much later. An
+   * analyst who already holds an even share goes after those who don't.
    */
-  Optional<JobQueue> firstWaiting() {
-    return ahead.stream()
-        .filter(queue -> queue.waiting() > 0 && queue.held < slots(queue))
-        .min(
-            Comparator.comparingLong(
-                queue -> queue.job.submittedAtMs() + unfinished(queue.job) * TASK_MS));
+  Optional<JobQueue> firstWaiting(int evenShare) {
+    JobQueue first = null;
+    for (JobQueue queue : ahead) {
+      if (queue.waiting() > 0
+          && (first == null || goesBefore(queue, first, evenShare))
+          && queue.held < slots(queue)) {
+        first = queue;
+      }
+    }
+    return Optional.ofNullable(first);
+  }
+
+  private static boolean goesBefore(JobQueue one, JobQueue other, int evenShare) {
+    boolean modest = one.analyst.held < evenShare;
+    return modest == (other.analyst.held < evenShare) ? one.dueAtMs < other.dueAtMs : modest;
+  }
+
+  /** Those that lack slots which their head starts cover. */
+  Stream<JobQueue> lacking() {
+    return ahead.stream().filter(queue -> lack(queue) > 0);
+  }
+
+  int lack(JobQueue queue) {
+    return queue.waiting() == 0 ? 0 : Math.min(queue.waiting(), slots(queue) - queue.held);
+  }
+
+  private static void setDue(JobQueue queue) {
+    queue.dueAtMs = queue.job.submittedAtMs() + unfinished(queue.job) * TASK_MS;
   }
 
   /**
@@ -71,6 +95,7 @@ final class HeadStarts {
     if (spareMs(queue) > 0 && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
       owedMs.merge(analyst, (double) allowanceMs, Double::sum);
       ahead.add(queue);
+      setDue(queue);
     }
   }
 
@@ -84,6 +109,7 @@ final class HeadStarts {
   /** Counts the time since the last tick, given the analysts who have jobs. */
   void tick(Map<String, FairQueue.Analyst> analysts, long elapsedMs) {
     ahead.stream().filter(queue -> spareMs(queue) <= 0).toList().forEach(this::end);
+    ahead.forEach(HeadStarts::setDue);
     double modest =
         PART_OF_EVEN_SHARE * context.settings.slots() / Math.max(analysts.size(), owedMs.size());
     owedMs.replaceAll(
@@ -99,6 +125,10 @@ final class HeadStarts {
   }
 
   private static long unfinished(Job job) {
-    return job.stages().stream().mapToLong(each -> each.taskCount() - each.finishedCount()).sum();
+    long tasks = 0;
+    for (Stage stage : job.stages()) {
+      tasks += stage.taskCount() - stage.finishedCount();
+    }
+    return tasks;
   }
 }

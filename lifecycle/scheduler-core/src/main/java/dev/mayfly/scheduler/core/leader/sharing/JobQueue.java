@@ -25,6 +25,9 @@ public final class JobQueue {
   /** The slot time that the job has had, under this leader and earlier ones. */
   long usedMs;
 
+  /** When it would end on a slot of its own, while it has a head start. */
+  long dueAtMs;
+
   /** The most workers that it may keep to itself while others wait. */
   public int share = Integer.MAX_VALUE;
 
@@ -59,8 +62,12 @@ public final class JobQueue {
 
   /** Whether its analyst has a job of higher priority that waits for a worker. */
   boolean outranked() {
-    return analyst.jobs.stream()
-        .anyMatch(other -> other.priority() > priority() && other.waiting() > 0);
+    for (JobQueue other : analyst.jobs) {
+      if (other.waiting() > 0 && other.priority() > priority()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public int waiting() {

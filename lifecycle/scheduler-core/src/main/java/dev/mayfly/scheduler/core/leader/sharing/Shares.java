@@ -9,9 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Shares in whole slots, which are max-min fair in memory. */
 public final class Shares {
@@ -32,7 +32,7 @@ public final class Shares {
     }
 
     /** It rounds up, so that the largest workers too get a first slot. */
-    private int at(long level) {
+    int at(long level) {
       return demand == 0
           ? 0
           : Math.clamp((long) Math.ceil((double) level * demand / memory), first, demand);
@@ -63,25 +63,7 @@ public final class Shares {
     return excess;
   }
 
-  /**
-   * How many more tasks of this job would get a slot, be it a free one or one that another analyst
-   * holds beyond a fair share. Negative when its analyst's tasks already queue.
-   */
-  public static int spareFor(Job job, FairQueue queue, int capacity) {
-    JobQueue own = queue.of(job);
-    if (own == null) {
-      return capacity - queue.held() - queue.waiting();
-    }
-    Claim asked = total(queue, own.analyst);
-    Stream<Claim> others =
-        queue.analysts().stream()
-            .filter(each -> !each.equals(own.analyst))
-            .map(each -> total(queue, each));
-    Claim greedy = new Claim(0, asked.held(), capacity);
-    return of(capacity, Stream.concat(Stream.of(greedy), others).toList())[0] - asked.demand();
-  }
-
-  private static Claim total(FairQueue queue, FairQueue.Analyst analyst) {
+  static Claim total(FairQueue queue, FairQueue.Analyst analyst) {
     return analyst.jobs.stream().map(queue::claim).reduce(Claim::plus).orElseThrow();
   }
 
@@ -111,20 +93,25 @@ public final class Shares {
         .values();
   }
 
+  static long takenAt(long level, Collection<Claim> claims) {
+    return claims.stream().mapToLong(claim -> claim.at(level)).sum();
+  }
+
+  static long highestLevel(double mostMemory, LongPredicate fits) {
+    long level = 0;
+    for (long step = Long.highestOneBit((long) Math.ceil(mostMemory)); step > 0; step /= 2) {
+      level += fits.test(level + step) ? step : 0;
+    }
+    return level;
+  }
+
   /**
    * Raises all claims to one level. What does not divide evenly stays with those who hold the most,
    * so that no slot moves between equals.
    */
   static int[] of(int slots, List<Claim> claims) {
-    long level = 0;
     double most = claims.stream().mapToDouble(Claim::memory).max().orElse(0);
-    for (long step = Long.highestOneBit((long) Math.ceil(most)); step > 0; step /= 2) {
-      long higher = level + step;
-      if (claims.stream().mapToLong(claim -> claim.at(higher)).sum() <= slots) {
-        level = higher;
-      }
-    }
-    long even = level;
+    long even = highestLevel(most, level -> takenAt(level, claims) <= slots);
     int[] shares = claims.stream().mapToInt(claim -> claim.at(even)).toArray();
     IntStream.range(0, shares.length)
         .filter(i -> claims.get(i).at(even + 1) > shares[i])
