@@ -47,7 +47,7 @@ final class Prefetcher implements AutoCloseable {
   private final ReadAhead queue;
   private final List<FileRange> ranges;
   private final PageBuffers buffers = new PageBuffers();
-  private final Sieve sieve;
+  private final Sieve sieve; private final FolderSieve folders;
   private final Tails tails = new Tails();
 
   /** Files whose data is queued. */
@@ -77,7 +77,7 @@ final class Prefetcher implements AutoCloseable {
       ReadAhead queue,
       List<FileRange> ranges,
       Sieve sieve) {
-    this.sieve = sieve;
+    this.sieve = sieve; this.folders = new FolderSieve(format, sieve);
     this.findings = findings;
     this.format = format;
     this.source = source;
@@ -141,7 +141,8 @@ final class Prefetcher implements AutoCloseable {
   private void prepare() {
     int index = opened + ready.size();
     FileRange range = ranges.get(index);
-    if (!isParquet(range)) {
+    if (footers.isEmpty() && folders.drops(range)) {
+ready.addLast(() -> Readers.open(range, format, findings, _ -> new FolderSieve.Skipped())); return; } if (!isParquet(range)) {
       TextSource queued = new TextSource(range);
       ready.addLast(
           () -> {
@@ -172,7 +173,7 @@ final class Prefetcher implements AutoCloseable {
       if (!isParquet(range) || (i > 1 && before > FOOTERS_WITHIN_BYTES)) {
         return;
       }
-      if (i == footers.size()) {
+      if (i == footers.size()) { if (folders.drops(range)) { return; }
         footers.addLast(
             new ParquetReader(
                 range, storedFormat(range.file()), findings, queue, buffers, tails, sieve));

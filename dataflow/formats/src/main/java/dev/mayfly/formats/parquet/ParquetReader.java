@@ -1,5 +1,6 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
@@ -224,7 +225,7 @@ public final class ParquetReader implements RowReader {
       long next = row + Math.max(0, stored.getNum_rows());
       long from = Math.max(row, startRow) - row;
       long to = Math.min(next, endRow) - row;
-      if (from < to && format.filter().mayKeep(name -> bounds(name, stored, footer))) {
+      if (from < to && mayKeep(stored, footer)) {
         List<Pages> pages = resumed(row, PageIndexes.locate(stored, from, to, leaves, chunks));
         groups.add(new Group(stored, row, row + to, pages));
       }
@@ -232,7 +233,17 @@ public final class ParquetReader implements RowReader {
     }
   }
 
-  /** Leaves out the pages of a group that an earlier attempt had passed. */
+  private boolean mayKeep(RowGroup stored, Footer footer) {
+for (Sieve.Entry entry : sieve.entries()) {
+  if (entry.columns().size() == 1) {
+    Vector bounds = bounds(entry.columns().getFirst(), stored, footer).range();
+    if (bounds != null && !entry.test().mayKeep(bounds)) { return false; }
+  }
+}
+return format.filter().mayKeep(stored.getNum_rows(), name -> bounds(name, stored, footer));
+}
+
+/** Leaves out the pages of a group that an earlier attempt had passed. */
   private List<Pages> resumed(long firstRow, List<Pages> located) {
     ByteBuffer state = ByteBuffer.wrap(range.bookmark().mark().state());
     return state.hasRemaining() && state.getLong() == firstRow

@@ -1,5 +1,7 @@
 package dev.mayfly.formats.parquet;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
@@ -44,7 +46,7 @@ final class Survivors {
 
   private final List<@Nullable FieldReader> columns;
   private final IntFunction<String> place;
-  private final List<Step> steps = new ArrayList<>();
+  private final Sieve sieve; private final Map<Sieve.Entry, Step> steps = new HashMap<>();
 
   /** Which columns the batch has. */
   private final boolean[] filled;
@@ -70,7 +72,7 @@ final class Survivors {
       Sieve sieve,
       IntFunction<String> place) {
     this.columns = columns;
-    this.place = place;
+    this.place = place; this.sieve = sieve;
     this.filled = new boolean[columns.size()];
     this.waits = new boolean[columns.size()];
     boolean canGoBack = true;
@@ -83,7 +85,7 @@ final class Survivors {
           canGoBack &=
               column == null || column instanceof ColumnReader || column instanceof UnstoredReader;
         }
-        steps.add(new Step(tested, entry.test()));
+        steps.put(entry, new Step(tested, entry.test()));
       }
     }
     Arrays.fill(waits, canGoBack && !steps.isEmpty());
@@ -130,8 +132,7 @@ final class Survivors {
   }
 
   private boolean test(long first, Batch batch) throws IOException {
-    for (int next = 0; next < steps.size() && chosen.count() > 0; next++) {
-      Step step = steps.get(next);
+    for (Sieve.Entry entry : sieve.nextOrder()) { Step step = steps.get(entry); if (step == null || chosen.count() == 0) { continue; }
       for (int column : step.columns) {
         if (!fill(column, first, batch)) {
           return false;
@@ -143,7 +144,7 @@ final class Survivors {
         // A later test must not hide the row at fault.
         break;
       }
-      if (!passed.isAll()) {
+      entry.count(passed); if (!passed.isAll()) {
         narrow(passed, batch);
       }
       // Only an empty batch is a reason to look, so a scan that keeps rows never pays for this.

@@ -1,5 +1,7 @@
 package dev.mayfly.operators.join;
 
+import dev.mayfly.formats.file.RowTest;
+import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -69,7 +71,22 @@ final class HashJoin implements Operator {
     this.current = setup.spool(setup.memory() / 4);
     this.carried = setup.spool(setup.memory() / 4);
     this.finished = setup.saved() != null && setup.saved().readBoolean();
+boolean dropsUnmatched = spec.kind() == Plan.JoinKind.INNER || spec.kind() == Plan.JoinKind.SEMI;
+int[] keys = spec.left().keys();
+for (int key = 0; dropsUnmatched && key < keys.length; key++) {
+  if (!spec.nullSafe()[key]) {
+    input.offer(List.of(keys[key]), new KeyTest(right, key, setup.heap() / keys.length));
   }
+}
+}
+
+/** Passes on a later join's test, unless a row that it drops could make the condition fail. */
+@Override
+public void offer(List<Integer> columns, RowTest test) {
+  if (test instanceof KeyTest && columns.getFirst() < leftOnly.width() && (spec.condition() == null || Comparing.isPlain(spec.condition()))) {
+    input.offer(columns, test);
+  }
+}
 
   @Override
   public void save(StateWriter out) throws IOException {

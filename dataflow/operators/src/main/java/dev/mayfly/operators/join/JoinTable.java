@@ -1,5 +1,6 @@
 package dev.mayfly.operators.join;
 
+import dev.mayfly.operators.hash.Hasher;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
@@ -56,7 +57,7 @@ final class JoinTable {
   private final KeyTable hashed;
 
   private @Nullable DenseKeys dense;
-  private final Lookup chaining = new Lookup();
+  private final @Nullable KeySet[] keySets; private final Lookup chaining = new Lookup();
   private final Selection unchained = new Selection();
   private final Batch unchainedKeys;
   private int chained;
@@ -69,7 +70,7 @@ final class JoinTable {
 
   /** Makes room for about this many rows. */
   JoinTable(List<Type> types, int[] keyColumns, int expectedRows) {
-    this.keyColumns = keyColumns;
+    this.keyColumns = keyColumns; this.keySets = new KeySet[keyColumns.length];
     this.rows = new Batch(types);
     this.coded = new CodedText[types.size()];
     this.paged = new PagedText[types.size()];
@@ -171,10 +172,7 @@ final class JoinTable {
     if (chained == 0) {
       startChaining();
     }
-    unchained.selectRange(chained, Math.min(rows.size(), chained + Batch.ROWS));
-    if (longestRow * Batch.ROWS > Batch.BYTES) {
-      unchained.keepFitting(this::bytesOf);
-    }
+    selectBatch(chained, unchained);
     int count = unchained.size();
     unchainedKeys.clear();
     for (int key = 0; key < keyColumns.length; key++) {
@@ -220,7 +218,39 @@ final class JoinTable {
     }
   }
 
-  boolean hasUniqueKeys() {
+  /** The values of one of the keys. Only a scan asks, so they are gathered then. */
+synchronized KeySet keySet(int key, long mostBytes) {
+  KeySet values = keySets[key];
+  if (values == null) {
+    values = new KeySet(codes(keyColumns[key]), rows.size(), mostBytes);
+    keySets[key] = values;
+  }
+  return values;
+}
+
+private long[] codes(int column) {
+  if (paged[column] == null) { return rows.column(column).longs(); }
+  long[] codes = new long[rows.size()];
+  Hasher hasher = new Hasher();
+  Selection some = new Selection();
+  Vector text = new Vector(rows.column(column).type());
+  for (int from = 0; from < codes.length; from += some.size()) {
+    selectBatch(from, some);
+    text.clear();
+    gather(column, some, some, text);
+    System.arraycopy(KeySet.codes(text, some.size(), hasher), 0, codes, from, some.size());
+  }
+  return codes;
+}
+
+private void selectBatch(int from, Selection some) {
+  some.selectRange(from, Math.min(rows.size(), from + Batch.ROWS));
+  if (longestRow * Batch.ROWS > Batch.BYTES) { some.keepFitting(this::bytesOf); }
+}
+
+int size() { return rows.size(); }
+
+boolean hasUniqueKeys() {
     return links == null;
   }
 

@@ -80,7 +80,10 @@ final class RightSide implements Closeable {
     return start.index() == 0 && start.offset() == 0;
   }
 
-  /** Lets go of the chunk, and turns to the one that starts at {@code rest}. */
+  /** The table of all its rows, or null if that is not loaded or there is none. */
+@Nullable JoinTable whole() { return chunk != null && chunk.rest() == null && isFirstChunk() ? chunk.table() : null; }
+
+/** Lets go of the chunk, and turns to the one that starts at {@code rest}. */
   void advance(Fetcher.Cursor rest) {
     start = rest;
     chunk = null;
