@@ -47,7 +47,8 @@ final class Prefetcher implements AutoCloseable {
   private final ReadAhead queue;
   private final List<FileRange> ranges;
   private final PageBuffers buffers = new PageBuffers();
-  private final Sieve sieve; private final FolderSieve folders;
+  private final Sieve sieve;
+  private final FolderSieve folders;
   private final Tails tails = new Tails();
 
   /** Files whose data is queued. */
@@ -77,7 +78,8 @@ final class Prefetcher implements AutoCloseable {
       ReadAhead queue,
       List<FileRange> ranges,
       Sieve sieve) {
-    this.sieve = sieve; this.folders = new FolderSieve(format, sieve);
+    this.sieve = sieve;
+    this.folders = new FolderSieve(format, sieve);
     this.findings = findings;
     this.format = format;
     this.source = source;
@@ -142,7 +144,10 @@ final class Prefetcher implements AutoCloseable {
     int index = opened + ready.size();
     FileRange range = ranges.get(index);
     if (footers.isEmpty() && folders.drops(range)) {
-ready.addLast(() -> Readers.open(range, format, findings, _ -> new FolderSieve.Skipped())); return; } if (!isParquet(range)) {
+      ready.addLast(() -> Readers.open(range, format, findings, _ -> new FolderSieve.Skipped()));
+      return;
+    }
+    if (!isParquet(range)) {
       TextSource queued = new TextSource(range);
       ready.addLast(
           () -> {
@@ -173,7 +178,10 @@ ready.addLast(() -> Readers.open(range, format, findings, _ -> new FolderSieve.S
       if (!isParquet(range) || (i > 1 && before > FOOTERS_WITHIN_BYTES)) {
         return;
       }
-      if (i == footers.size()) { if (folders.drops(range)) { return; }
+      if (i == footers.size()) {
+        if (folders.drops(range)) {
+          return;
+        }
         footers.addLast(
             new ParquetReader(
                 range, storedFormat(range.file()), findings, queue, buffers, tails, sieve));

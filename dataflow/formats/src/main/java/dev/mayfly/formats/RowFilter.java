@@ -20,8 +20,10 @@ public interface RowFilter extends Serializable {
   /** Whether the job may keep one of some rows, given their columns' bounds by name. */
   boolean mayKeep(Function<String, Bounds> columns);
 
-/** The same, where the number of those rows is known. */
-default boolean mayKeep(long rows, Function<String, Bounds> columns) { return mayKeep(columns); }
+  /** The same, where the number of those rows is known. */
+  default boolean mayKeep(long rows, Function<String, Bounds> columns) {
+    return mayKeep(columns);
+  }
 
   /** The filter of a job that has none. */
   record KeepsAll() implements RowFilter {

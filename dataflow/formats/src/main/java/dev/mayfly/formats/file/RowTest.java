@@ -1,7 +1,7 @@
 package dev.mayfly.formats.file;
 
-import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +17,13 @@ public interface RowTest {
    */
   @Nullable Chosen choose(Batch rows);
 
-/** Whether it costs no more than decoding does and judges every row, so that it may go first. */
-default boolean isCheap() { return false; }
+  /** Whether it costs no more than decoding does and judges every row, so that it may go first. */
+  default boolean isCheap() {
+    return false;
+  }
 
-/** For a test of one column: whether it may keep null, or a value between the two of a range. */
-default boolean mayKeep(Vector range) { return true; }
+  /** For a test of one column: whether it may keep null, or a value between the two of a range. */
+  default boolean mayKeep(Vector range) {
+    return true;
+  }
 }

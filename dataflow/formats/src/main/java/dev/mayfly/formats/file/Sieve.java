@@ -1,8 +1,9 @@
 package dev.mayfly.formats.file;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+
 /** A scan's tests, in order. Operators add them once the scan is open, before its first step. */
 public final class Sieve {
   private static final int BATCHES_PER_ORDER = 16;
@@ -14,27 +15,43 @@ public final class Sieve {
     private double shown = 1;
     private double kept = 1;
 
-    private Entry(List<String> columns, RowTest test) { this.columns = columns; this.test = test; }
+    private Entry(List<String> columns, RowTest test) {
+      this.columns = columns;
+      this.test = test;
+    }
 
-    public List<String> columns() { return columns; }
+    public List<String> columns() {
+      return columns;
+    }
 
-    public RowTest test() { return test; }
+    public RowTest test() {
+      return test;
+    }
 
     /** Notes what the test made of a batch. */
-    public void count(Chosen passed) { shown += passed.among(); kept += passed.count(); }
+    public void count(Chosen passed) {
+      shown += passed.among();
+      kept += passed.count();
+    }
 
     /** The margin keeps two tests of about equal strength from changing places for ever. */
     private boolean belongsBefore(Entry other) {
-      return 3 * kept / shown < 2 * other.kept / other.shown && test.isCheap() && other.test.isCheap();
+      return 3 * kept / shown < 2 * other.kept / other.shown
+          && test.isCheap()
+          && other.test.isCheap();
     }
   }
 
   private final List<Entry> entries = new ArrayList<>();
   private int batches;
 
-  public void add(List<String> columns, RowTest test) { entries.add(new Entry(columns, test)); }
+  public void add(List<String> columns, RowTest test) {
+    entries.add(new Entry(columns, test));
+  }
 
-  public List<Entry> entries() { return entries; }
+  public List<Entry> entries() {
+    return entries;
+  }
 
   /** The order for the next batch. Among cheap tests, those that keep least move to the front. */
   public List<Entry> nextOrder() {

@@ -1,9 +1,9 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.RowFilter.Bounds;
@@ -234,16 +234,18 @@ public final class ParquetReader implements RowReader {
   }
 
   private boolean mayKeep(RowGroup stored, Footer footer) {
-for (Sieve.Entry entry : sieve.entries()) {
-  if (entry.columns().size() == 1) {
-    Vector bounds = bounds(entry.columns().getFirst(), stored, footer).range();
-    if (bounds != null && !entry.test().mayKeep(bounds)) { return false; }
+    for (Sieve.Entry entry : sieve.entries()) {
+      if (entry.columns().size() == 1) {
+        Vector bounds = bounds(entry.columns().getFirst(), stored, footer).range();
+        if (bounds != null && !entry.test().mayKeep(bounds)) {
+          return false;
+        }
+      }
+    }
+    return format.filter().mayKeep(stored.getNum_rows(), name -> bounds(name, stored, footer));
   }
-}
-return format.filter().mayKeep(stored.getNum_rows(), name -> bounds(name, stored, footer));
-}
 
-/** Leaves out the pages of a group that an earlier attempt had passed. */
+  /** Leaves out the pages of a group that an earlier attempt had passed. */
   private List<Pages> resumed(long firstRow, List<Pages> located) {
     ByteBuffer state = ByteBuffer.wrap(range.bookmark().mark().state());
     return state.hasRemaining() && state.getLong() == firstRow

@@ -1,7 +1,5 @@
 package dev.mayfly.formats.parquet;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
@@ -10,9 +8,10 @@ import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.formats.value.BadValueException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,8 @@ final class Survivors {
 
   private final List<@Nullable FieldReader> columns;
   private final IntFunction<String> place;
-  private final Sieve sieve; private final Map<Sieve.Entry, Step> steps = new HashMap<>();
+  private final Sieve sieve;
+  private final Map<Sieve.Entry, Step> steps = new HashMap<>();
 
   /** Which columns the batch has. */
   private final boolean[] filled;
@@ -72,7 +72,8 @@ final class Survivors {
       Sieve sieve,
       IntFunction<String> place) {
     this.columns = columns;
-    this.place = place; this.sieve = sieve;
+    this.place = place;
+    this.sieve = sieve;
     this.filled = new boolean[columns.size()];
     this.waits = new boolean[columns.size()];
     boolean canGoBack = true;
@@ -132,7 +133,11 @@ final class Survivors {
   }
 
   private boolean test(long first, Batch batch) throws IOException {
-    for (Sieve.Entry entry : sieve.nextOrder()) { Step step = steps.get(entry); if (step == null || chosen.count() == 0) { continue; }
+    for (Sieve.Entry entry : sieve.nextOrder()) {
+      Step step = steps.get(entry);
+      if (step == null || chosen.count() == 0) {
+        continue;
+      }
       for (int column : step.columns) {
         if (!fill(column, first, batch)) {
           return false;
@@ -144,7 +149,8 @@ final class Survivors {
         // A later test must not hide the row at fault.
         break;
       }
-      entry.count(passed); if (!passed.isAll()) {
+      entry.count(passed);
+      if (!passed.isAll()) {
         narrow(passed, batch);
       }
       // Only an empty batch is a reason to look, so a scan that keeps rows never pays for this.

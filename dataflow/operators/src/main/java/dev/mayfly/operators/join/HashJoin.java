@@ -1,12 +1,12 @@
 package dev.mayfly.operators.join;
 
-import dev.mayfly.formats.file.RowTest;
-import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.formats.file.RowTest;
+import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.pipeline.Operator;
@@ -71,22 +71,25 @@ final class HashJoin implements Operator {
     this.current = setup.spool(setup.memory() / 4);
     this.carried = setup.spool(setup.memory() / 4);
     this.finished = setup.saved() != null && setup.saved().readBoolean();
-boolean dropsUnmatched = spec.kind() == Plan.JoinKind.INNER || spec.kind() == Plan.JoinKind.SEMI;
-int[] keys = spec.left().keys();
-for (int key = 0; dropsUnmatched && key < keys.length; key++) {
-  if (!spec.nullSafe()[key]) {
-    input.offer(List.of(keys[key]), new KeyTest(right, key, setup.heap() / keys.length));
+    boolean dropsUnmatched =
+        spec.kind() == Plan.JoinKind.INNER || spec.kind() == Plan.JoinKind.SEMI;
+    int[] keys = spec.left().keys();
+    for (int key = 0; dropsUnmatched && key < keys.length; key++) {
+      if (!spec.nullSafe()[key]) {
+        input.offer(List.of(keys[key]), new KeyTest(right, key, setup.heap() / keys.length));
+      }
+    }
   }
-}
-}
 
-/** Passes on a later join's test, unless a row that it drops could make the condition fail. */
-@Override
-public void offer(List<Integer> columns, RowTest test) {
-  if (test instanceof KeyTest && columns.getFirst() < leftOnly.width() && (spec.condition() == null || Comparing.isPlain(spec.condition()))) {
-    input.offer(columns, test);
+  /** Passes on a later join's test, unless a row that it drops could make the condition fail. */
+  @Override
+  public void offer(List<Integer> columns, RowTest test) {
+    if (test instanceof KeyTest
+        && columns.getFirst() < leftOnly.width()
+        && (spec.condition() == null || Comparing.isPlain(spec.condition()))) {
+      input.offer(columns, test);
+    }
   }
-}
 
   @Override
   public void save(StateWriter out) throws IOException {

@@ -1,10 +1,10 @@
 package dev.mayfly.operators.join;
 
-import dev.mayfly.operators.hash.Hasher;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.expression.Selection;
+import dev.mayfly.operators.hash.Hasher;
 import dev.mayfly.operators.hash.KeyTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +57,8 @@ final class JoinTable {
   private final KeyTable hashed;
 
   private @Nullable DenseKeys dense;
-  private final @Nullable KeySet[] keySets; private final Lookup chaining = new Lookup();
+  private final @Nullable KeySet[] keySets;
+  private final Lookup chaining = new Lookup();
   private final Selection unchained = new Selection();
   private final Batch unchainedKeys;
   private int chained;
@@ -70,7 +71,8 @@ final class JoinTable {
 
   /** Makes room for about this many rows. */
   JoinTable(List<Type> types, int[] keyColumns, int expectedRows) {
-    this.keyColumns = keyColumns; this.keySets = new KeySet[keyColumns.length];
+    this.keyColumns = keyColumns;
+    this.keySets = new KeySet[keyColumns.length];
     this.rows = new Batch(types);
     this.coded = new CodedText[types.size()];
     this.paged = new PagedText[types.size()];
@@ -219,38 +221,44 @@ final class JoinTable {
   }
 
   /** The values of one of the keys. Only a scan asks, so they are gathered then. */
-synchronized KeySet keySet(int key, long mostBytes) {
-  KeySet values = keySets[key];
-  if (values == null) {
-    values = new KeySet(codes(keyColumns[key]), rows.size(), mostBytes);
-    keySets[key] = values;
+  synchronized KeySet keySet(int key, long mostBytes) {
+    KeySet values = keySets[key];
+    if (values == null) {
+      values = new KeySet(codes(keyColumns[key]), rows.size(), mostBytes);
+      keySets[key] = values;
+    }
+    return values;
   }
-  return values;
-}
 
-private long[] codes(int column) {
-  if (paged[column] == null) { return rows.column(column).longs(); }
-  long[] codes = new long[rows.size()];
-  Hasher hasher = new Hasher();
-  Selection some = new Selection();
-  Vector text = new Vector(rows.column(column).type());
-  for (int from = 0; from < codes.length; from += some.size()) {
-    selectBatch(from, some);
-    text.clear();
-    gather(column, some, some, text);
-    System.arraycopy(KeySet.codes(text, some.size(), hasher), 0, codes, from, some.size());
+  private long[] codes(int column) {
+    if (paged[column] == null) {
+      return rows.column(column).longs();
+    }
+    long[] codes = new long[rows.size()];
+    Hasher hasher = new Hasher();
+    Selection some = new Selection();
+    Vector text = new Vector(rows.column(column).type());
+    for (int from = 0; from < codes.length; from += some.size()) {
+      selectBatch(from, some);
+      text.clear();
+      gather(column, some, some, text);
+      System.arraycopy(KeySet.codes(text, some.size(), hasher), 0, codes, from, some.size());
+    }
+    return codes;
   }
-  return codes;
-}
 
-private void selectBatch(int from, Selection some) {
-  some.selectRange(from, Math.min(rows.size(), from + Batch.ROWS));
-  if (longestRow * Batch.ROWS > Batch.BYTES) { some.keepFitting(this::bytesOf); }
-}
+  private void selectBatch(int from, Selection some) {
+    some.selectRange(from, Math.min(rows.size(), from + Batch.ROWS));
+    if (longestRow * Batch.ROWS > Batch.BYTES) {
+      some.keepFitting(this::bytesOf);
+    }
+  }
 
-int size() { return rows.size(); }
+  int size() {
+    return rows.size();
+  }
 
-boolean hasUniqueKeys() {
+  boolean hasUniqueKeys() {
     return links == null;
   }
 

@@ -1,11 +1,12 @@
 package dev.mayfly.operators.join;
 
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import dev.mayfly.api.data.Batch;
-import java.util.Arrays;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.hash.Hasher;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The values of one key column of a join's table, in few enough bits to stay in the cache. Numbers
  * that lie close together get a bit each, and others a Bloom filter. It may hold a value that was
@@ -49,12 +50,18 @@ final class KeySet {
     least = low;
     greatest = high;
     long mostBits = Math.clamp(Byte.SIZE * mostBytes, LEAST_BITS, MOST_BITS);
-    exact = Long.compareUnsigned(high - low, Math.clamp((long) EXACT_BITS_PER_ROW * count, LEAST_BITS, mostBits)) < 0;
-    long bloomBits = Long.highestOneBit(Math.clamp(2L * BLOOM_BITS_PER_ROW * count, LEAST_BITS, mostBits));
+    exact =
+        Long.compareUnsigned(
+                high - low, Math.clamp((long) EXACT_BITS_PER_ROW * count, LEAST_BITS, mostBits))
+            < 0;
+    long bloomBits =
+        Long.highestOneBit(Math.clamp(2L * BLOOM_BITS_PER_ROW * count, LEAST_BITS, mostBits));
     words = new long[(int) (exact ? (high - low) / Long.SIZE + 1 : bloomBits / Long.SIZE)];
     add(codes, count);
     listed = exact || count > MOST_LISTED ? null : Arrays.copyOf(codes, count);
-    if (listed != null) { Arrays.sort(listed); }
+    if (listed != null) {
+      Arrays.sort(listed);
+    }
   }
 
   /** Returns the code of each row, valid until the hasher is next used. */
@@ -74,9 +81,13 @@ final class KeySet {
     }
   }
 
-  private static long scramble(long code) { return (code ^ (code >>> 29)) * GOLDEN; }
+  private static long scramble(long code) {
+    return (code ^ (code >>> 29)) * GOLDEN;
+  }
 
-  private int wordOf(long hash) { return (int) (hash >>> 26) & (words.length - 1); }
+  private int wordOf(long hash) {
+    return (int) (hash >>> 26) & (words.length - 1);
+  }
 
   private static long bitsOf(long hash) {
     return (1L << (hash >>> 58)) | (1L << (hash >>> 52)) | (1L << (hash >>> 46));
@@ -106,7 +117,9 @@ final class KeySet {
       long hash = scramble(codes[row]);
       long word = words[wordOf(hash)];
       places[found] = row;
-      found += (int) ((word >>> (hash >>> 58)) & (word >>> (hash >>> 52)) & (word >>> (hash >>> 46))) & 1;
+      found +=
+          (int) ((word >>> (hash >>> 58)) & (word >>> (hash >>> 52)) & (word >>> (hash >>> 46)))
+              & 1;
     }
     return found;
   }
@@ -133,7 +146,9 @@ final class KeySet {
     int lastWord = (int) (last >>> 6);
     long mask = -1L << first;
     for (int word = (int) (first >>> 6); word < lastWord; word++, mask = -1) {
-      if ((words[word] & mask) != 0) { return true; }
+      if ((words[word] & mask) != 0) {
+        return true;
+      }
     }
     return (words[lastWord] & mask & (-1L >>> ~last)) != 0;
   }

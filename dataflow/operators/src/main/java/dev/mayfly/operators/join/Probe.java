@@ -115,7 +115,11 @@ final class Probe {
     boolean oneMatchDecides = !spec.kind().yieldsRight();
     boolean everyPairMatches = spec.condition() == null;
     long[] flags = matched.longs();
-    if (oneMatchDecides && everyPairMatches) { flagAll(chains); return; } if (table.hasUniqueKeys()
+    if (oneMatchDecides && everyPairMatches) {
+      flagAll(chains);
+      return;
+    }
+    if (table.hasUniqueKeys()
         && !oneMatchDecides
         && row == 0
         && link == UNSTARTED
@@ -144,13 +148,15 @@ final class Probe {
   }
 
   /** Where a match is all that counts, no pair is needed. */
-private void flagAll(int[] found) {
-  long[] flags = matched.longs();
-  for (int index = 0; index < rows.size(); index++) { flags[index] |= ~(long) found[index] >>> 63; }
-  row = rows.size();
-}
+  private void flagAll(int[] found) {
+    long[] flags = matched.longs();
+    for (int index = 0; index < rows.size(); index++) {
+      flags[index] |= ~(long) found[index] >>> 63;
+    }
+    row = rows.size();
+  }
 
-/** The common case, with no branch: each row has one pair at most, and they all fit. */
+  /** The common case, with no branch: each row has one pair at most, and they all fit. */
   private void pairAll(int[] found, int flag) {
     long[] flags = matched.longs();
     hits = hits.length < rows.size() ? new long[rows.size()] : hits;

@@ -81,9 +81,11 @@ final class RightSide implements Closeable {
   }
 
   /** The table of all its rows, or null if that is not loaded or there is none. */
-@Nullable JoinTable whole() { return chunk != null && chunk.rest() == null && isFirstChunk() ? chunk.table() : null; }
+  @Nullable JoinTable whole() {
+    return chunk != null && chunk.rest() == null && isFirstChunk() ? chunk.table() : null;
+  }
 
-/** Lets go of the chunk, and turns to the one that starts at {@code rest}. */
+  /** Lets go of the chunk, and turns to the one that starts at {@code rest}. */
   void advance(Fetcher.Cursor rest) {
     start = rest;
     chunk = null;

@@ -72,6 +72,10 @@ final class Compiler {
   }
 
   private Flow compile(Plan plan, Consumer consumer, RankLimits limits) {
+    return joins.filters().around(plan, () -> step(plan, consumer, limits));
+  }
+
+  private Flow step(Plan plan, Consumer consumer, RankLimits limits) {
     return switch (plan) {
       case Plan.Scan scan -> scans.apply(scan).rest();
       case Plan.Values values -> values(values);

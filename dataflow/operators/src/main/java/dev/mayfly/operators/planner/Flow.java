@@ -2,12 +2,14 @@ package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.aggregate.PartialAggregation;
 import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.exchange.PartKeeper;
+import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.Operator;
@@ -145,7 +147,9 @@ final class Flow {
 
   private Flow repeatOn(Flow other, int firstOperator, int firstInput, int firstStep) {
     int places = other.inputs.size() - firstInput;
-    other.read(inputs.subList(firstInput, inputs.size()));
+    List<Integer> repeated = inputs.subList(firstInput, inputs.size());
+    other.readBesideOthers(repeated);
+    other.consuming(repeated.stream().filter(consumed::contains).toList());
     other.steps.addAll(steps.subList(firstStep, steps.size()));
     for (Operator.Spec spec : operators.subList(firstOperator, operators.size())) {
       other.operators.add(spec instanceof JoinSpec join ? join.movedBy(places) : spec);
@@ -196,8 +200,13 @@ final class Flow {
 
   /** Makes earlier stages inputs, and returns the first one's number among the inputs. */
   int read(List<Integer> stages) {
+    return consuming(stages).readBesideOthers(stages);
+  }
+
+  /** The same, where another flow takes their rows, and may need them measured until then. */
+  int readBesideOthers(List<Integer> stages) {
     inputs.addAll(stages);
-    return consuming(stages).inputs.size() - stages.size();
+    return inputs.size() - stages.size();
   }
 
   /** Notes stages whose segments its payloads name. The planning stage between them orders them. */
@@ -236,9 +245,23 @@ final class Flow {
   }
 
   Flow then(Operator.Spec operator, List<Type> result) {
-    operators.add(operator);
+    if (operator instanceof Filter.Spec(Expr next)
+        && operators.size() > (fork == null ? 0 : fork.operators())
+        && operators.getLast() instanceof Filter.Spec(Expr last)
+        && goTogether(last, next)) {
+      operators.set(operators.size() - 1, new Filter.Spec(Exprs.and(List.of(last, next))));
+    } else {
+      operators.add(operator);
+    }
     types = result;
     return this;
+  }
+
+  /** Such as the two ends of a range, which one pass can test. */
+  private static boolean goTogether(Expr first, Expr second) {
+    return Comparing.isPlain(first)
+        && Comparing.isPlain(second)
+        && Exprs.columns(List.of(first, second)).cardinality() == 1;
   }
 
   Flow project(List<Expr> exprs) {

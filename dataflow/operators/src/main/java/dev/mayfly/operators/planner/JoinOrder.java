@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * Gives keys and an order to the joins that have only conditions, as SQL's do.
  *
- * <p>Only sizes are known, so inner joins are taken to form a snowflake. The largest input is its
+ * <p>No keys are declared, so inner joins are taken to form a snowflake. The largest input is its
  * centre, and each other input hangs from the largest one that it has an equality with. That keeps
  * two small tables that share a coarse attribute from being joined to each other on it.
  */
@@ -63,6 +63,9 @@ final class JoinOrder {
       return Exprs.columns(List.of(expr)).stream().allMatch(columns::contains);
     }
   }
+
+  /** Joined inputs, and the part of the rows of the one that they hang from that they keep. */
+  private record Branch(Part part, double kept) {}
 
   /** Inner joins of any number of inputs, with the filters between and above them. */
   private final class Group {
@@ -120,15 +123,71 @@ final class JoinOrder {
         children.put(parent, neighbours);
         placed.addAll(neighbours);
       }
-      return assemble(centre, children);
+      List<Branch> late = new ArrayList<>();
+      Part all = assemble(centre, children, rowsOf(centre, children), late);
+      late.sort(Comparator.comparingLong(branch -> branch.part().bytes()));
+      for (Branch branch : late) {
+        all = join(all, branch.part());
+      }
+      return all;
     }
 
-    private Part assemble(Part parent, IdentityHashMap<Part, List<Part>> children) {
-      Part joined = parent;
+    /**
+     * Joins a part with its branches, of which those that drop most rows go first. One that drops
+     * none is left for the end if fewer rows are expected there, so that its columns are not
+     * carried.
+     */
+    private Part assemble(
+        Part parent,
+        IdentityHashMap<Part, List<Part>> children,
+        double lastRows,
+        List<Branch> late) {
+      List<Branch> branches = new ArrayList<>();
+      double ownRows = rowsOf(parent, children);
       for (Part child : children.getOrDefault(parent, List.of()).reversed()) {
-        joined = join(joined, assemble(child, children));
+        double kept = keptBy(parent, child, children);
+        if (kept == 1 && lastRows < ownRows && !sizes.isTrivial(child.plan())) {
+          late.add(new Branch(assemble(child, children, Double.MAX_VALUE, late), kept));
+        } else {
+          branches.add(new Branch(assemble(child, children, lastRows, late), kept));
+        }
+      }
+      branches.sort(Comparator.comparingDouble(Branch::kept));
+      Part joined = parent;
+      for (Branch branch : branches) {
+        joined = join(joined, branch.part());
       }
       return joined;
+    }
+
+    /** The rows of a part once it is joined with all its branches. */
+    private double rowsOf(Part parent, IdentityHashMap<Part, List<Part>> children) {
+      double rows = sizes.estimate(parent.plan()).rows();
+      for (Part child : children.getOrDefault(parent, List.of())) {
+        rows *= keptBy(parent, child, children);
+      }
+      return rows;
+    }
+
+    /** The part of a parent's rows that find a match in a branch. */
+    private double keptBy(Part parent, Part child, IdentityHashMap<Part, List<Part>> children) {
+      double rows = rowsOf(child, children);
+      double all = sizes.estimate(child.plan()).unfiltered();
+      double keys = 1;
+      for (Expr condition : conditions) {
+        if (connects(condition, parent, child)) {
+          keys *=
+              Exprs.children(condition).stream()
+                  .mapToDouble(side -> valuesOf(side, parent.covers(side) ? parent : child))
+                  .min()
+                  .orElseThrow();
+        }
+      }
+      return Math.min(1, rows / Math.min(keys, all));
+    }
+
+    private double valuesOf(Expr expr, Part part) {
+      return sizes.estimate(part.plan()).valuesOf(Plans.renumber(expr, part.columns()::indexOf));
     }
 
     private boolean areConnected(Part first, Part second) {

@@ -1,54 +1,40 @@
 package dev.mayfly.operators.planner;
 
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
-import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.plan.StoredField;
-import dev.mayfly.operators.exchange.Inlet;
-import dev.mayfly.operators.expression.Evaluator;
-import dev.mayfly.operators.join.JoinSpec;
-import dev.mayfly.operators.pipeline.PipelineTask;
-import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Chooses between broadcasting a join's right side and partitioning both, and adds the join. */
+/**
+ * Decides which side of a join runs first, and lets its keys filter the other. That is usually the
+ * right. The left goes first if the right is large and the left has been filtered.
+ */
 final class Joins {
-  /** A byte of the left's estimate costs about this many of a link's bytes to shuffle. */
-  private static final double SHUFFLED_BYTES = 1.2;
+  /** A filter may well keep this many times fewer rows than its estimate. */
+  private static final int DOUBT = 8;
 
-  /** A compressed file's rows can take about this many times its estimate in a table. */
-  private static final int WORST_UNDERESTIMATE = 1024;
+  /** The left is stored if the right would take this many times as much. */
+  private static final int WORTH_STORING = 2;
 
-  /** Narrow rows take about this many times their text in a table. */
-  private static final int TABLE_EXPANSION = 4;
+  /** But never if it would take this many times the right, were its filters to keep every row. */
+  private static final int MOST_REGRET = 64;
 
-  /** Sides change places only if the right is this many times as large as the left. */
-  private static final int WORTH_A_SWAP = 2;
-
-  /** A partition of a measured right side is given up to this part of a task's memory. */
-  private static final int RESERVED_PARTS = 3;
-
-  /**
-   * So it may be planned this many times as large as an operator's usual share, with some to spare.
-   * In a few large tasks the link and the core work at once; in many small ones they take turns.
-   */
-  private static final double MEASURED_SHARES = 2.5;
-
-  /** Whether to broadcast, and what the right side's table takes, or zero if that is not known. */
-  private record Choice(boolean broadcast, long tableBytes) implements Serializable {}
+  private static final int BYTES_PER_ROW = 16;
+  private static final int BYTES_PER_TEXT = 32;
 
   private final Stages stages;
   private final Exchanges exchanges;
-  private final HotKeys hotKeys;
   private final Sizes sizes;
   private final Costs costs;
-  private final long taskMemory;
+  private final JoinStrategies strategies;
+  private final KeyFilters filters;
+
+  /** These take in what is measured, unlike those of {@link #sizes}. */
+  private final Estimates estimates;
 
   Joins(
       Stages stages,
@@ -57,232 +43,211 @@ final class Joins {
       Sizes sizes,
       Costs costs,
       long taskMemory) {
-    this.hotKeys = hotKeys;
     this.stages = stages;
     this.exchanges = exchanges;
     this.sizes = sizes;
     this.costs = costs;
-    this.taskMemory = taskMemory;
+    this.estimates = sizes.newEstimates();
+    this.strategies =
+        new JoinStrategies(stages, exchanges, hotKeys, sizes, estimates, costs, taskMemory);
+    this.filters = new KeyFilters(stages, exchanges, sizes, estimates, costs, taskMemory);
+  }
+
+  KeyFilters filters() {
+    return filters;
   }
 
   Flow compile(Plan.Join join, Consumer consumer, BiFunction<Plan, Consumer, Flow> inputs) {
-    List<Expr> leftExprs =
-        join.keys().stream().map(key -> Plans.asKey(key.left(), key.nullSafe())).toList();
-    List<Expr> rightExprs =
-        join.keys().stream().map(key -> Plans.asKey(key.right(), key.nullSafe())).toList();
-    // The right goes first, so that the right sides of a chain of joins are measured together.
-    Flow right = inputs.apply(join.right(), Consumer.SENDS);
-    List<Integer> rightKeys = right.addColumns(rightExprs);
-    Exchanges.Sent sent = exchanges.sendSide(right, rightKeys, sizes.bytes(join.right()));
-    Flow left =
-        inputs.apply(
-            join.left(),
-            consumer
-                .leftOf(join.left().schema().size())
-                .preferring(sizes.broadcasts(join) ? List.of() : Plans.plainColumns(leftExprs)));
-    List<Integer> leftKeys = left.addColumns(leftExprs);
-    HotKeys.Search search = hotKeys.search(join, left, leftKeys, consumer);
-    Choice choice = choose(join, left, left.isGroupedBy(leftKeys), sent);
-    if (!choice.broadcast() && !left.isGroupedBy(leftKeys)) {
-      return search
-          .find(sent, choice.tableBytes())
-          .map(hot -> joinHotKeysHere(join, left, leftKeys, hot, choice))
-          .orElseGet(
-              () -> partitionBoth(join, left, leftKeys, sent, choice, consumer.streams(leftKeys)));
+    Sides sides = new Sides(join, consumer, filters.wantedOf(join), inputs);
+    return leftGoesFirst(join) ? sides.leftFirst() : sides.rightFirst(sides.right(List.of()));
+  }
+
+  /** Every round must meet the scans in the same order, so nothing that is measured counts here. */
+  private boolean leftGoesFirst(Plan.Join join) {
+    if (join.strategy() != Plan.JoinStrategy.AUTO
+        || join.keys().isEmpty()
+        || !sizes.isWorthFiltering(join.right(), costs)) {
+      return false;
     }
-    if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
-      List<Integer> keys =
-          left.partitionedBy().stream().map(leftKeys::indexOf).map(rightKeys::get).toList();
-      return probe(join, left, leftKeys, exchanges.resendSide(sent, keys), rightKeys, choice);
+    Estimate left = sizes.estimate(join.left());
+    Estimate right = sizes.estimate(join.right());
+    return (left.kept() <= KeyFilters.MOST_KEPT || sizes.isTrivial(join.left()))
+        && left.rows() < DOUBT * right.work()
+        && (left.grouped() < right.work() || right.kept() > KeyFilters.MOST_KEPT);
+  }
+
+  private static double rowBytes(Plan plan) {
+    return BYTES_PER_ROW
+        + plan.schema().types().stream()
+            .mapToInt(type -> type.variesInSize() ? BYTES_PER_TEXT : Long.BYTES)
+            .sum();
+  }
+
+  /** One join, and what the steps above want of it. */
+  private final class Sides {
+    private final Plan.Join join;
+    private final Consumer consumer;
+    private final List<KeyFilter> wanted;
+    private final BiFunction<Plan, Consumer, Flow> inputs;
+    private final int width;
+
+    Sides(
+        Plan.Join join,
+        Consumer consumer,
+        List<KeyFilter> wanted,
+        BiFunction<Plan, Consumer, Flow> inputs) {
+      this.join = join;
+      this.consumer = consumer;
+      this.wanted = wanted;
+      this.inputs = inputs;
+      this.width = join.left().schema().size();
     }
-    return probe(join, left, leftKeys, sent, rightKeys, choice);
-  }
 
-  /** Joins the rows with hot keys in their own flow, and only the others after an exchange. */
-  private Flow joinHotKeysHere(
-      Plan.Join join, Flow flow, List<Integer> keys, HotKeys.Found hot, Choice choice) {
-    List<Type> types = flow.types();
-    hot.mark(flow, keys);
-    IntFunction<Exchanges.Sent> cold = exchanges.divert(flow, types, byKeys(join, keys, choice));
-    Inlet inlet = Exchanges.inletAsItIs(hot.rows(), flow, true);
-    return addJoin(
-            join, flow.named("join hot keys"), keys, hot.right().side(), inlet, hot.rowsBytes())
-        .forked(
-            reserved(choice),
-            stage -> joinSent(join, cold.apply(stage), hot.right(), choice, true));
-  }
-
-  private Exchanges.Shuffle byKeys(Plan.Join join, List<Integer> keys, Choice choice) {
-    // However small the left is, there must be tasks enough to hold the right.
-    return new Exchanges.Shuffle(
-        keys, Math.max(sizes.bytes(join.left()), choice.tableBytes()), null);
-  }
-
-  private static boolean maySwap(Plan.Join join, Choice choice) {
-    return join.kind() == Plan.JoinKind.INNER && choice.tableBytes() > 0;
-  }
-
-  private Flow partitionBoth(
-      Plan.Join join,
-      Flow flow,
-      List<Integer> keys,
-      Exchanges.Sent right,
-      Choice choice,
-      boolean streams) {
-    List<Integer> rightKeys = right.shuffle().keys();
-    Exchanges.Shuffle shuffle = byKeys(join, keys, choice);
-    boolean likelySwaps =
-        maySwap(join, choice) && choice.tableBytes() > TABLE_EXPANSION * sizes.bytes(join.left());
-    boolean cheap = !likelySwaps && exchanges.isCheap(flow, shuffle);
-    Exchanges.Sent left = exchanges.sendByKeys(flow, shuffle, cheap);
-    if (!exchanges.measures(!cheap)) {
-      return probe(join, exchanges.readGuessed(left), keys, right, rightKeys, choice);
+    /** The right sides of a chain of such joins run at once, and are measured together. */
+    Flow rightFirst(Flow right) {
+      StoredSide side = store(right);
+      return finish(
+          left(
+              dropsUnmatched()
+                  ? side.filters(0).filter(each -> each.side().equals(side)).toList()
+                  : List.of()),
+          filters.passedBy(join.left()),
+          side);
     }
-    return joinSent(join, left, right, choice, streams);
-  }
 
-  /** Once both sides of an inner join are measured, the table is built from the smaller. */
-  private Flow joinSent(
-      Plan.Join join, Exchanges.Sent left, Exchanges.Sent right, Choice choice, boolean streams) {
-    List<Integer> keys = left.shuffle().keys();
-    long leftBytes = stages.decide(() -> tableBytes(left));
-    if (!maySwap(join, choice) || leftBytes > choice.tableBytes() / WORTH_A_SWAP) {
-      return joinMeasured(join, left, leftBytes, right, choice.tableBytes(), streams);
+    Flow leftFirst() {
+      Flow left = left(List.of());
+      List<KeyFilter> passed = filters.passedBy(join.left());
+      if (!exchanges.measures(isLeftFarSmaller(passed))) {
+        return finish(left, passed, rightAfter(passed));
+      }
+      if (join.kind() == Plan.JoinKind.INNER) {
+        return withSidesChanged(left);
+      }
+      StoredSide first = new StoredSide(join.left(), strategies.sendLeft(join, left), passed);
+      List<KeyFilter> all = first.filters(0).toList();
+      first.measure(stages, estimates);
+      Flow flow = strategies.joinStored(join, consumer, first.sent, rightAfter(all));
+      filters.notePassed(join, all);
+      return flow;
     }
-    Plan.Join swapped = JoinRewrites.swap(join);
-    List<Expr> columns = Plans.identity(swapped.schema().types());
-    boolean keepsKeys = keys.stream().allMatch(key -> key < join.left().schema().size());
-    Flow flow = joinMeasured(swapped, right, choice.tableBytes(), left, leftBytes, streams);
-    boolean whole = !streams || !flow.partitionedBy().isEmpty();
-    return flow.project(JoinRewrites.swappedColumns(join).stream().map(columns::get).toList())
-        .partitionBy(keepsKeys && whole ? keys : List.of());
-  }
 
-  private Flow joinMeasured(
-      Plan.Join join,
-      Exchanges.Sent left,
-      long leftBytes,
-      Exchanges.Sent right,
-      long rightBytes,
-      boolean streams) {
-    // The size of a right side that was not measured is zero.
-    Levels.Table table =
-        streams && rightBytes > 0 ? stages.decide(() -> stages.measure(right).asTable()) : null;
-    Flow flow =
-        exchanges
-            .readMeasured(left, _ -> (double) rightBytes / MEASURED_SHARES, table)
-            // Each piece builds the task's whole table again, and should probe as many rows.
-            .splitsIntoAtLeast(Math.min(1, (double) rightBytes / (double) Math.max(1, leftBytes)));
-    return probe(
-        join,
-        flow,
-        left.shuffle().keys(),
-        right,
-        right.shuffle().keys(),
-        new Choice(false, rightBytes));
-  }
-
-  private long tableBytes(Exchanges.Sent side) {
-    return stages.measure(side).joinTableBytes(side.side());
-  }
-
-  private Choice choose(Plan.Join join, Flow left, boolean grouped, Exchanges.Sent right) {
-    boolean forced = join.keys().isEmpty() || join.strategy() == Plan.JoinStrategy.BROADCAST;
-    if (grouped && !forced) {
-      return new Choice(sizes.isTrivial(join.right()) && sizes.broadcasts(join), 0);
+    private StoredSide rightAfter(List<KeyFilter> ofLeft) {
+      long expected = (long) estimates.of(join).rows();
+      StoredSide right = store(right(ofLeft));
+      if (toRight(ofLeft.stream())
+          .anyMatch(each -> right.passed.stream().anyMatch(each::saysTheSameAs))) {
+        // Its few rows must not be taken to mean that few left rows have a match.
+        estimates.settle(join, expected);
+      }
+      return right;
     }
-    boolean matters =
-        sizes.bytes(join.right()) > costs.guessedBytes() / WORST_UNDERESTIMATE
-            || sizes.bytes(join) > costs.guessedBytes();
-    if (!exchanges.measures(matters)) {
-      return new Choice(sizes.broadcasts(join), 0);
+
+    private boolean isLeftFarSmaller(List<KeyFilter> passed) {
+      Estimate left = estimates.of(join.left());
+      double right = estimates.of(join.right()).work() * rowBytes(join.right());
+      double filtered = right * filters.keptBy(toRight(passed.stream()).toList(), join.right());
+      return WORTH_STORING * left.rows() * rowBytes(join.left()) < filtered
+          && left.unfiltered() * rowBytes(join.left()) < MOST_REGRET * right;
     }
-    return stages.decide(
-        () -> {
-          Measured size = stages.measure(right);
-          long tableBytes = tableBytes(right);
-          boolean fits = left.reservedBytes() + tableBytes <= PipelineTask.mostReserved(taskMemory);
-          boolean better = join.strategy() == Plan.JoinStrategy.AUTO && isQuicker(join, left, size);
-          return new Choice(forced || (fits && better), tableBytes);
-        });
-  }
 
-  /** Whether each worker would load the whole right side sooner than it would shuffle its left. */
-  private boolean isQuicker(Plan.Join join, Flow left, Measured right) {
-    double loading = costs.intake((double) right.bytes(), (double) right.rows());
-    double shuffling = SHUFFLED_BYTES * (double) sizes.bytes(join.left()) * costs.perByte();
-    return loading
-        <= (shuffling + loading) / Math.min(left.width(), sizes.slots()) + costs.perStage();
-  }
-
-  private Flow probe(
-      Plan.Join join,
-      Flow flow,
-      List<Integer> leftKeys,
-      Exchanges.Sent sent,
-      List<Integer> rightKeys,
-      Choice choice) {
-    Inlet inlet = exchanges.inlet(sent, flow, choice.broadcast());
-    if (choice.broadcast()) {
-      choosesFilesBy(join).ifPresent(column -> flow.chooseFiles(column, inlet));
+    private Flow withSidesChanged(Flow left) {
+      Plan.Join swapped = JoinRewrites.swap(join);
+      List<Integer> places = JoinRewrites.swappedColumns(join);
+      List<Expr> columns =
+          places.stream().map(Plans.identity(swapped.schema().types())::get).toList();
+      List<KeyFilter> moved =
+          wanted.stream().map(each -> each.on(places.get(each.column()))).toList();
+      Flow flow = new Sides(swapped, consumer.through(columns), moved, inputs).rightFirst(left);
+      filters.notePassed(
+          join,
+          filters.passedBy(swapped).stream()
+              .map(each -> each.on(places.indexOf(each.column())))
+              .toList());
+      return flow.project(columns);
     }
-    flow.named(choice.broadcast() ? "broadcast join" : "partitioned join");
-    JoinSpec.Side right = new JoinSpec.Side(sent.types(), Plans.toArray(rightKeys));
-    return addJoin(join, flow, leftKeys, right, inlet, reserved(choice));
-  }
 
-  /** The column of a scan's paths, if the join only keeps the rows of the files on its right. */
-  private static Optional<String> choosesFilesBy(Plan.Join join) {
-    if (join.kind() == Plan.JoinKind.SEMI
-        && join.keys().size() == 1
-        && join.right().schema().size() == 1
-        && join.keys().getFirst() instanceof Plan.JoinKey(Expr.Column key, Expr.Column _, _)
-        && join.left() instanceof Plan.Scan scan
-        && scan.index() != null
-        && scan.index().fields().get(scan.columns().get(key.index())).equals(StoredField.PATH)) {
-      return Optional.of(scan.schema().name(key.index()));
+    /** Compiles the left side, given what the right rows have passed. */
+    private Flow left(List<KeyFilter> ofRight) {
+      List<KeyFilter> own =
+          Stream.concat(
+                  wantedOfLeft(),
+                  acrossKeys(
+                      Stream.concat(wantedOfRight(), ofRight.stream()),
+                      Plan.JoinKey::right,
+                      Plan.JoinKey::left))
+              .distinct()
+              .toList();
+      return filters.wanting(
+          join.left(), own, () -> inputs.apply(join.left(), strategies.ofLeft(join, consumer)));
     }
-    return Optional.empty();
-  }
 
-  private long reserved(Choice choice) {
-    return choice.broadcast()
-        ? choice.tableBytes()
-        : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS);
-  }
-
-  /** Adds the join itself, and then drops the key columns that were computed for it. */
-  private static Flow addJoin(
-      Plan.Join join,
-      Flow flow,
-      List<Integer> leftKeys,
-      JoinSpec.Side right,
-      Inlet inlet,
-      long reservedBytes) {
-    JoinSpec.Side left = new JoinSpec.Side(flow.types(), Plans.toArray(leftKeys));
-    int width = join.left().schema().size();
-    IntUnaryOperator moved = index -> index < width ? index : index - width + left.types().size();
-    Expr condition = Plans.renumber(join.condition(), moved);
-    Evaluator.check(condition);
-    boolean[] nullSafe = new boolean[join.keys().size()];
-    for (int key = 0; key < nullSafe.length; key++) {
-      nullSafe[key] = join.keys().get(key).nullSafe();
+    /** Compiles the right side, given what the left rows have passed. */
+    Flow right(List<KeyFilter> ofLeft) {
+      // A left row that is unwanted may still come, and must not seem to have no match.
+      Stream<KeyFilter> known =
+          Stream.concat(dropsUnmatched() ? wantedOfLeft() : Stream.empty(), ofLeft.stream());
+      List<KeyFilter> own =
+          Stream.concat(wantedOfRight(), toRight(known))
+              .map(each -> each.across(KeyFilter.Distance.AN_EXCHANGE))
+              .distinct()
+              .sorted(Comparator.comparingDouble(each -> estimates.of(each.side().plan).rows()))
+              .toList();
+      return filters.wanting(join.right(), own, () -> inputs.apply(join.right(), Consumer.SENDS));
     }
-    List<Type> types = new ArrayList<>(left.types());
-    types.addAll(join.kind().yieldsRight() ? right.types() : List.of());
-    return flow.then(
-            new JoinSpec(
-                join.kind(),
-                left,
-                right,
-                nullSafe,
-                condition.equals(Exprs.TRUE) ? null : condition,
-                inlet,
-                reservedBytes),
-            types)
-        .project(
-            Plans.identity(join.schema().types()).stream()
-                .map(each -> Plans.renumber(each, moved))
-                .toList());
+
+    private StoredSide store(Flow right) {
+      return new StoredSide(
+          join.right(), strategies.sendRight(join, right), filters.passedBy(join.right()));
+    }
+
+    private Flow finish(Flow left, List<KeyFilter> passedByLeft, StoredSide right) {
+      Flow flow = strategies.join(join, consumer, left, right);
+      List<KeyFilter> passed = new ArrayList<>(passedByLeft);
+      if (dropsUnmatched()) {
+        acrossKeys(right.filters(0), Plan.JoinKey::right, Plan.JoinKey::left).forEach(passed::add);
+      }
+      if (join.kind() == Plan.JoinKind.INNER) {
+        right.filters(width).forEach(passed::add);
+      }
+      // It is too late to measure the others.
+      passed.removeIf(each -> each.side().size() == null);
+      filters.notePassed(join, passed.stream().distinct().toList());
+      return flow;
+    }
+
+    private boolean dropsUnmatched() {
+      return join.kind() == Plan.JoinKind.INNER || join.kind() == Plan.JoinKind.SEMI;
+    }
+
+    private Stream<KeyFilter> wantedOfLeft() {
+      return wanted.stream().filter(each -> each.column() < width);
+    }
+
+    private Stream<KeyFilter> wantedOfRight() {
+      return wanted.stream()
+          .filter(each -> each.column() >= width && dropsUnmatched())
+          .map(each -> each.on(each.column() - width));
+    }
+
+    private Stream<KeyFilter> toRight(Stream<KeyFilter> ofLeft) {
+      return acrossKeys(ofLeft, Plan.JoinKey::left, Plan.JoinKey::right);
+    }
+
+    /** What holds for one side's key holds for the other's, in the rows that match. */
+    private Stream<KeyFilter> acrossKeys(
+        Stream<KeyFilter> known,
+        Function<Plan.JoinKey, Expr> from,
+        Function<Plan.JoinKey, Expr> to) {
+      return known.flatMap(
+          filter ->
+              join.keys().stream()
+                  .filter(
+                      key ->
+                          !key.nullSafe()
+                              && from.apply(key) instanceof Expr.Column column
+                              && column.index() == filter.column())
+                  .flatMap(key -> filter.onColumn(to.apply(key)).stream()));
+    }
   }
 }

@@ -7,6 +7,7 @@ import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.listing.FileRuns;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -19,7 +20,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lists a plan's locations side by side, since each takes several requests in turn. A location is
@@ -31,6 +34,7 @@ final class Listings implements AutoCloseable {
   private final Catalog catalog;
   private final Previews previews;
   private final Map<List<?>, Future<List<InputFile>>> listings = new HashMap<>();
+  private final Map<List<?>, Future<FooterSample>> footers = new HashMap<>();
   private final ExecutorService threads =
       Executors.newFixedThreadPool(WIDTH, Thread.ofPlatform().name("listing").daemon().factory());
 
@@ -78,9 +82,49 @@ final class Listings implements AutoCloseable {
     }
   }
 
+  /** Starts to read the footers of the first and the last file of a scan, if they are Parquet. */
+  void startFooters(Plan.Scan scan) {
+    List<InputFile> ends = ends(scan);
+    if (!ends.isEmpty()) {
+      var _ =
+          footers.computeIfAbsent(
+              footersOf(scan, ends),
+              _ -> threads.submit(() -> FooterSample.read(scan, ends, catalog::read)));
+    }
+  }
+
+  /** What those footers say, if they were asked for. */
+  FooterSample footers(Plan.Scan scan) {
+    Future<FooterSample> sample =
+        footers.isEmpty() ? null : footers.get(footersOf(scan, ends(scan)));
+    return sample == null ? FooterSample.NONE : await(sample);
+  }
+
+  private static List<?> footersOf(Plan.Scan scan, List<InputFile> ends) {
+    return List.of(scan.table(), ends.stream().map(InputFile::key).toList());
+  }
+
+  private List<InputFile> ends(Plan.Scan scan) {
+    TableOptions options = TableOptions.parse(scan.options());
+    Predicate<InputFile> usable =
+        FolderFilters.of(scan, options)
+            .and(
+                file ->
+                    file.run() == null
+                        && FileKind.isNamedAs(FileKind.Syntax.PARQUET, file, options));
+    return Stream.of(files(scan), files(scan).reversed())
+        .flatMap(all -> all.stream().filter(usable).limit(1))
+        .distinct()
+        .toList();
+  }
+
   List<InputFile> files(Plan.Scan scan) {
+    return await(listing(scan, FolderChoice.ALL));
+  }
+
+  private static <T> T await(Future<T> result) {
     try {
-      return listing(scan, FolderChoice.ALL).get();
+      return result.get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UncheckedIOException(new InterruptedIOException("interrupted while listing"));

@@ -3,10 +3,14 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The passes that a plan goes through before it is cut into stages, in their order. */
 final class Rewrites {
+  /** Joins of less than this part of a cheap exchange are quick in any order. */
+  private static final int SMALL_PARTS = 16;
+
   private final Sizes sizes;
   private final Costs costs;
   private final Listings listings;
@@ -31,9 +35,25 @@ final class Rewrites {
 
   private Plan finish(Plan given) {
     Plan plan = withFiltersOnScans(given);
+    startFooters(plan);
     plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinOrder(sizes)::apply));
     plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinRewrites(sizes)::apply));
     return JsonPaths.apply(ColumnPruning.apply(EarlyExtraction.apply(plan, sizes)));
+  }
+
+  /** Footers take a round trip, which pays only where large inputs are joined and filtered. */
+  private void startFooters(Plan plan) {
+    List<Plan> steps = Plans.steps(plan);
+    if (steps.stream().anyMatch(Plan.Filter.class::isInstance)
+        && steps.stream()
+            .anyMatch(
+                step ->
+                    step instanceof Plan.Join
+                        && Plans.inputs(step).stream()
+                            .anyMatch(
+                                side -> sizes.bytes(side) > costs.guessedBytes() / SMALL_PARTS))) {
+      ColumnReads.scans(plan).forEach(listings::startFooters);
+    }
   }
 
   /** The first plan that it is asked about is the one as written, and no other may read more. */

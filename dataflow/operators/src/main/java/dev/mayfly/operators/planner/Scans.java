@@ -220,6 +220,7 @@ final class Scans implements Serializable {
   private final int atOnce;
 
   private final HashMap<Plan.Scan, Long> estimates = new HashMap<>();
+  private final HashMap<Plan.Scan, Estimate> rows = new HashMap<>();
 
   /** In the order in which every round meets them. */
   private final ArrayList<Use> uses = new ArrayList<>();
@@ -248,6 +249,10 @@ final class Scans implements Serializable {
                 / scan.table().size());
   }
 
+  Estimate estimate(Plan.Scan scan) {
+    return rows.computeIfAbsent(scan, _ -> Estimate.of(scan, files(scan), listings.footers(scan)));
+  }
+
   /** Finds the use of each scan that one round meets. */
   Function<Plan.Scan, Reading> inOrder() {
     AtomicInteger met = new AtomicInteger();
@@ -255,6 +260,7 @@ final class Scans implements Serializable {
       int number = met.getAndIncrement();
       if (!pinned) {
         var _ = bytes(scan);
+        var _ = estimate(scan);
         lenient.note(scan, number, files(scan).files());
         uses.add(
             new Use(
@@ -265,7 +271,7 @@ final class Scans implements Serializable {
     };
   }
 
-  private static @Nullable List<StoredField> fieldIds(Plan.Scan scan) {
+  static @Nullable List<StoredField> fieldIds(Plan.Scan scan) {
     FileIndex index = scan.index();
     return index == null || index.fields().isEmpty() ? null : List.copyOf(index.fields());
   }

@@ -20,6 +20,9 @@ final class Sizes {
   private static final long TRIVIAL_BYTES = 1 << 20;
   static final long BYTES_PER_VALUE = 10;
 
+  /** Rows of less than this part of a cheap exchange take less time than a filter of them would. */
+  private static final int UNFILTERED_PARTS = 128;
+
   /** A chain of steps that each join the last with itself must not overflow the estimate. */
   private static final long MOST_SHARED_BYTES = 1L << 50;
 
@@ -27,11 +30,13 @@ final class Sizes {
   private final Tuning tuning;
   private final IdentityHashMap<Plan, Long> ofShared = new IdentityHashMap<>();
 
+  private final Estimates estimates;
   private boolean keepsParts;
 
   Sizes(Scans scans, Tuning tuning) {
     this.scans = scans;
     this.tuning = tuning;
+    this.estimates = newEstimates();
   }
 
   /**
@@ -89,6 +94,19 @@ final class Sizes {
       ofShared.put(shared, known);
     }
     return known;
+  }
+
+  Estimate estimate(Plan plan) {
+    return estimates.of(plan);
+  }
+
+  /** Estimates that start as its own do, and that the caller may correct. */
+  Estimates newEstimates() {
+    return new Estimates(scans::estimate);
+  }
+
+  boolean isWorthFiltering(Plan plan, Costs costs) {
+    return bytes(plan) > costs.guessedBytes() / UNFILTERED_PARTS;
   }
 
   boolean isTrivial(Plan plan) {

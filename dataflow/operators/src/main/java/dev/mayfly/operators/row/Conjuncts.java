@@ -77,32 +77,42 @@ final class Conjuncts {
     private final List<Integer> columns;
     private final List<Expr> conjuncts = new ArrayList<>();
     private final Selection kept = new Selection();
-    private @Nullable Evaluator condition; private @Nullable Interval interval;
+    private @Nullable Evaluator condition;
+    private @Nullable Interval interval;
 
     Part(int number, List<Integer> columns) {
       this.number = number;
       this.columns = columns;
     }
 
-@Override
-public boolean isCheap() { return interval != null || onlyCompares(conjuncts); }
+    @Override
+    public boolean isCheap() {
+      return interval != null || onlyCompares(conjuncts);
+    }
 
-private static boolean onlyCompares(List<Expr> conditions) {
-  for (Expr each : conditions) {
-    if (!(each instanceof Expr.Logic logic ? onlyCompares(logic.operands()) : Comparing.isPlain(each))) { return false; }
-  }
-  return true;
-}
+    private static boolean onlyCompares(List<Expr> conditions) {
+      for (Expr each : conditions) {
+        if (!(each instanceof Expr.Logic logic
+            ? onlyCompares(logic.operands())
+            : Comparing.isPlain(each))) {
+          return false;
+        }
+      }
+      return true;
+    }
 
     @Override
     public @Nullable Chosen choose(Batch rows) {
       if (condition == null) {
-        condition = Evaluator.of(Attempts.narrowed(inTurn(conjuncts), columns)); interval = columns.size() == 1 ? Interval.of(conjuncts) : null; }
-if (interval != null && rows.column(0).highs() == null) {
-  kept.clear(rows.size());
-  open.clear(number);
-  return new Chosen(rows.size(), kept.rows(), interval.select(rows.column(0), rows.size(), kept.rows()));
-}
+        condition = Evaluator.of(Attempts.narrowed(inTurn(conjuncts), columns));
+        interval = columns.size() == 1 ? Interval.of(conjuncts) : null;
+      }
+      if (interval != null && rows.column(0).highs() == null) {
+        kept.clear(rows.size());
+        open.clear(number);
+        return new Chosen(
+            rows.size(), kept.rows(), interval.select(rows.column(0), rows.size(), kept.rows()));
+      }
       try {
         kept.selectWhere(condition.evaluate(rows).longs(), 1, rows.size());
       } catch (ArithmeticException e) {

@@ -1,14 +1,15 @@
 package dev.mayfly.operators.row;
 
-import org.jspecify.annotations.Nullable;
-import dev.mayfly.api.data.Type;
-import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Evaluator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Comparisons of one column of exact numbers or times with constants, as the values {@code [least,
  * greatest]} that meet them all. One pass then finds the rows, with no vector of truth values.
@@ -19,12 +20,21 @@ record Interval(long least, long greatest) {
     long least = Long.MIN_VALUE;
     long greatest = Long.MAX_VALUE;
     for (Expr condition : conditions) {
-      if (!(condition instanceof Expr.Compare compare) || compare.comparison() == Expr.Comparison.NOT_EQUAL) { return null; }
+      if (!(condition instanceof Expr.Compare compare)
+          || compare.comparison() == Expr.Comparison.NOT_EQUAL) {
+        return null;
+      }
       Long bound = bound(compare);
-      if (bound == null || bound == Long.MIN_VALUE || bound == Long.MAX_VALUE) { return null; }
+      if (bound == null || bound == Long.MIN_VALUE || bound == Long.MAX_VALUE) {
+        return null;
+      }
       int strict = Comparing.holds(compare.comparison(), 0) ? 0 : 1;
-      if (!Comparing.holds(compare.comparison(), -1)) { least = Math.max(least, bound + strict); }
-      if (!Comparing.holds(compare.comparison(), 1)) { greatest = Math.min(greatest, bound - strict); }
+      if (!Comparing.holds(compare.comparison(), -1)) {
+        least = Math.max(least, bound + strict);
+      }
+      if (!Comparing.holds(compare.comparison(), 1)) {
+        greatest = Math.min(greatest, bound - strict);
+      }
     }
     return least > greatest ? null : new Interval(least, greatest);
   }
@@ -40,8 +50,12 @@ record Interval(long least, long greatest) {
     }
     try {
       Vector value = Evaluator.of(compare.right()).evaluate(new Batch(new Vector[0], 1));
-      if (value.isNull(0)) { return null; }
-      return type.isExact() ? value.getDecimal(0).movePointRight(type.scale()).longValueExact() : value.getLong(0);
+      if (value.isNull(0)) {
+        return null;
+      }
+      return type.isExact()
+          ? value.getDecimal(0).movePointRight(type.scale()).longValueExact()
+          : value.getLong(0);
     } catch (ArithmeticException failsOrHasMoreDigits) {
       return null;
     }

@@ -1,0 +1,311 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.StoredField;
+import dev.mayfly.operators.exchange.Inlet;
+import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.join.JoinSpec;
+import dev.mayfly.operators.pipeline.PipelineTask;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+
+/** Chooses between broadcasting a join's right side and partitioning both, and adds the join. */
+final class JoinStrategies {
+  /** A byte of the left's estimate costs about this many of a link's bytes to shuffle. */
+  private static final double SHUFFLED_BYTES = 1.2;
+
+  /** A compressed file's rows can take about this many times its estimate in a table. */
+  private static final int WORST_UNDERESTIMATE = 1024;
+
+  /** Narrow rows take about this many times their text in a table. */
+  private static final int TABLE_EXPANSION = 4;
+
+  /** Sides change places only if the right is this many times as large as the left. */
+  private static final int WORTH_A_SWAP = 2;
+
+  /** A partition of a measured right side is given up to this part of a task's memory. */
+  private static final int RESERVED_PARTS = 3;
+
+  /**
+   * So it may be planned this many times as large as an operator's usual share, with some to spare.
+   * In a few large tasks the link and the core work at once; in many small ones they take turns.
+   */
+  private static final double MEASURED_SHARES = 2.5;
+
+  /** Whether to broadcast, and what the right side's table takes, or zero if that is not known. */
+  private record Choice(boolean broadcast, long tableBytes) implements Serializable {}
+
+  private final Stages stages;
+  private final Exchanges exchanges;
+  private final HotKeys hotKeys;
+  private final Sizes sizes;
+  private final Estimates estimates;
+  private final Costs costs;
+  private final long taskMemory;
+
+  JoinStrategies(
+      Stages stages,
+      Exchanges exchanges,
+      HotKeys hotKeys,
+      Sizes sizes,
+      Estimates estimates,
+      Costs costs,
+      long taskMemory) {
+    this.hotKeys = hotKeys;
+    this.stages = stages;
+    this.exchanges = exchanges;
+    this.sizes = sizes;
+    this.estimates = estimates;
+    this.costs = costs;
+    this.taskMemory = taskMemory;
+  }
+
+  private static List<Expr> keys(Plan.Join join, Function<Plan.JoinKey, Expr> side) {
+    return join.keys().stream().map(key -> Plans.asKey(side.apply(key), key.nullSafe())).toList();
+  }
+
+  /** The consumer of a join's left side, given the join's own. */
+  Consumer ofLeft(Plan.Join join, Consumer consumer) {
+    return consumer
+        .leftOf(join.left().schema().size())
+        .preferring(
+            sizes.broadcasts(join)
+                ? List.of()
+                : Plans.plainColumns(keys(join, Plan.JoinKey::left)));
+  }
+
+  Exchanges.Sent sendRight(Plan.Join join, Flow right) {
+    return exchanges.sendSide(
+        right, right.addColumns(keys(join, Plan.JoinKey::right)), sizes.bytes(join.right()));
+  }
+
+  Exchanges.Sent sendLeft(Plan.Join join, Flow left) {
+    List<Integer> keys = left.addColumns(keys(join, Plan.JoinKey::left));
+    return exchanges.sendByKeys(
+        left, new Exchanges.Shuffle(keys, sizes.bytes(join.left()), null), false);
+  }
+
+  /** Starts the flow of a join whose left side has been sent too. */
+  Flow joinStored(Plan.Join join, Consumer consumer, Exchanges.Sent left, StoredSide right) {
+    Choice choice = new Choice(false, right.measure(stages, estimates).tableBytes());
+    return joinSent(join, left, right.sent, choice, consumer.streams(left.shuffle().keys()));
+  }
+
+  /** Adds a join to the flow of its left side. */
+  Flow join(Plan.Join join, Consumer consumer, Flow left, StoredSide right) {
+    Exchanges.Sent sent = right.sent;
+    List<Integer> rightKeys = sent.shuffle().keys();
+    List<Integer> leftKeys = left.addColumns(keys(join, Plan.JoinKey::left));
+    HotKeys.Search search = hotKeys.search(join, left, leftKeys, consumer);
+    Choice choice = choose(join, left, left.isGroupedBy(leftKeys), right);
+    if (!choice.broadcast() && !left.isGroupedBy(leftKeys)) {
+      return search
+          .find(sent, choice.tableBytes())
+          .map(hot -> joinHotKeysHere(join, left, leftKeys, hot, choice))
+          .orElseGet(
+              () -> partitionBoth(join, left, leftKeys, sent, choice, consumer.streams(leftKeys)));
+    }
+    if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
+      List<Integer> keys =
+          left.partitionedBy().stream().map(leftKeys::indexOf).map(rightKeys::get).toList();
+      return probe(join, left, leftKeys, exchanges.resendSide(sent, keys), rightKeys, choice);
+    }
+    return probe(join, left, leftKeys, sent, rightKeys, choice);
+  }
+
+  /** Joins the rows with hot keys in their own flow, and only the others after an exchange. */
+  private Flow joinHotKeysHere(
+      Plan.Join join, Flow flow, List<Integer> keys, HotKeys.Found hot, Choice choice) {
+    List<Type> types = flow.types();
+    hot.mark(flow, keys);
+    IntFunction<Exchanges.Sent> cold = exchanges.divert(flow, types, byKeys(join, keys, choice));
+    Inlet inlet = Exchanges.inletAsItIs(hot.rows(), flow, true);
+    return addJoin(
+            join, flow.named("join hot keys"), keys, hot.right().side(), inlet, hot.rowsBytes())
+        .forked(
+            reserved(choice),
+            stage -> joinSent(join, cold.apply(stage), hot.right(), choice, true));
+  }
+
+  private Exchanges.Shuffle byKeys(Plan.Join join, List<Integer> keys, Choice choice) {
+    // However small the left is, there must be tasks enough to hold the right.
+    return new Exchanges.Shuffle(
+        keys, Math.max(sizes.bytes(join.left()), choice.tableBytes()), null);
+  }
+
+  private static boolean maySwap(Plan.Join join, Choice choice) {
+    return join.kind() == Plan.JoinKind.INNER && choice.tableBytes() > 0;
+  }
+
+  private Flow partitionBoth(
+      Plan.Join join,
+      Flow flow,
+      List<Integer> keys,
+      Exchanges.Sent right,
+      Choice choice,
+      boolean streams) {
+    List<Integer> rightKeys = right.shuffle().keys();
+    Exchanges.Shuffle shuffle = byKeys(join, keys, choice);
+    boolean likelySwaps =
+        maySwap(join, choice) && choice.tableBytes() > TABLE_EXPANSION * sizes.bytes(join.left());
+    boolean cheap = !likelySwaps && exchanges.isCheap(flow, shuffle);
+    Exchanges.Sent left = exchanges.sendByKeys(flow, shuffle, cheap);
+    if (!exchanges.measures(!cheap)) {
+      return probe(join, exchanges.readGuessed(left), keys, right, rightKeys, choice);
+    }
+    return joinSent(join, left, right, choice, streams);
+  }
+
+  /** Once both sides of an inner join are measured, the table is built from the smaller. */
+  private Flow joinSent(
+      Plan.Join join, Exchanges.Sent left, Exchanges.Sent right, Choice choice, boolean streams) {
+    List<Integer> keys = left.shuffle().keys();
+    long leftBytes = stages.decide(() -> tableBytes(left));
+    if (!maySwap(join, choice) || leftBytes > choice.tableBytes() / WORTH_A_SWAP) {
+      return joinMeasured(join, left, leftBytes, right, choice.tableBytes(), streams);
+    }
+    Plan.Join swapped = JoinRewrites.swap(join);
+    List<Expr> columns = Plans.identity(swapped.schema().types());
+    boolean keepsKeys = keys.stream().allMatch(key -> key < join.left().schema().size());
+    Flow flow = joinMeasured(swapped, right, choice.tableBytes(), left, leftBytes, streams);
+    boolean whole = !streams || !flow.partitionedBy().isEmpty();
+    return flow.project(JoinRewrites.swappedColumns(join).stream().map(columns::get).toList())
+        .partitionBy(keepsKeys && whole ? keys : List.of());
+  }
+
+  private Flow joinMeasured(
+      Plan.Join join,
+      Exchanges.Sent left,
+      long leftBytes,
+      Exchanges.Sent right,
+      long rightBytes,
+      boolean streams) {
+    // The size of a right side that was not measured is zero.
+    Levels.Table table =
+        streams && rightBytes > 0 ? stages.decide(() -> stages.measure(right).asTable()) : null;
+    Flow flow =
+        exchanges
+            .readMeasured(left, _ -> (double) rightBytes / MEASURED_SHARES, table)
+            // Each piece builds the task's whole table again, and should probe as many rows.
+            .splitsIntoAtLeast(Math.min(1, (double) rightBytes / (double) Math.max(1, leftBytes)));
+    return probe(
+        join,
+        flow,
+        left.shuffle().keys(),
+        right,
+        right.shuffle().keys(),
+        new Choice(false, rightBytes));
+  }
+
+  private long tableBytes(Exchanges.Sent side) {
+    return stages.measure(side).joinTableBytes(side.side());
+  }
+
+  private Choice choose(Plan.Join join, Flow left, boolean grouped, StoredSide right) {
+    boolean forced = join.keys().isEmpty() || join.strategy() == Plan.JoinStrategy.BROADCAST;
+    if (grouped && !forced) {
+      return new Choice(sizes.isTrivial(join.right()) && sizes.broadcasts(join), 0);
+    }
+    boolean matters =
+        sizes.bytes(join.right()) > costs.guessedBytes() / WORST_UNDERESTIMATE
+            || sizes.bytes(join) > costs.guessedBytes();
+    if (!exchanges.measures(matters)) {
+      return new Choice(sizes.broadcasts(join), 0);
+    }
+    long tableBytes = right.measure(stages, estimates).tableBytes();
+    return stages.decide(
+        () -> {
+          Measured size = stages.measure(right.sent);
+          boolean fits = left.reservedBytes() + tableBytes <= PipelineTask.mostReserved(taskMemory);
+          boolean better = join.strategy() == Plan.JoinStrategy.AUTO && isQuicker(join, left, size);
+          return new Choice(forced || (fits && better), tableBytes);
+        });
+  }
+
+  /** Whether each worker would load the whole right side sooner than it would shuffle its left. */
+  private boolean isQuicker(Plan.Join join, Flow left, Measured right) {
+    double loading = costs.intake((double) right.bytes(), (double) right.rows());
+    double shuffling = SHUFFLED_BYTES * (double) sizes.bytes(join.left()) * costs.perByte();
+    return loading
+        <= (shuffling + loading) / Math.min(left.width(), sizes.slots()) + costs.perStage();
+  }
+
+  private Flow probe(
+      Plan.Join join,
+      Flow flow,
+      List<Integer> leftKeys,
+      Exchanges.Sent sent,
+      List<Integer> rightKeys,
+      Choice choice) {
+    Inlet inlet = exchanges.inlet(sent, flow, choice.broadcast());
+    if (choice.broadcast()) {
+      choosesFilesBy(join).ifPresent(column -> flow.chooseFiles(column, inlet));
+    }
+    flow.named(choice.broadcast() ? "broadcast join" : "partitioned join");
+    JoinSpec.Side right = new JoinSpec.Side(sent.types(), Plans.toArray(rightKeys));
+    return addJoin(join, flow, leftKeys, right, inlet, reserved(choice));
+  }
+
+  /** The column of a scan's paths, if the join only keeps the rows of the files on its right. */
+  private static Optional<String> choosesFilesBy(Plan.Join join) {
+    if (join.kind() == Plan.JoinKind.SEMI
+        && join.keys().size() == 1
+        && join.right().schema().size() == 1
+        && join.keys().getFirst() instanceof Plan.JoinKey(Expr.Column key, Expr.Column _, _)
+        && join.left() instanceof Plan.Scan scan
+        && scan.index() != null
+        && scan.index().fields().get(scan.columns().get(key.index())).equals(StoredField.PATH)) {
+      return Optional.of(scan.schema().name(key.index()));
+    }
+    return Optional.empty();
+  }
+
+  private long reserved(Choice choice) {
+    return choice.broadcast()
+        ? choice.tableBytes()
+        : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS);
+  }
+
+  /** Adds the join itself, and then drops the key columns that were computed for it. */
+  private static Flow addJoin(
+      Plan.Join join,
+      Flow flow,
+      List<Integer> leftKeys,
+      JoinSpec.Side right,
+      Inlet inlet,
+      long reservedBytes) {
+    JoinSpec.Side left = new JoinSpec.Side(flow.types(), Plans.toArray(leftKeys));
+    int width = join.left().schema().size();
+    IntUnaryOperator moved = index -> index < width ? index : index - width + left.types().size();
+    Expr condition = Plans.renumber(join.condition(), moved);
+    Evaluator.check(condition);
+    boolean[] nullSafe = new boolean[join.keys().size()];
+    for (int key = 0; key < nullSafe.length; key++) {
+      nullSafe[key] = join.keys().get(key).nullSafe();
+    }
+    List<Type> types = new ArrayList<>(left.types());
+    types.addAll(join.kind().yieldsRight() ? right.types() : List.of());
+    return flow.then(
+            new JoinSpec(
+                join.kind(),
+                left,
+                right,
+                nullSafe,
+                condition.equals(Exprs.TRUE) ? null : condition,
+                inlet,
+                reservedBytes),
+            types)
+        .project(
+            Plans.identity(join.schema().types()).stream()
+                .map(each -> Plans.renumber(each, moved))
+                .toList());
+  }
+}
