@@ -4,7 +4,10 @@ import json
 import shutil
 import subprocess
 import time
+from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 from os import sysconf
 from pathlib import Path
 from typing import Any
@@ -20,16 +23,19 @@ class Run:
     stages: list[dict[str, Any]] = field(default_factory=list)
 
 
-def cpu_of_tree(process: int) -> float:
-    """The seconds that a process and its descendants have used, the ended ones included."""
-    folder = Path(f"/proc/{process}")
-    try:
-        ticks = (folder / "stat").read_text().rpartition(")")[2].split()[11:15]
-    except OSError:
-        return 0
-    listed = subprocess.run(["pgrep", "-P", str(process)], capture_output=True, check=False)
-    children = sum(cpu_of_tree(int(child)) for child in listed.stdout.split())
-    return sum(map(int, ticks)) / sysconf("SC_CLK_TCK") + children
+def cpu_of_trees(roots: list[int]) -> float:
+    """The seconds that some processes and their descendants have used, the ended ones included."""
+    ticks, children = defaultdict(int), defaultdict(list)
+    for file in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            fields = file.read_text().rpartition(")")[2].split()
+            ticks[int(file.parent.name)] = sum(map(int, fields[11:15]))
+            children[int(fields[1])].append(int(file.parent.name))
+
+    def total(processes: list[int]) -> int:
+        return sum(ticks[each] + total(children[each]) for each in processes)
+
+    return total(roots) / sysconf("SC_CLK_TCK")
 
 
 class Mayfly:
@@ -45,6 +51,10 @@ class Mayfly:
             raise OSError(done.stderr)
         return done.stdout
 
+    @cached_property
+    def nodes(self) -> list[int]:
+        return [node["pid"] for node in json.loads(self.command("nodes", "--json"))]
+
     def load(self, files: Path) -> None:
         marker = self.folder / f"has-{files.name}"
         if not marker.exists():
@@ -58,13 +68,12 @@ class Mayfly:
             for table, (kind, _) in TABLES.items()
             if f"FROM {table}" in query
         )
-        nodes = [node["pid"] for node in json.loads(self.command("nodes", "--json"))]
         output = f"result-{time.time_ns()}"
-        before = sum(map(cpu_of_tree, nodes))
+        before = cpu_of_trees(self.nodes)
         job = json.loads(
             self.command("sql", script + query, "--output", output, "--format", "parquet", "--json")
         )
-        used = sum(map(cpu_of_tree, nodes)) - before
+        used = cpu_of_trees(self.nodes) - before
         if result:
             self.command("get", output, result)
         if job["stages"][-1]["bytes"] > 1e6:

@@ -12,10 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param type BIGINT for a count and the argument's for MIN and MAX. A SUM or AVG of doubles is
  *     DOUBLE, and one of exact numbers is any numeric type, rounded half up (an integral AVG,
  *     towards zero). A variance is DOUBLE.
- * @param fraction that of a PERCENTILE, and otherwise null
+ * @param detail the {@link Fraction} of a PERCENTILE, how {@link Few} extremes to keep, or null
  */
-public record Aggregation(Function function, Expr argument, Type type, @Nullable Fraction fraction)
+public record Aggregation(Function function, Expr argument, Type type, @Nullable Detail detail)
     implements Serializable {
+  /** A constant that a function takes. */
+  public sealed interface Detail extends Serializable permits Fraction, Few {}
+
+  /** The most values that a group keeps. */
+  public record Few(int count) implements Detail {}
+
   /** The aggregate functions. */
   public enum Function {
     COUNT,
@@ -36,10 +42,7 @@ public record Aggregation(Function function, Expr argument, Type type, @Nullable
     /** The sum of doubles as text with all its digits, or NaN if it is not finite. */
     UNROUNDED_SUM,
     BITWISE_OR,
-    /**
-     * The greatest elements of arrays of rows, greatest first. Each row starts with the same
-     * INTEGER, which says how many to keep.
-     */
+    /** An array of the greatest values, greatest first. */
     GREATEST_FEW,
     LEAST_FEW,
     /** An exact percentile of a type that {@link #hasPercentiles}. No window can compute it. */
@@ -72,9 +75,10 @@ public record Aggregation(Function function, Expr argument, Type type, @Nullable
           case COUNT, APPROX_COUNT_DISTINCT -> type.equals(Type.BIGINT);
           case COUNT_LOW_BITS -> input.isIntegral() && type.equals(Type.BIGINT);
           case VAR_POP, VAR_SAMP -> input.isNumeric() && type.equals(Type.DOUBLE);
-          case MIN, MAX, GREATEST_FEW, LEAST_FEW -> type.equals(input);
+          case MIN, MAX -> type.equals(input);
+          case GREATEST_FEW, LEAST_FEW -> detail instanceof Few && type.equals(Type.array(input));
           case PERCENTILE ->
-              fraction != null
+              detail instanceof Fraction fraction
                   && hasPercentiles(input)
                   && type.equals(fraction.continuous() ? Type.DOUBLE : input);
           case UNROUNDED_SUM -> input.equals(Type.DOUBLE) && type.equals(Type.VARCHAR);
@@ -119,6 +123,6 @@ public record Aggregation(Function function, Expr argument, Type type, @Nullable
 
   /** The same aggregate of another argument. */
   public Aggregation withArgument(Expr other) {
-    return new Aggregation(function, other, type, fraction);
+    return new Aggregation(function, other, type, detail);
   }
 }

@@ -1,7 +1,5 @@
 package dev.mayfly.api.plan;
 
-import java.io.Serializable;
-
 /**
  * Which of a group's sorted values a percentile is.
  *
@@ -9,7 +7,7 @@ import java.io.Serializable;
  *     the share
  */
 public record Fraction(double share, boolean descending, boolean continuous)
-    implements Serializable {
+    implements Aggregation.Detail {
   public Fraction {
     Checks.require(share >= 0 && share <= 1, "A percentile's fraction must be from 0 to 1");
   }

@@ -54,7 +54,9 @@ public sealed interface WindowCall extends Serializable {
    */
   record Aggregate(Frame frame, Aggregation aggregation) implements WindowCall {
     public Aggregate {
-      Checks.require(aggregation.fraction() == null, "A window cannot compute a percentile");
+      Checks.require(
+          aggregation.function() != Aggregation.Function.PERCENTILE,
+          "A window cannot compute a percentile");
       Checks.require(
           aggregation.argument() instanceof Expr.Column, "A window aggregates only a column");
       Checks.require(

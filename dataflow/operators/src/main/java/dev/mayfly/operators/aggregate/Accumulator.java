@@ -64,8 +64,8 @@ interface Accumulator {
       case COUNT_LOW_BITS -> new LowBitsCount();
       case UNROUNDED_SUM -> new DoubleSum();
       case BITWISE_OR -> new BitwiseOr();
-      case GREATEST_FEW -> new FewExtremes(input, 1);
-      case LEAST_FEW -> new FewExtremes(input, -1);
+      case GREATEST_FEW -> FewExtremes.of(aggregation, 1);
+      case LEAST_FEW -> FewExtremes.of(aggregation, -1);
       case PERCENTILE -> new SortedValues();
       case MIN -> new Extreme(input, -1);
       case MAX -> new Extreme(input, 1);

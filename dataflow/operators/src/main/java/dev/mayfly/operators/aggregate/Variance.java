@@ -32,6 +32,9 @@ final class Variance implements Reversible {
 
   private final List<Accumulator> parts = List.of(count, sum, squares, squareErrors);
 
+  private final Vector squared = new Vector(Type.DOUBLE);
+  private final Vector errors = new Vector(Type.DOUBLE);
+
   /** The divisor is the count less {@code correction}. */
   Variance(Type input, int correction) {
     this.input = input;
@@ -56,11 +59,36 @@ final class Variance implements Reversible {
   @Override
   public void add(int[] groups, int rows, Vector values) {
     count.add(groups, rows, values);
+    if (input.isFloating() && square(values.longs(), rows)) {
+      sum.add(groups, rows, values);
+      squares.add(groups, rows, squared);
+      squareErrors.add(groups, rows, errors);
+      return;
+    }
     for (int row = 0; row < rows; row++) {
       if (!values.isNull(row)) {
         add(groups[row], values, row, 1);
       }
     }
+  }
+
+  /**
+   * Squares a batch of doubles, and returns whether each was within the bounds. A null holds zero.
+   */
+  private boolean square(long[] bits, int rows) {
+    squared.resize(rows);
+    errors.resize(rows);
+    long[] squareBits = squared.longs();
+    long[] errorBits = errors.longs();
+    for (int row = 0; row < rows; row++) {
+      double value = Double.longBitsToDouble(bits[row]);
+      if (!(value == 0 || (Math.abs(value) >= SMALL && Math.abs(value) <= LARGE))) {
+        return false;
+      }
+      squareBits[row] = Double.doubleToRawLongBits(value * value);
+      errorBits[row] = Double.doubleToRawLongBits(Math.fma(value, value, -(value * value)));
+    }
+    return true;
   }
 
   @Override

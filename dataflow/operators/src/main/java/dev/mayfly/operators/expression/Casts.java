@@ -1,5 +1,6 @@
 package dev.mayfly.operators.expression;
 
+import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.ValueException.Reason;
@@ -76,9 +77,7 @@ public final class Casts {
     } else if (to.equals(Type.VARCHAR)) {
       return (in, row, out) -> out.appendString(format(in[0], row));
     } else if (from.equals(Type.VARCHAR)) {
-      return to.isNumeric()
-          ? (in, row, out) -> parseNumber(in[0].getString(row), out)
-          : asInFiles(to);
+      return to.isNumeric() ? Casts::parseNumber : asInFiles(to);
     } else if ((from.isExact() || from.equals(Type.BOOLEAN)) && to.isNumeric()) {
       return (in, row, out) -> fromExact(in[0], row, out);
     } else if (from.isFloating() && to.isExact()) {
@@ -152,6 +151,33 @@ public final class Casts {
       }
       finish.apply(argument, 0, out);
     };
+  }
+
+  /** The value of up to 18 ASCII digits, or -1 for any other text. */
+  public static long plainDigits(Vector text, int row) {
+    byte[] bytes = text.bytes();
+    int from = text.offsets()[row];
+    int to = text.offsets()[row + 1];
+    if (from == to || to - from > Decimals.LONG_DIGITS) {
+      return -1;
+    }
+    long value = 0;
+    for (int at = from; at < to; at++) {
+      if (bytes[at] < '0' || bytes[at] > '9') {
+        return -1;
+      }
+      value = 10 * value + (bytes[at] - '0');
+    }
+    return value;
+  }
+
+  private static void parseNumber(Vector[] in, int row, Vector out) {
+    long plain = out.type().isIntegral() ? plainDigits(in[0], row) : -1;
+    if (plain >= 0 && Numbers.fits(plain, out.type())) {
+      out.appendLong(plain);
+    } else {
+      parseNumber(in[0].getString(row), out);
+    }
   }
 
   private static void parseNumber(String original, Vector out) {

@@ -136,6 +136,20 @@ public final class Comparing implements ScalarFunction {
     return (((magnitude ^ sign) - sign) & ~ifNaN) | (ifNaN >>> 1);
   }
 
+  /** A number for a value that is not null. If it is less than another's, so is the value. */
+  public static long score(Vector values, int row) {
+    if (values.isText()) {
+      int start = values.offsets()[row];
+      int length = Math.min(Long.BYTES, values.offsets()[row + 1] - start);
+      return Long.reverseBytes(Words.first(values.bytes(), start, length)) ^ Long.MIN_VALUE;
+    }
+    long value = values.getLong(row);
+    if (values.getHigh(row) != value >> 63 && !values.type().isZoned()) {
+      return values.getHigh(row) < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    return values.type().isFloating() ? rank(value) : value;
+  }
+
   /** The bits of a double that has this {@link #rank}. */
   public static long ofRank(long rank) {
     if (rank > INFINITY) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32;
+import net.jpountz.xxhash.XXHashFactory;
 import org.apache.commons.codec.binary.Base32;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.codec.digest.HmacUtils;
@@ -59,7 +60,7 @@ public final class BinaryFunctions {
           changing(VARBINARY, DigestUtils.getDigest(name.replace("sha", "sha-"))::digest);
       case "hmac_md5", "hmac_sha1", "hmac_sha256", "hmac_sha512" -> keyed(name.replace("_", ""));
       case "crc32" -> Definition.of(BIGINT, BYTES, BinaryFunctions::checksum);
-      case "xxhash64" -> changing(VARBINARY, bytes -> bigEndian(XxHash.of(bytes), Long.BYTES));
+      case "xxhash64" -> changing(VARBINARY, BinaryFunctions::xxHash);
       case "murmur3" -> changing(VARBINARY, BinaryFunctions::murmur);
       case "to_big_endian_32" -> toBytes(INTEGER, Integer.BYTES);
       case "to_big_endian_64" -> toBytes(BIGINT, Long.BYTES);
@@ -155,6 +156,11 @@ public final class BinaryFunctions {
         .asLongBuffer()
         .put(MurmurHash3.hash128x64(bytes));
     return hash;
+  }
+
+  private static byte[] xxHash(byte[] bytes) {
+    return bigEndian(
+        XXHashFactory.safeInstance().hash64().hash(bytes, 0, bytes.length, 0), Long.BYTES);
   }
 
   private static byte[] bigEndian(long value, int width) {

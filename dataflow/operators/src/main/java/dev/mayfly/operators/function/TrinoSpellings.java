@@ -11,6 +11,7 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.ValueException.Reason;
+import dev.mayfly.operators.expression.Casts;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -30,12 +31,17 @@ final class TrinoSpellings {
 
   /** A function that fails on any other text, or else gives null for it. */
   static Definition of(Type.Kind kind, boolean orNull) {
-    Pattern pattern = Pattern.compile(pattern(kind));
+    Matcher matcher = Pattern.compile(pattern(kind)).matcher("");
+    boolean whole = pattern(kind).equals(pattern(Type.Kind.BIGINT));
     return Definition.of(
             VARCHAR,
             List.of(VARCHAR),
             (in, row, out) -> {
-              Matcher text = pattern.matcher(in[0].getString(row));
+              if (whole && Casts.plainDigits(in[0], row) >= 0) {
+                out.appendFrom(in[0], row);
+                return;
+              }
+              Matcher text = matcher.reset(in[0].getString(row));
               if (text.matches()) {
                 out.appendString(respell(kind, text));
               } else if (orNull) {

@@ -20,16 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class UrlFunctions {
   private static final int MOST_PORT_DIGITS = 5;
 
-  private byte[] url = {};
-  private int start;
-
-  /** Where each part ends. One that is absent ends where the one before it does. */
-  private int schemeEnd;
-
-  private int authorityEnd;
-  private int pathEnd;
-  private int queryEnd;
-  private int end;
+  private final UrlParts parts = new UrlParts();
 
   private UrlFunctions() {}
 
@@ -40,15 +31,21 @@ public final class UrlFunctions {
 
   private @Nullable Definition named(String name) {
     return switch (name) {
-      case "url_extract_protocol" -> part(VARCHAR, out -> append(start, schemeEnd - 1, out));
-      case "url_extract_host" -> part(VARCHAR, out -> append(hostStart(), hostEnd(), out));
+      case "url_extract_protocol" ->
+          part(VARCHAR, out -> append(parts.start, parts.schemeEnd - 1, out));
+      case "url_extract_host" ->
+          part(VARCHAR, out -> append(parts.hostStart(), parts.hostEnd(), out));
       case "url_extract_port" -> part(BIGINT, this::port);
-      case "url_extract_path" -> part(VARCHAR, out -> append(authorityEnd, pathEnd, out));
-      case "url_extract_query" -> part(VARCHAR, out -> append(pathEnd + 1, queryEnd, out));
-      case "url_extract_fragment" -> part(VARCHAR, out -> append(queryEnd + 1, end, out));
+      case "url_extract_path" ->
+          part(VARCHAR, out -> append(parts.authorityEnd, parts.pathEnd, out));
+      case "url_extract_query" ->
+          part(VARCHAR, out -> append(parts.pathEnd + 1, parts.queryEnd, out));
+      case "url_extract_fragment" ->
+          part(VARCHAR, out -> append(parts.queryEnd + 1, parts.end, out));
       case "url_extract_parameter" ->
           Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR), this::parameter);
-      case "url_decode" -> part(VARCHAR, out -> out.appendString(decode(start, end, '+')));
+      case "url_decode" ->
+          part(VARCHAR, out -> out.appendString(decode(parts.start, parts.end, '+')));
       case "url_encode" -> Definition.of(VARCHAR, List.of(VARCHAR), UrlFunctions::encode);
       default -> null;
     };
@@ -59,61 +56,25 @@ public final class UrlFunctions {
         type,
         List.of(VARCHAR),
         (in, row, out) -> {
-          split(in[0], row);
+          parts.split(in[0], row);
           append.accept(out);
         });
   }
 
-  private void split(Vector text, int row) {
-    url = text.bytes();
-    start = CodePoints.start(text, row);
-    end = CodePoints.end(text, row);
-    queryEnd = next('#', start, end);
-    pathEnd = next('?', start, queryEnd);
-    int colon = next(':', start, pathEnd);
-    schemeEnd = colon > start && colon < next('/', start, pathEnd) ? colon + 1 : start;
-    boolean hasAuthority =
-        pathEnd - schemeEnd >= 2 && url[schemeEnd] == '/' && url[schemeEnd + 1] == '/';
-    authorityEnd = hasAuthority ? next('/', schemeEnd + 2, pathEnd) : schemeEnd;
-  }
-
-  /** Where a character next occurs, or {@code to}. */
-  private int next(char wanted, int from, int to) {
-    int at = from;
-    while (at < to && url[at] != wanted) {
-      at++;
-    }
-    return at;
-  }
-
-  private int hostStart() {
-    int at = authorityEnd;
-    while (at > schemeEnd + 2 && url[at - 1] != '@') {
-      at--;
-    }
-    return at;
-  }
-
-  /** An IPv6 address has colons inside its brackets. */
-  private int hostEnd() {
-    int host = hostStart();
-    return next(
-        ':',
-        host < authorityEnd && url[host] == '[' ? next(']', host, authorityEnd) : host,
-        authorityEnd);
-  }
-
   private void append(int from, int to, Vector out) {
     if (from < to) {
-      out.appendUtf8(url, from, to - from);
+      out.appendUtf8(parts.url, from, to - from);
     } else {
       out.appendNull();
     }
   }
 
   private void port(Vector out) {
-    int from = hostEnd() + 1;
-    String port = from < authorityEnd ? new String(url, from, authorityEnd - from, US_ASCII) : "";
+    int from = parts.hostEnd() + 1;
+    String port =
+        from < parts.authorityEnd
+            ? new String(parts.url, from, parts.authorityEnd - from, US_ASCII)
+            : "";
     if (port.isEmpty()
         || port.length() > MOST_PORT_DIGITS
         || !port.chars().allMatch(Character::isDigit)) {
@@ -124,12 +85,16 @@ public final class UrlFunctions {
   }
 
   private void parameter(Vector[] in, int row, Vector out) {
-    split(in[0], row);
-    String wanted = in[1].getString(row);
-    for (int from = pathEnd + 1; from < queryEnd; from = next('&', from, queryEnd) + 1) {
-      int to = next('&', from, queryEnd);
-      int equals = next('=', from, to);
-      if (decode(from, equals, ' ').equals(wanted)) {
+    parts.split(in[0], row);
+
+    for (int from = parts.pathEnd + 1;
+        from < parts.queryEnd;
+        from = parts.next('&', from, parts.queryEnd) + 1) {
+      int to = parts.next('&', from, parts.queryEnd);
+      int equals = parts.next('=', from, to);
+      if (parts.isEncoded(from, equals)
+          ? decode(from, equals, ' ').equals(in[1].getString(row))
+          : parts.spells(from, equals, in[1], row)) {
         out.appendString(decode(Math.min(equals + 1, to), to, ' '));
         return;
       }
@@ -142,13 +107,15 @@ public final class UrlFunctions {
     byte[] decoded = new byte[to - from];
     int length = 0;
     for (int at = from; at < to; ) {
-      byte b = url[at++];
+      byte b = parts.url[at++];
       if (b == '%'
           && at + 1 < to
-          && HexFormat.isHexDigit(url[at])
-          && HexFormat.isHexDigit(url[at + 1])) {
+          && HexFormat.isHexDigit(parts.url[at])
+          && HexFormat.isHexDigit(parts.url[at + 1])) {
         decoded[length++] =
-            (byte) (HexFormat.fromHexDigit(url[at]) << 4 | HexFormat.fromHexDigit(url[at + 1]));
+            (byte)
+                (HexFormat.fromHexDigit(parts.url[at]) << 4
+                    | HexFormat.fromHexDigit(parts.url[at + 1]));
         at += 2;
       } else {
         decoded[length++] = b == '+' ? (byte) plus : b;

@@ -31,7 +31,7 @@ record PercentileStages(Exchanges exchanges, Costs costs) {
   }
 
   private static boolean isPercentile(Aggregation aggregation) {
-    return aggregation.fraction() != null;
+    return aggregation.function() == Aggregation.Function.PERCENTILE;
   }
 
   /** The grouping that finishes the rows of {@link #find}, in which each percentile is known. */

@@ -41,7 +41,10 @@ final class InnerGrouping {
 
   /** The columns of an aggregate's partial state. */
   List<Expr> state(Aggregation.Function function, Expr argument) {
-    Aggregation aggregation = Aggregation.of(function, argument);
+    return state(Aggregation.of(function, argument));
+  }
+
+  List<Expr> state(Aggregation aggregation) {
     int index = indexOrAdd(aggregations, aggregation);
     List<Type> types = stateTypes(List.of(aggregation));
     return IntStream.range(0, types.size())

@@ -68,7 +68,7 @@ final class SplitAggregate {
     }
     groupKeys = keys.stream().map(this::lift).map(Plans::asKey).toList();
     for (Aggregation each : whole.aggregations()) {
-      terms.add(termsOf(each.function(), path.inline(List.of(each.argument())).getFirst()));
+      terms.add(termsOf(each, path.inline(List.of(each.argument())).getFirst()));
     }
   }
 
@@ -130,7 +130,8 @@ final class SplitAggregate {
         : own.type().equals(Type.BOOLEAN) || own.type().equals(Type.DATE);
   }
 
-  private List<Term> termsOf(Aggregation.Function function, Expr argument) {
+  private List<Term> termsOf(Aggregation of, Expr argument) {
+    Aggregation.Function function = of.function();
     if (argument instanceof Expr.Literal constant && constant.value() == null) {
       return List.of();
     } else if (function == Aggregation.Function.PERCENTILE) {
@@ -138,14 +139,16 @@ final class SplitAggregate {
       Expr value = isOwn(argument) ? key(argument) : lift(argument);
       return List.of(new Term(List.of(value), false, rows()));
     } else if (isOwn(argument)) {
-      return List.of(
-          new Term(inner.state(function, guarded(argument)), true, failingWith(argument, ONCE)));
+      Expr own = guarded(argument);
+      List<Expr> state =
+          of.detail() == null ? inner.state(function, own) : inner.state(of.withArgument(own));
+      return List.of(new Term(state, true, failingWith(argument, ONCE)));
     } else if (argument instanceof Expr.Case(Expr condition, Expr then, Expr otherwise)) {
       Expr test = lift(condition);
       return Stream.concat(
-              termsOf(function, then).stream()
+              termsOf(of, then).stream()
                   .map(term -> only(term, (own, none) -> new Expr.Case(test, own, none))),
-              termsOf(function, otherwise).stream()
+              termsOf(of, otherwise).stream()
                   .map(term -> only(term, (own, none) -> new Expr.Case(test, none, own))))
           .toList();
     } else if (function == Aggregation.Function.SUM && isMultipleOfOwn(argument)) {

@@ -146,12 +146,7 @@ public final class Contenders implements Operator {
     if (values.isNull(row)) {
       return spec.order().nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
-    long value = values.getLong(row);
-    if (values.type().isFloating()) {
-      value = Comparing.rank(value);
-    } else if (values.getHigh(row) != value >> 63 && !values.type().isZoned()) {
-      value = values.getHigh(row) < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-    }
+    long value = Comparing.score(values, row);
     return spec.order().descending() ? ~value : value;
   }
 

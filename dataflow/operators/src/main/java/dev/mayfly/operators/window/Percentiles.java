@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Fraction;
 import dev.mayfly.operators.percentile.RankSearch;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
@@ -76,7 +77,7 @@ public final class Percentiles implements Operator {
       Aggregation percentile = call.percentile();
       searches.add(
           new RankSearch(
-              Objects.requireNonNull(percentile.fraction()),
+              (Fraction) Objects.requireNonNull(percentile.detail()),
               percentile.argument().type(),
               setup.saved()));
       results.add(setup.rows(List.of(percentile.type())).column(0));

@@ -79,26 +79,34 @@ final class Gatherings {
         pairs ->
             Scalars.apply(
                 "map_from_entries",
-                each(pairs, pair -> Scalars.apply("row", field(pair, 3), field(pair, 2)))));
+                each(pairs, pair -> Scalars.apply("row", field(pair, 2), field(pair, 1)))));
   }
 
   /** The values at the greatest or the least keys. */
   static Call extremes(boolean greatest, Expr value, Expr key, Expr count) {
+    if (value.equals(key) && !Canonical.isNeededBy(key.type())) {
+      return new Call(few(value, greatest, limit(count)), values -> values);
+    }
     return new Call(
-        few(key, value, key, greatest, limit(count)), pairs -> each(pairs, pair -> field(pair, 3)));
+        few(key, value, key, greatest, limit(count)), pairs -> each(pairs, pair -> field(pair, 2)));
   }
 
-  /** Keeps rows of the limit, a key and a value, from the rows in which something is present. */
+  /** Keeps rows of a key and a value, from the rows in which something is present. */
   static SqlAggregate few(Expr key, Expr value, Expr present, boolean greatest, int limit) {
-    Expr element =
-        Scalars.apply(
-            "array of", Scalars.apply("row", Exprs.literal(limit), Canonical.of(key), value));
-    return Aggregates.of(
-        greatest ? Aggregation.Function.GREATEST_FEW : Aggregation.Function.LEAST_FEW,
-        Copies.onlyIf(Scalars.apply("is not null", present), element));
+    Expr pair = Scalars.apply("row", Canonical.of(key), value);
+    return few(Copies.onlyIf(Scalars.apply("is not null", present), pair), greatest, limit);
   }
 
-  private static Expr each(Expr pairs, UnaryOperator<Expr> element) {
+  private static SqlAggregate few(Expr value, boolean greatest, int limit) {
+    return new SqlAggregate.Plain(
+        new Aggregation(
+            greatest ? Aggregation.Function.GREATEST_FEW : Aggregation.Function.LEAST_FEW,
+            value,
+            Type.array(value.type()),
+            new Aggregation.Few(limit)));
+  }
+
+  static Expr each(Expr pairs, UnaryOperator<Expr> element) {
     return Lambdas.each("transform", pairs, in -> element.apply(in.getFirst()));
   }
 

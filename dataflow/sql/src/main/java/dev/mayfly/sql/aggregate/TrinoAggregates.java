@@ -162,6 +162,11 @@ public final class TrinoAggregates {
 
   private static Call valuesAt(boolean greatest, Expr value, Expr key, Expr count) {
     boolean negates = greatest && key.type().isNumeric() && !key.type().isExact();
+    if (negates && value.equals(key)) {
+      Expr negated = Scalars.apply("-", key);
+      return Gatherings.extremes(false, negated, negated, count)
+          .then(values -> Gatherings.each(values, each -> Scalars.apply("-", each)));
+    }
     return Gatherings.extremes(
         greatest && !negates, value, negates ? Scalars.apply("-", key) : key, count);
   }

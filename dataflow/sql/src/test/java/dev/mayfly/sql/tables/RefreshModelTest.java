@@ -74,7 +74,7 @@ class RefreshModelTest {
               + " billing WHERE rate > 1) GROUP BY 1 ORDER BY b DESC, 1 LIMIT 3",
           "SELECT piece, count(*), max(ms) FROM clicks CROSS JOIN UNNEST(split(url, '/')) AS t"
               + " (piece) GROUP BY piece HAVING count(*) > 1",
-          "SELECT ms * 0, median(bytes) FROM clicks GROUP BY 1",
+          "SELECT ms * 0, median(bytes), element_at(max(bytes, 3), 2) FROM clicks GROUP BY 1",
           "SELECT a.plan, b.plan AS other, sum(bytes * a.rate) FROM billing a, clicks c, billing b"
               + " WHERE a.account = c.account AND b.account = c.who % 12 GROUP BY 1, 2");
 
