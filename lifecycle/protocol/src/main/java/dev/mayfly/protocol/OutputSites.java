@@ -71,13 +71,18 @@ public final class OutputSites {
     return seen.getRemoved() ? 0 : seen.getVersion();
   }
 
+  /** Whether the folders around a path matter. Nobody reads the gateways' results as a table. */
+  public static boolean mayJoinATable(String path) {
+    return !path.startsWith(GatewayKeys.RESULTS);
+  }
+
   /** All that decides whether an analyst may publish at a path, or remove what is there. */
   public PublishedVersion look(String path, String analyst, boolean removes) throws IOException {
     PublishedVersion newest = newest(path);
     PublishedVersion.Builder seen = newest.toBuilder();
     if (removes) {
       inside(path).ifPresent(seen::setObstacle);
-    } else if (readable(newest) == 0 && !path.startsWith(GatewayKeys.RESULTS)) {
+    } else if (readable(newest) == 0 && mayJoinATable(path)) {
       Optional<String> table = tableAt(path);
       table.ifPresent(seen::setObstacle);
       if (table.isEmpty()) {

@@ -177,6 +177,49 @@ class VouchingTest {
   }
 
   @Test
+  void theCheckRunsBesideItsMarkersListingAndCountsOnlyAfterIt() {
+    String job = rig.submit(ANA, stage(1));
+    List<Effect.StorageWork> asked = new ArrayList<>();
+    rig.storageFails = work -> asked.add(work) && work instanceof Effect.ListMarkers;
+    rig.dial().finish();
+    assertThat(asked).hasAtLeastOneElementOfType(Effect.CheckOutput.class);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
+
+    rig.storageFails =
+        work -> asked.add(work) && work instanceof Effect.ListMarkers && !rig.manifests.isEmpty();
+    rig.passSeconds(1);
+    assertThat(asked).hasAtLeastOneElementOfType(Effect.FindKey.class);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.PUBLISHING);
+
+    rig.storageFails = _ -> false;
+    rig.passSeconds(6);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  /** One try of the marker reaches each disk, so no listing shows that they have changed places. */
+  @Test
+  void aMarkerThatTookTwoTriesIsListedBeforeTheManifestIsAskedFor() {
+    String job = rig.submit(ANA, stage(1));
+    List<Class<?>> sinceManifest = new ArrayList<>();
+    rig.storageFails =
+        work -> {
+          if (rig.manifests.isEmpty() || sinceManifest.contains(Effect.ListMarkers.class)) {
+            return false;
+          }
+          sinceManifest.add(work.getClass());
+          return sinceManifest.size() == 1 || work instanceof Effect.ListMarkers;
+        };
+    rig.dial().finish();
+    rig.pass(Duration.ofMillis(100));
+    assertThat(sinceManifest).containsExactly(Effect.Put.class, Effect.Put.class, Effect.ListMarkers.class);
+
+    rig.manifests.clear();
+    rig.passSeconds(2);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.manifests).hasSize(1);
+  }
+
+  @Test
   void aManifestThatWentToAnotherDiskIsWrittenAgain() {
     String job = rig.submit(ANA, stage(1));
     rig.storageFails = work -> work instanceof Effect.Put && !rig.manifests.isEmpty();

@@ -114,40 +114,46 @@ public final class Publisher {
             }
           });
     } else if (job.readyToSeal() && transactions.maySeal(job)) {
-      afterNewMarker(job, unbroken -> check(job, unbroken));
+      check(job);
     } else if (job.state() == JobState.PUBLISHING && !job.changesCatalog()) {
       BooleanSupplier sinceCheck = checked.remove(job);
       if (sinceCheck != null && sinceCheck.getAsBoolean()) {
         receipts.write(job, () -> writeManifest(job, sinceCheck));
       } else {
-        afterNewMarker(job, unbroken -> receipts.write(job, () -> writeManifest(job, unbroken)));
+        BooleanSupplier unbroken = vouching.unbroken();
+        vouching.mark(
+            () -> context.serve(job, () -> receipts.write(job, () -> writeManifest(job, unbroken))));
       }
     }
   }
 
-  private void afterNewMarker(Job job, Consumer<BooleanSupplier> work) {
-    BooleanSupplier unbroken = vouching.unbroken();
-    vouching.mark(() -> context.serve(job, () -> work.accept(unbroken)));
-  }
-
-  private void check(Job job, BooleanSupplier unbroken) {
-    if (!job.readyToSeal()) {
-      return;
-    }
+  private void check(Job job) {
     int epoch = job.epoch();
     BooleanSupplier wanted = () -> job.readyToSeal() && job.epoch() == epoch;
-    List<ObjectRef> objects = groupOf(job).flatMap(member -> member.toPublish().stream()).toList();
-    chores.run(
-        job,
-        new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), objects),
-        wanted,
+    BooleanSupplier unbroken = vouching.unbroken();
+    Consumer<Consumer<Event.ChoreResult>> check =
+        done ->
+            context.serve(
+                job,
+                () -> {
+                  if (wanted.getAsBoolean()) {
+                    chores.run(job, checkOf(job), wanted, done);
+                  }
+                });
+    Consumer<Event.ChoreResult> judge =
         result ->
             vouching.look(
                 () -> {
                   if (wanted.getAsBoolean()) {
                     seal(job, (Event.Checked) result, unbroken);
                   }
-                }));
+                });
+    vouching.markBefore(check, judge);
+  }
+
+  private Effect.CheckOutput checkOf(Job job) {
+    List<ObjectRef> objects = groupOf(job).flatMap(member -> member.toPublish().stream()).toList();
+    return new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), objects);
   }
 
   private Stream<Job> groupOf(Job job) {
@@ -199,7 +205,7 @@ public final class Publisher {
           if (result instanceof Event.Unstorable(String reason)) {
             giveUp(job, reason);
           } else {
-            vouching.markAhead(() -> publish(job, unbroken));
+            publish(job, unbroken);
           }
         });
   }
@@ -220,17 +226,21 @@ public final class Publisher {
 
   /** No marker shows a disk that was there for the write alone, so the manifest is asked for. */
   private void publish(Job job, BooleanSupplier unbroken) {
-    chores.run(
-        job,
-        new Effect.FindKey(job.manifest().toString()),
-        () -> job.state() == JobState.PUBLISHING,
+    Effect.FindKey question = new Effect.FindKey(job.manifest().toString());
+    BooleanSupplier wanted = () -> job.state() == JobState.PUBLISHING;
+    Consumer<Consumer<Event.ChoreResult>> ask = done -> chores.run(job, question, wanted, done);
+    Consumer<Event.ChoreResult> conclude =
         result -> {
+          if (!wanted.getAsBoolean()) {
+            return;
+          }
           if (unbroken.getAsBoolean() && !((Event.Listed) result).keys().isEmpty()) {
             context.propose(
                 LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job.id())));
           } else {
             advance(job);
           }
-        });
+        };
+    vouching.markAhead(ask, conclude);
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.server.chores;
 
+import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites.Shelf;
 import java.io.IOException;
@@ -23,6 +24,9 @@ final class EagerShelf implements Shelf, AutoCloseable {
 
   EagerShelf(Shelf shelf, String path) {
     this.shelf = shelf;
+    if (!OutputSites.mayJoinATable(path)) {
+      return;
+    }
     listings.put(path + "/", Lookups.start(() -> shelf.keys(path + "/")));
     for (int end = path.length();
         end > 0 && files.size() < LEVELS;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One listing of the bucket's markers.
  *
  * @param number grows with the time at which a listing began
+ * @param beganAtMs that time, in Unix milliseconds
  * @param era the log's at that time
  * @param expected the marker that was the last confirmed one at that time
  * @param expectedAtMs when the store had taken that marker, or zero
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record MarkerListing(
     long number,
+    long beganAtMs,
     long era,
     @Nullable MarkerKey expected,
     long expectedAtMs,

@@ -44,8 +44,8 @@ public final class Vouching {
   /** A store that takes no write at the first try is not sent markers for ever. */
   private static final int MOST_UNDATED = 8;
 
-  /** Who waits for a marker: to be called once its confirmation is proposed, or is applied. */
-  private record Waiter(Runnable proposed, Runnable applied) {}
+  /** Who waits for a marker: to be called if its first try is written, and once its confirmation is proposed, or is applied. */
+  private record Waiter(Runnable written, Runnable proposed, Runnable applied) {}
 
   /** A marker that storage has yet to take. */
   private record Write(MarkerKey marker, List<Waiter> served, long sinceMs) {}
@@ -101,6 +101,11 @@ public final class Vouching {
     return judged != null && loss() == null;
   }
 
+  /** When the listing began on which {@link #loss} rests, in Unix milliseconds, or zero. */
+  public long lookedAtMs() {
+    return judged == null ? 0 : judged.beganAtMs();
+  }
+
   /** Runs a step now, or as soon as the log and the bucket are known to agree. */
   public void whenTrusted(Runnable step) {
     awaitingTrust.add(step);
@@ -118,17 +123,28 @@ public final class Vouching {
    * It waits for as long as there is a loss.
    */
   public void mark(Runnable then) {
-    awaitingMarker.add(new Waiter(() -> {}, then));
+    awaitingMarker.add(new Waiter(() -> {}, () -> {}, then));
     advance();
   }
 
   /**
-   * Like {@link #mark}, but calls back as soon as the confirmation is proposed, which saves a round
+   * Like {@link #mark}, with work that begins as soon as the marker is written, and passes on its
+   * result. That counts only while {@link #unbroken} holds, since the marker may be on a wrong disk.
+   */
+  public <T> void markBefore(Consumer<Consumer<T>> work, Consumer<T> then) {
+    var overlapped = new OverlappedWork<>(work, then);
+    awaitingMarker.add(new Waiter(overlapped::begin, () -> {}, overlapped::release));
+    advance();
+  }
+
+  /**
+   * Like {@link #markBefore}, but waits only until the confirmation is proposed, which saves a round
    * of the log. It is for a caller that only goes on to propose a record about a job. Only an
    * accepted loss can refuse a confirmation, and that fails the job.
    */
-  public void markAhead(Runnable then) {
-    awaitingMarker.add(new Waiter(then, () -> {}));
+  public <T> void markAhead(Consumer<Consumer<T>> work, Consumer<T> then) {
+    var overlapped = new OverlappedWork<>(work, then);
+    awaitingMarker.add(new Waiter(overlapped::begin, overlapped::release, () -> {}));
     advance();
   }
 
@@ -220,6 +236,10 @@ public final class Vouching {
                   writing = null;
                   mayPassOver = true;
                   examine(evidence -> confirm(marker, written, evidence, served));
+                  // Another try may land on another disk, whose listing would then confirm it.
+                  if (written instanceof Event.Done) {
+                    served.forEach(waiter -> waiter.written().run());
+                  }
                 }
               });
         });
@@ -296,6 +316,7 @@ public final class Vouching {
 
   private void examine(long number, boolean hasReceipts, Consumer<MarkerListing> then) {
     listedAtMs = context.nowMs();
+    long beganAtMs = context.wallMs();
     long era = markers.era();
     MarkerKey expected = markers.confirmed();
     long expectedAtMs = markers.storedAtMs();
@@ -305,6 +326,7 @@ public final class Vouching {
           MarkerListing evidence =
               new MarkerListing(
                   number,
+                  beganAtMs,
                   era,
                   expected,
                   expectedAtMs,

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.tables;
 
+import java.util.function.Consumer;
 import com.google.protobuf.MessageLite;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogStep;
@@ -74,7 +75,7 @@ final class Copies {
             keyed,
             (commit, done) ->
                 put(CatalogObjects.markKey(commit.getKey(), catalog.era()), commit, done),
-            () -> vouching.markAhead(this::confirm));
+            () -> vouching.markAhead(this::findAll, this::end));
       } else {
         CatalogCommit commit = commits.get(index);
         put(CatalogObjects.copyKey(commit.getSummary().getId()), commit, () -> copy(index + 1));
@@ -90,7 +91,7 @@ final class Copies {
     }
 
     /** No marker shows a disk that was there for one write alone, so each object is asked for. */
-    private void confirm() {
+    private void findAll(Consumer<Boolean> then) {
       List<String> found = new ArrayList<>();
       Steps.forAll(
           keys,
@@ -102,11 +103,14 @@ final class Copies {
                     found.addAll(((Event.Listed) result).keys());
                     done.run();
                   }),
-          () -> end(unbroken.getAsBoolean() && found.size() == keys.size()));
+          () -> then.accept(found.size() == keys.size()));
     }
 
-    private void end(boolean durable) {
-      if (!durable) {
+    private void end(boolean found) {
+      if (!isCurrent()) {
+        return;
+      }
+      if (!found || !unbroken.getAsBoolean()) {
         round = null;
         advance();
         return;
