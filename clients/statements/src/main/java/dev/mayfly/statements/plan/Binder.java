@@ -1,5 +1,8 @@
 package dev.mayfly.statements.plan;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import dev.mayfly.client.bucket.HeldResult;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
@@ -44,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 final class Binder {
   private static final int MOST_NESTED_VIEWS = 64;
   private static final int MOST_REPLACEMENTS = 10;
+  private static final int TABLES_AT_ONCE = 8;
 
   private final Script script;
   private final CatalogReader catalog;
@@ -153,13 +157,36 @@ final class Binder {
 
   /** The same, with the only entries that its system tables need to list. */
   Stream<Plan> plans(ParsedQuery query, @Nullable List<CatalogEntry> listed) throws IOException {
+    Map<ExternalTable, HeldResult<Plan.Scan>> inferred = inferSideBySide();
     Map<String, Plan> declared = new HashMap<>();
     for (Map.Entry<String, ExternalTable> table : script.tables().entrySet()) {
-      declared.put(table.getKey(), scan(table.getValue()));
+      HeldResult<Plan.Scan> known = inferred.get(table.getValue());
+      declared.put(table.getKey(), known == null ? scan(table.getValue()) : known.get());
     }
     return query
         .plans(declared, rowsOf(query))
         .map(plan -> catalog.system().fill(plan, catalog, listed));
+  }
+
+  /** A table that lists no columns takes several requests. Those at one location share a listing. */
+  private Map<ExternalTable, HeldResult<Plan.Scan>> inferSideBySide() throws IOException {
+    Map<String, List<ExternalTable>> byLocation =
+        script.tables().values().stream()
+            .filter(table -> table.columns() == null && !IcebergOptions.areGiven(table.options()))
+            .collect(Collectors.groupingBy(ExternalTable::location));
+    Map<ExternalTable, HeldResult<Plan.Scan>> scans = new ConcurrentHashMap<>();
+    if (byLocation.size() > 1) {
+      Parallel.map(
+          List.copyOf(byLocation.values()),
+          TABLES_AT_ONCE,
+          tables -> {
+            for (ExternalTable table : tables) {
+              scans.put(table, HeldResult.of(() -> table.scan(stated)));
+            }
+            return tables;
+          });
+    }
+    return scans;
   }
 
   /** What the catalog keeps of an external table, which must be readable now. */
