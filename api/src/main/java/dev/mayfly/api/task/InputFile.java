@@ -95,6 +95,11 @@ public record InputFile(
     return written == null ? key : "the output '%s', file %s".formatted(folder, key);
   }
 
+  /** How many bytes each of its checksums covers, or 1 if it has none. */
+  public int blockBytes() {
+    return checksums.isEmpty() ? 1 : BLOCK_BYTES;
+  }
+
   /** Whether an earlier job wrote it. */
   public boolean isPublished() {
     return !checksums.isEmpty();

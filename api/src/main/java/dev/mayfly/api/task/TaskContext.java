@@ -52,6 +52,11 @@ public interface TaskContext {
    */
   InputStream read(InputFile file, long offset, long length) throws IOException;
 
+  /** A read of this file probably fetches whole blocks of this size, in order to check them. */
+  default int blockBytes(InputFile file) {
+    return file.blockBytes();
+  }
+
   /** Lists the store as it is now, so two attempts may get different answers. */
   default FileLister lister() {
     return FileLister.NONE;

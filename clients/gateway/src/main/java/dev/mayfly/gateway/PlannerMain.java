@@ -39,6 +39,10 @@ public final class PlannerMain {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseSerialGC",
                 "-XX:-UsePerfData",
+                // Most of planning runs once a statement, and would be interpreted for the first
+                // 200.
+                "-XX:Tier3InvocationThreshold=20",
+                "-XX:Tier0InvokeNotifyFreqLog=4",
                 // Standard output is the pipe.
                 "-XX:+DisplayVMOutputToStderr",
                 "-Xlog:disable",

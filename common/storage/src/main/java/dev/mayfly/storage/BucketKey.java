@@ -33,6 +33,15 @@ public record BucketKey(String bucket, String key) {
         : store.bucket(other.bucket()).read(other.key(), offset, length, pin(etag));
   }
 
+  /** As {@link ObjectStore#expectReads}, for such a name or for a key. */
+  public static int expectReads(ObjectStore store, String name, long size, String etag) {
+    BucketKey other = parse(name);
+    return pin(etag) == null
+        ? 1
+        : (other == null ? store : store.bucket(other.bucket()))
+            .expectReads(new ObjectInfo(other == null ? name : other.key(), size, etag));
+  }
+
   /** As {@link RangeLister#page}, where the prefix and all keys may be such names. */
   public static List<ObjectInfo> page(ObjectStore store, String prefix, String after, int wanted)
       throws IOException {

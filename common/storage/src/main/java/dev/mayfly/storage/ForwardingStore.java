@@ -39,6 +39,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public int expectReads(ObjectInfo object) {
+    return behind.expectReads(object);
+  }
+
+  @Override
   public InputStream readUnchecked(String key, long offset, long length, @Nullable String etag)
       throws IOException {
     return behind.readUnchecked(key, offset, length, etag);

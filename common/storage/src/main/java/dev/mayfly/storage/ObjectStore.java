@@ -39,6 +39,15 @@ public interface ObjectStore {
    */
   InputStream read(String key, long offset, long length, @Nullable String etag) throws IOException;
 
+  /**
+   * Tells the size of an object that is about to be read, which can spare its first read a request.
+   *
+   * @return the size of the blocks to which its reads will probably be widened, or 1
+   */
+  default int expectReads(ObjectInfo object) {
+    return 1;
+  }
+
   /** As {@link #read}, for a caller that has checksums of its own. It may fetch fewer bytes. */
   default InputStream readUnchecked(String key, long offset, long length, @Nullable String etag)
       throws IOException {

@@ -1,6 +1,7 @@
 package dev.mayfly.formats;
 
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.TaskContext;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -9,4 +10,24 @@ import java.io.InputStream;
 public interface FileSource {
   /** Streams {@code [offset, offset + length)} of a pinned file. */
   InputStream read(InputFile file, long offset, long length) throws IOException;
+
+  /** As {@link TaskContext#blockBytes}. */
+  default int blockBytes(InputFile file) {
+    return file.blockBytes();
+  }
+
+  /** A task's input. */
+  static FileSource of(TaskContext task) {
+    return new FileSource() {
+      @Override
+      public InputStream read(InputFile file, long offset, long length) throws IOException {
+        return task.read(file, offset, length);
+      }
+
+      @Override
+      public int blockBytes(InputFile file) {
+        return task.blockBytes(file);
+      }
+    };
+  }
 }

@@ -88,7 +88,7 @@ public record TableFormat(
         FileList.decode(task.payload()).spelledOut(task.position(), task.end(), task.lister());
     return new Scan(
         this,
-        task::read,
+        FileSource.of(task),
         task.lifetime(),
         task.bytesInALife(),
         task.speeds(),

@@ -115,6 +115,30 @@ class ReadAheadTest {
     assertThat(requests).containsExactlyInAnyOrder(new Range(0, 60_000), new Range(MB, MB + 5));
   }
 
+  @Test
+  void rangesInNeighbouringBlocksShareARequest() throws IOException {
+    FileSource inBlocks =
+        new FileSource() {
+          @Override
+          public InputStream read(InputFile wanted, long offset, long length) throws IOException {
+            return ReadAheadTest.this.read(wanted, offset, length);
+          }
+
+          @Override
+          public int blockBytes(InputFile wanted) {
+            return MB;
+          }
+        };
+    Range far = new Range(3 * MB, 3 * MB + 5);
+    try (ReadAhead queue = new ReadAhead(inBlocks, Speeds.CLOUD.bytesPerRead(1))) {
+      for (InputStream in :
+          queue.ranges(file, List.of(new Range(0, 10), new Range(MB + 9, MB + 20), far))) {
+        in.readAllBytes();
+      }
+    }
+    assertThat(requests).containsExactlyInAnyOrder(new Range(0, MB + 20), far);
+  }
+
   /** The ranges are a narrow column of 24 row groups. */
   @ParameterizedTest
   @CsvSource({"1, 24", "16, 20", "100, 8", "3000, 1"})

@@ -1,12 +1,10 @@
 package dev.mayfly.statements.plan;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import dev.mayfly.client.bucket.HeldResult;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.bucket.HeldResult;
 import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
@@ -40,6 +38,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,7 +168,9 @@ final class Binder {
         .map(plan -> catalog.system().fill(plan, catalog, listed));
   }
 
-  /** A table that lists no columns takes several requests. Those at one location share a listing. */
+  /**
+   * A table that lists no columns takes several requests. Those at one location share a listing.
+   */
   private Map<ExternalTable, HeldResult<Plan.Scan>> inferSideBySide() throws IOException {
     Map<String, List<ExternalTable>> byLocation =
         script.tables().values().stream()

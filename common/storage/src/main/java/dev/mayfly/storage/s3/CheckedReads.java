@@ -1,6 +1,7 @@
 package dev.mayfly.storage.s3;
 
 import dev.mayfly.storage.DamagedObjectException;
+import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,41 +27,87 @@ final class CheckedReads {
   private static final int MOST_WIDENING = 1 << 20;
 
   private static final int MOST_WHOLE_BYTES = Integer.MAX_VALUE - 8;
-  private static final int REMEMBERED_FILES = 64;
+  private static final int REMEMBERED_FILES = 256;
 
   private static final Pattern MD5 = Pattern.compile("[0-9a-f]{32}");
 
   private final S3Transport transport;
 
   /**
-   * By key and ETag, so that a later range is widened before it is asked for. Guarded by itself.
+   * What is known of one version of a file.
+   *
+   * @param checksums null if it has none
+   * @param isGuess whether only its size is known, so that these have their places and no values
    */
-  private final SequencedMap<String, BlockChecksums> recent = new LinkedHashMap<>();
+  private record Known(@Nullable BlockChecksums checksums, boolean isGuess) {}
+
+  /** By key and ETag, so that a range is widened before it is asked for. Guarded by itself. */
+  private final SequencedMap<String, Known> recent = new LinkedHashMap<>();
+
+  /** The files of a table mostly come from one tool. */
+  private volatile boolean lastHadChecksums = true;
 
   CheckedReads(S3Transport transport) {
     this.transport = transport;
   }
 
+  /** See {@link S3Store#expectReads}. */
+  int expect(ObjectInfo object) {
+    boolean likely = lastHadChecksums && object.size() <= BlockChecksums.LARGEST_OBJECT;
+    Known known;
+    synchronized (recent) {
+      known = recall(object.key(), object.etag());
+      if (known == null) {
+        known = new Known(likely ? new BlockChecksums(object.size()) : null, true);
+      }
+      remember(object.key(), object.etag(), known);
+    }
+    BlockChecksums blocks = known.checksums();
+    return blocks != null && widens(blocks) ? blocks.blockBytes : 1;
+  }
+
   InputStream open(String key, long offset, long length, String etag) throws IOException {
-    BlockChecksums checksums;
+    long end = offset + length;
+    Known known = recall(key, etag);
+    BlockChecksums expected = known == null ? null : known.checksums();
+    long from = offset;
+    long to = end;
+    if (known != null && expected != null && end <= expected.size) {
+      if (!known.isGuess()) {
+        return new Stream(key, etag, expected, offset, end, null);
+      } else if (widens(expected)) {
+        from = expected.blockStart(offset);
+        to = expected.blockEnd(end - 1);
+      }
+    }
+    ResumingRead first = new ResumingRead(transport, key, from, to - from, etag);
+    BlockChecksums checksums = first.checksums().orElse(null);
+    lastHadChecksums = checksums != null;
+    remember(key, etag, new Known(checksums, false));
+    if (checksums != null) {
+      return new Stream(key, etag, checksums, offset, end, first);
+    }
+    first.narrowTo(offset, length);
+    return first.isGuarded() ? first : new TwinRead(transport, key, offset, first, length);
+  }
+
+  private static boolean widens(BlockChecksums blocks) {
+    return blocks.blockBytes <= MOST_WIDENING;
+  }
+
+  private @Nullable Known recall(String key, String etag) {
     synchronized (recent) {
-      checksums = recent.get(key + "\0" + etag);
+      return recent.get(key + "\0" + etag);
     }
-    if (checksums != null && offset + length <= checksums.size) {
-      return new Stream(key, etag, checksums, offset, offset + length, null);
-    }
-    ResumingRead first = new ResumingRead(transport, key, offset, length, etag);
-    checksums = first.checksums().orElse(null);
-    if (checksums == null) {
-      return first.isGuarded() ? first : new TwinRead(transport, key, offset, first, length);
-    }
+  }
+
+  private void remember(String key, String etag, Known known) {
     synchronized (recent) {
-      recent.putLast(key + "\0" + etag, checksums);
+      recent.putLast(key + "\0" + etag, known);
       if (recent.size() > REMEMBERED_FILES) {
         recent.pollFirstEntry();
       }
     }
-    return new Stream(key, etag, checksums, offset, offset + length, first);
   }
 
   /**
@@ -124,10 +171,10 @@ final class CheckedReads {
       this.checksums = checksums;
       this.end = end;
       position = offset;
-      boolean widens = checksums.blockBytes <= MOST_WIDENING;
+      boolean widens = widens(checksums);
       fetched = widens ? checksums.blockStart(offset) : offset;
       fetchedEnd = widens ? checksums.blockEnd(end - 1) : end;
-      if (asked != null && fetched == offset && fetchedEnd == end) {
+      if (asked != null && asked.covers(fetched, fetchedEnd)) {
         source = asked;
       } else {
         if (asked != null) {

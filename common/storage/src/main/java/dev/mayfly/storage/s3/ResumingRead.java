@@ -64,6 +64,22 @@ final class ResumingRead extends InputStream {
     return remaining;
   }
 
+  /** Whether exactly {@code [from, to)} is left. */
+  boolean covers(long from, long to) {
+    return position == from && remaining == to - from;
+  }
+
+  /** Drops what lies before and after a part of its range. It is closed if that fails. */
+  void narrowTo(long offset, long length) throws IOException {
+    try {
+      skipNBytes(offset - position);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+    remaining = length;
+  }
+
   /** Whether damage to the latest reply on its way would be noticed here. */
   boolean isGuarded() {
     return guarded;

@@ -139,6 +139,11 @@ public final class S3Store implements RemoteStore {
         : readUnchecked(key, offset, length, etag);
   }
 
+  @Override
+  public int expectReads(ObjectInfo object) {
+    return checkedReads.expect(object);
+  }
+
   private static void requireRange(long offset, long length) {
     if (offset < 0 || length < 0 || offset + length < 0) {
       throw new IllegalArgumentException(length + " bytes at " + offset + " is not a range");

@@ -1,6 +1,5 @@
 package dev.mayfly.formats.ahead;
 
-import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,15 +35,16 @@ final class Gaps {
   /**
    * Returns, for each range, the earlier one whose request should read on to it, or {@link #NONE}.
    *
+   * @param blockBytes the size of the blocks to which requests are widened
    * @param ranges in the order in which they are needed
    */
-  int[] choose(InputFile file, List<Range> ranges) {
+  int[] choose(int blockBytes, List<Range> ranges) {
     int[] follows = new int[ranges.size()];
     Arrays.fill(follows, NONE);
     long bytes = ranges.stream().mapToLong(Range::length).sum();
     // Whatever led to these ranges, such as a footer, took a request too.
     long requests = 1 + ranges.stream().filter(range -> range.length() > 0).count();
-    for (Gap gap : cheapestFirst(file, ranges)) {
+    for (Gap gap : cheapestFirst(blockBytes, ranges)) {
       if (gap.free() || bytes + gap.bytes() < requests * bytesPerRequest) {
         follows[gap.after()] = gap.before();
         bytes += gap.bytes();
@@ -55,7 +55,7 @@ final class Gaps {
   }
 
   /** A request only goes forwards, and passes over no range that another would have to fetch. */
-  private static List<Gap> cheapestFirst(InputFile file, List<Range> ranges) {
+  private static List<Gap> cheapestFirst(int blockBytes, List<Range> ranges) {
     List<Integer> inFile =
         IntStream.range(0, ranges.size())
             .filter(index -> ranges.get(index).length() > 0)
@@ -69,18 +69,14 @@ final class Gaps {
       long end = ranges.get(before).end();
       Range next = ranges.get(after);
       if (before < after && end <= next.start()) {
-        gaps.add(new Gap(before, after, next.start() - end, isFree(file, end, next)));
+        // The blocks at its ends are fetched anyway.
+        long blocks = Math.max(0, next.start() / blockBytes - Math.ceilDiv(end, blockBytes));
+        long bytes = blocks * blockBytes;
+        boolean free = bytes <= Math.max(FREE_GAP, next.length() / RANGE_PER_GAP);
+        gaps.add(new Gap(before, after, bytes, free));
       }
     }
     gaps.sort(Comparator.comparingLong(gap -> gap.free() ? 0 : gap.bytes()));
     return gaps;
-  }
-
-  private static boolean isFree(InputFile file, long end, Range next) {
-    // A file with checksums is fetched in whole blocks anyway.
-    boolean nextBlock =
-        !file.checksums().isEmpty()
-            && next.start() / InputFile.BLOCK_BYTES <= Math.ceilDiv(end, InputFile.BLOCK_BYTES);
-    return nextBlock || next.start() - end <= Math.max(FREE_GAP, next.length() / RANGE_PER_GAP);
   }
 }

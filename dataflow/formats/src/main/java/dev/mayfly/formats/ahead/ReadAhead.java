@@ -189,7 +189,7 @@ public final class ReadAhead implements AutoCloseable {
   public synchronized List<InputStream> ranges(InputFile file, List<Range> ranges) {
     List<Part> streams = new ArrayList<>();
     Deque<Request> recent = new ArrayDeque<>();
-    int[] follows = gaps.choose(file, ranges);
+    int[] follows = gaps.choose(source.blockBytes(file), ranges);
     for (Range range : ranges) {
       int before = follows[streams.size()];
       Request request =

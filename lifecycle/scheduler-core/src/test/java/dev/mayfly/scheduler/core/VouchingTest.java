@@ -211,7 +211,8 @@ class VouchingTest {
         };
     rig.dial().finish();
     rig.pass(Duration.ofMillis(100));
-    assertThat(sinceManifest).containsExactly(Effect.Put.class, Effect.Put.class, Effect.ListMarkers.class);
+    assertThat(sinceManifest)
+        .containsExactly(Effect.Put.class, Effect.Put.class, Effect.ListMarkers.class);
 
     rig.manifests.clear();
     rig.passSeconds(2);

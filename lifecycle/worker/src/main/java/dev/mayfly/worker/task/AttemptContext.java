@@ -73,6 +73,11 @@ record AttemptContext(
   }
 
   @Override
+  public int blockBytes(InputFile file) {
+    return reads.blockBytes(file);
+  }
+
+  @Override
   public FileLister lister() {
     return reads::list;
   }

@@ -84,7 +84,15 @@ final class Reads {
 
   InputStream open(InputFile file, long offset, long length) throws IOException {
     noteInput(file);
+    var _ = blockBytes(file);
     return inputs.read(file, offset, length);
+  }
+
+  /** Also tells the store of the file's size. */
+  int blockBytes(InputFile file) {
+    return file.checksums().isEmpty()
+        ? BucketKey.expectReads(store, file.key(), file.size(), file.etag())
+        : file.blockBytes();
   }
 
   /** S3 bills a listing as a write. */

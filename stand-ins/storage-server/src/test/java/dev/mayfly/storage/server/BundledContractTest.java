@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
@@ -44,6 +45,24 @@ class BundledContractTest extends StoreContract {
   @Override
   ObjectStore store() {
     return store;
+  }
+
+  @Test
+  void theFirstReadOfAFileWhoseSizeIsKnownTakesOneRequest() throws IOException {
+    byte[] bytes = Fixtures.random(300_000);
+    var own = new ObjectInfo("own", bytes.length, Fixtures.putAsAFile(store, "own", bytes));
+    var foreign = new ObjectInfo("foreign", bytes.length, store.put("foreign", bytes));
+    for (ObjectInfo file : List.of(own, foreign)) {
+      long before = server.statistics().requests().getOrDefault("get", 0L);
+      assertThat(store.expectReads(file)).isEqualTo(64 << 10);
+      try (var in = store.read(file.key(), 70_000, 100_000, file.etag())) {
+        assertThat(in.readAllBytes()).isEqualTo(Arrays.copyOfRange(bytes, 70_000, 170_000));
+      }
+      assertThat(server.statistics().requests()).containsEntry("get", before + 1);
+    }
+    assertThat(store.expectReads(own)).isEqualTo(64 << 10);
+    assertThat(store.expectReads(foreign)).isOne();
+    assertThat(store.expectReads(new ObjectInfo("next", bytes.length, "tag"))).isOne();
   }
 
   @Test

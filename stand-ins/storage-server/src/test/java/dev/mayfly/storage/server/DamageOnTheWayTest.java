@@ -73,6 +73,15 @@ class DamageOnTheWayTest {
 
     assertThat(read("own", own, offset, length)).isEqualTo(range);
     assertThat(read("foreign", foreign, offset, length)).isEqualTo(range);
+    for (var file :
+        List.of(new ObjectInfo("own", size, own), new ObjectInfo("foreign", size, foreign))) {
+      Request<byte[]> widenedAtOnce =
+          far -> {
+            var _ = far.expectReads(file);
+            return read(far, file.key(), file.etag(), offset, length);
+          };
+      assertThat(through(MARK, DamageOnTheWayTest::threeFlips, widenedAtOnce)).isEqualTo(range);
+    }
   }
 
   /** Its blocks have over 1 MiB, so the range has a part of one, two whole ones and a part. */

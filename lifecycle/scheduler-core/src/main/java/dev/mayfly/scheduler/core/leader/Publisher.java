@@ -122,7 +122,8 @@ public final class Publisher {
       } else {
         BooleanSupplier unbroken = vouching.unbroken();
         vouching.mark(
-            () -> context.serve(job, () -> receipts.write(job, () -> writeManifest(job, unbroken))));
+            () ->
+                context.serve(job, () -> receipts.write(job, () -> writeManifest(job, unbroken))));
       }
     }
   }

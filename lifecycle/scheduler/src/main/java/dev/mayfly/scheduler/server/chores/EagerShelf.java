@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.server.chores;
 
-import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.protocol.OutputSites.Shelf;
 import java.io.IOException;
 import java.util.HashMap;

@@ -135,7 +135,10 @@ public final class OutputCheck {
 
   private @Nullable ObjectInfo ofItsSize(ObjectRef file) throws IOException {
     try {
-      return store.head(file.getKey()).filter(stored -> stored.size() == file.getSize()).orElse(null);
+      return store
+          .head(file.getKey())
+          .filter(stored -> stored.size() == file.getSize())
+          .orElse(null);
     } catch (DamagedObjectException e) {
       return null;
     }

@@ -44,7 +44,10 @@ public final class Vouching {
   /** A store that takes no write at the first try is not sent markers for ever. */
   private static final int MOST_UNDATED = 8;
 
-  /** Who waits for a marker: to be called if its first try is written, and once its confirmation is proposed, or is applied. */
+  /**
+   * Who waits for a marker: to be called if its first try is written, and once its confirmation is
+   * proposed, or is applied.
+   */
   private record Waiter(Runnable written, Runnable proposed, Runnable applied) {}
 
   /** A marker that storage has yet to take. */
@@ -129,7 +132,8 @@ public final class Vouching {
 
   /**
    * Like {@link #mark}, with work that begins as soon as the marker is written, and passes on its
-   * result. That counts only while {@link #unbroken} holds, since the marker may be on a wrong disk.
+   * result. That counts only while {@link #unbroken} holds, since the marker may be on a wrong
+   * disk.
    */
   public <T> void markBefore(Consumer<Consumer<T>> work, Consumer<T> then) {
     var overlapped = new OverlappedWork<>(work, then);
@@ -138,8 +142,8 @@ public final class Vouching {
   }
 
   /**
-   * Like {@link #markBefore}, but waits only until the confirmation is proposed, which saves a round
-   * of the log. It is for a caller that only goes on to propose a record about a job. Only an
+   * Like {@link #markBefore}, but waits only until the confirmation is proposed, which saves a
+   * round of the log. It is for a caller that only goes on to propose a record about a job. Only an
    * accepted loss can refuse a confirmation, and that fails the job.
    */
   public <T> void markAhead(Consumer<Consumer<T>> work, Consumer<T> then) {

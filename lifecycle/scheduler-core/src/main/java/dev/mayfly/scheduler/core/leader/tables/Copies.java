@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader.tables;
 
-import java.util.function.Consumer;
 import com.google.protobuf.MessageLite;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogStep;
@@ -17,6 +16,7 @@ import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
