@@ -122,14 +122,15 @@ class Cluster:
         class_name: str,
         output: str,
         args: Sequence[Value] = (),
+        *,
+        repeatable: bool = False,
         **options: Unpack[JobOptions],
     ) -> Job:
         """Starts a Java job, and returns once it is durable."""
         if isinstance(args, str):
             raise TypeError("args must be a list of arguments, not one string")
-        return self._start(
-            "submit", [os.fspath(jar), class_name, *map(spell, args)], output, options
-        )
+        arguments = [os.fspath(jar), class_name, *map(spell, args)]
+        return self._start("submit", arguments, output, {**options, "repeatable": repeatable})
 
     def job(self, id: str) -> Job:
         """A job that was started earlier, by any process."""
@@ -197,8 +198,28 @@ class Job:
             raise JobError(status)
         return status
 
+    def raise_limits(
+        self, *, deadline: str | datetime.timedelta | None = None, max_cost: float | None = None
+    ) -> None:
+        """Gives it more time, counted from its submit, or more money while it runs."""
+        self._cluster._call("limit", [self.id], {"deadline": deadline, "max_cost": max_cost})
+
+    def resume(
+        self,
+        *,
+        deadline: str | datetime.timedelta | None = None,
+        max_cost: float | None = None,
+        repeatable: bool = False,
+        jar: LocalPath | None = None,
+    ) -> Job:
+        """Starts a job that goes on from this failed one's work, as `mayfly resume` does."""
+        options = {"deadline": deadline, "max_cost": max_cost, "repeatable": repeatable}
+        more = {"jar": None if jar is None else os.fspath(jar), "detach": True}
+        started = self._cluster._call("resume", [self.id], {**options, **more})
+        return Job(self._cluster, started["id"])
+
     def cancel(self) -> None:
-        """Stops it, so that nothing is published. Raises `MayflyError` if that is too late."""
+        """Stops it, or gives up a failed job's work. Raises `MayflyError` if that is too late."""
         self._ask("cancel")
 
     def read(self) -> pa.Table:

@@ -7,7 +7,9 @@ import dev.mayfly.cli.files.PutCommand;
 import dev.mayfly.cli.files.RemoveCommand;
 import dev.mayfly.cli.jobs.CancelCommand;
 import dev.mayfly.cli.jobs.JobsCommand;
+import dev.mayfly.cli.jobs.LimitCommand;
 import dev.mayfly.cli.jobs.LogsCommand;
+import dev.mayfly.cli.jobs.ResumeCommand;
 import dev.mayfly.cli.jobs.SqlCommand;
 import dev.mayfly.cli.jobs.StatusCommand;
 import dev.mayfly.cli.jobs.SubmitCommand;
@@ -153,6 +155,8 @@ public final class Main {
     commands.put("jobs", JobsCommand.class);
     commands.put("status", StatusCommand.class);
     commands.put("wait", WaitCommand.class);
+    commands.put("limit", LimitCommand.class);
+    commands.put("resume", ResumeCommand.class);
     commands.put("cancel", CancelCommand.class);
     commands.put("logs", LogsCommand.class);
     commands.put("ls", ListCommand.class);

@@ -40,7 +40,8 @@ final class Samples {
         false,
         new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         cost,
-        new CommitStatus(CommitStatus.Outcome.COMMITTED, "job", 1L, 1));
+        new CommitStatus(CommitStatus.Outcome.COMMITTED, "job", 1L, 1),
+        new JobStatus.Resume("job", 1, 1, "job"));
   }
 
   static ClusterStatus cluster() {
@@ -62,6 +63,8 @@ final class Samples {
         "csv",
         List.of(new SubmitRequest.Column("name", "BIGINT")),
         "source",
-        LIMITS);
+        LIMITS,
+        null,
+        new SubmitRequest.Resumable(part, false));
   }
 }

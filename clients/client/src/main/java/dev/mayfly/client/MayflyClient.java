@@ -28,7 +28,9 @@ import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -118,6 +120,19 @@ public final class MayflyClient implements AutoCloseable {
       return submitter.submit(
           submission, StoreCatalog.open(store, api::cluster, byLoad, listings, notices), reserved);
     }
+  }
+
+  /** The last of the jobs that have resumed one another from this one on, or else itself. */
+  public JobStatus lastHeir(String job) throws IOException {
+    JobStatus status = api.status(job);
+    // An accepted loss may leave two jobs that each name the other.
+    Set<String> met = new HashSet<>(Set.of(job));
+    while (status.resume() instanceof JobStatus.Resume(_, _, _, String by)
+        && by != null
+        && met.add(by)) {
+      status = api.status(by);
+    }
+    return status;
   }
 
   /** Frees the output paths of submits that are still uploading, for a process that is ending. */

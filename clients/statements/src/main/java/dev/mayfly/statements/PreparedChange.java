@@ -13,6 +13,7 @@ import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ public final class PreparedChange {
     this.submission = submission;
   }
 
+  /** As {@link Submission#repeatable}. */
+  public PreparedChange repeatable(boolean declared) {
+    return new PreparedChange(client, type, key, submission.repeatable(declared), dropKey);
+  }
+
   /** Its first words, such as INSERT. */
   public String type() {
     return type;
@@ -67,12 +73,15 @@ public final class PreparedChange {
     if (hasStarted(thisTry.key())) {
       return submit(thisTry, reserved);
     }
-    Optional<Outcome> earlier = earlierSend();
+    AtomicReference<@Nullable String> failed = new AtomicReference<>();
+    Optional<Outcome> earlier = earlierSend(failed::set);
     try {
-      return earlier.isPresent() ? earlier.get() : submit(thisTry, reserved);
+      return earlier.isPresent()
+          ? earlier.get()
+          : submit(thisTry.resumingIfKept(failed.get()), reserved);
     } catch (SqlException | BadInputException e) {
       // Another send may have committed meanwhile, and taken the name that this one wants.
-      return earlierSend().orElseThrow(() -> e);
+      return earlierSend(_ -> {}).orElseThrow(() -> e);
     }
   }
 
@@ -81,8 +90,12 @@ public final class PreparedChange {
     return key != null && submitKey != null && client.api().key(submitKey).job() != null;
   }
 
-  /** What has become of an earlier send of its key. */
-  private Optional<Outcome> earlierSend() throws IOException {
+  /**
+   * What has become of an earlier send of its key.
+   *
+   * @param resumable hears of the job of one that has failed, and whose work is kept
+   */
+  private Optional<Outcome> earlierSend(Consumer<String> resumable) throws IOException {
     if (key == null) {
       return Optional.empty();
     }
@@ -100,6 +113,7 @@ public final class PreparedChange {
     if (known.repeat() != null) {
       return Optional.of(finished(known.repeat(), true));
     }
+    Optional.ofNullable(known.resumable()).ifPresent(resumable);
     return known.running() == null
         ? Optional.empty()
         : Optional.of(new Outcome.Change(type, client.api().status(known.running()).asRepeat()));

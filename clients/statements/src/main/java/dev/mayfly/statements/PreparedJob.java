@@ -49,6 +49,7 @@ public record PreparedJob(
                 catalog ->
                     new DataflowPlanner(catalog, session.sql()).plan(job, arguments, appends, key));
     return Submission.ofTableJob(jar, className, arguments, planning, output)
-        .limitedTo(session.limits());
+        .limitedTo(session.limits())
+        .madeFrom(SessionOrigin.of(session, scope.now()));
   }
 }

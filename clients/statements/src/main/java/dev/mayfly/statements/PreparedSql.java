@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -204,7 +205,33 @@ public final class PreparedSql {
   }
 
   private Submission inSession(Submission plain) {
-    return plain.limitedTo(session.limits()).describedAs(description());
+    return plain
+        .limitedTo(session.limits())
+        .describedAs(description())
+        .madeFrom(SessionOrigin.of(session, planning.now()))
+        .madeFrom(Map.of("sql", sql, "later statements", String.valueOf(later.size())));
+  }
+
+  /** The statement that a job was made from, if it was, without the others of its file. */
+  static Optional<PreparedSql> in(Map<String, String> origin, MayflyClient client) {
+    String sql = origin.get("sql");
+    if (sql == null) {
+      return Optional.empty();
+    }
+    Session session = SessionOrigin.in(origin).orElseThrow();
+    Script script =
+        Script.readAll(sql, session.sql())
+            .reversed()
+            .get(Integer.parseInt(origin.get("later statements")));
+    return Optional.of(
+        new PreparedSql(client, new SystemTables(List.of()), sql, script, session, List.of()));
+  }
+
+  /** The submit of a query that is published. Its planning must write the same files. */
+  public Submission publishing(
+      String name, ResultFiles files, Submission.Transacting work, String output) {
+    return inSession(Submission.transacting(name, files.source(sql, session.sql()), work, output))
+        .madeFrom(files.origin());
   }
 
   /**

@@ -44,7 +44,7 @@ public final class TableFiles {
     this.slots = slots;
     this.files = List.copyOf(files);
     this.options = options;
-    long bytes = files.stream().mapToLong(InputFile::size).sum();
+    long bytes = files.stream().mapToLong(TaskCutter::roundedSize).sum();
     this.narrowestParquet =
         Math.clamp(bytes / PIECES_OF_A_SMALL_TABLE, MIN_SPLIT, NARROWEST_PARQUET_PIECE);
   }
@@ -103,11 +103,14 @@ public final class TableFiles {
   }
 
   private long estimatedBytes(InputFile file) {
-    FileKind kind = FileKind.of(file, options);
+    return file.size() * expansion(FileKind.of(file, options));
+  }
+
+  private static int expansion(FileKind kind) {
     if (kind.syntax() == Syntax.PARQUET) {
-      return file.size() * PARQUET_EXPANSION;
+      return PARQUET_EXPANSION;
     }
-    return file.size() * (kind.compression() == Compression.NONE ? 1 : COMPRESSED_TEXT_EXPANSION);
+    return kind.compression() == Compression.NONE ? 1 : COMPRESSED_TEXT_EXPANSION;
   }
 
   /** One task that reads the whole table. */
@@ -150,15 +153,17 @@ public final class TableFiles {
 
   private TaskCutter.Weighed weighed(InputFile file) {
     FileKind kind = FileKind.of(file, options);
+    long weight =
+        Math.max(COST_OF_OPENING * file.count(), TaskCutter.roundedSize(file) * expansion(kind));
     if (kind.syntax() == Syntax.PARQUET) {
-      return new TaskCutter.Weighed(file, weight(file), narrowestParquet, Cuts.AT_ROW_GROUPS);
+      return new TaskCutter.Weighed(file, weight, narrowestParquet, Cuts.AT_ROW_GROUPS);
     }
     if (file.run() != null) {
-      return new TaskCutter.Weighed(file, weight(file), file.size() / file.count(), Cuts.ANYWHERE);
+      return new TaskCutter.Weighed(file, weight, file.size() / file.count(), Cuts.ANYWHERE);
     }
     return TextFile.isSeekable(kind, options)
-        ? new TaskCutter.Weighed(file, weight(file), 1, Cuts.ANYWHERE)
-        : new TaskCutter.Weighed(file, weight(file), file.size(), Cuts.NOWHERE);
+        ? new TaskCutter.Weighed(file, weight, 1, Cuts.ANYWHERE)
+        : new TaskCutter.Weighed(file, weight, file.size(), Cuts.NOWHERE);
   }
 
   private long weight(InputFile file) {

@@ -19,6 +19,8 @@ final class TaskCutter {
 
   private static final int UNCUT_IN_A_TASK = 256;
 
+  private static final int STEPS_TO_DOUBLE = 128;
+
   /** Where a file is best cut. */
   enum Cuts {
     ANYWHERE,
@@ -78,13 +80,15 @@ final class TaskCutter {
   }
 
   private void add(Weighed next) {
-    long size = next.file().size();
+    long size = roundedSize(next.file());
     double weightPerByte = (double) next.weight() / (double) size;
     for (long from = 0; from < size; ) {
       double target = tasksLeft > 1 ? weightLeft / (double) tasksLeft : Double.POSITIVE_INFINITY;
       long rest = size - from;
       long room = (long) ((target - filled) / weightPerByte);
       long narrowest = Math.max(next.narrowest(), (long) (target / SLIVER_PARTS / weightPerByte));
+      // One byte of a size that was rounded up may stand for none.
+      narrowest = Math.max(narrowest, size > next.file().size() ? 2 : 1);
       long least = rest / 2 < narrowest ? rest : narrowest;
       boolean full = room < least / 2 || (double) least * weightPerByte >= target;
       if (!open.isEmpty() && (full || count >= MOST_FILES_IN_A_TASK)) {
@@ -92,23 +96,39 @@ final class TaskCutter {
         continue;
       }
       long taken = Math.max(room, least) > rest - least ? rest : Math.max(room, least);
+      long offset = offsetIn(next.file(), from);
       if (open.isEmpty()) {
-        start = from;
-        end = from;
+        start = offset;
+        end = offset;
       }
       open.add(next.file());
       count += next.file().count();
       if (next.cuts() == Cuts.NOWHERE) {
-        uncut.add(end, end + size);
+        uncut.add(end, end + next.file().size());
       }
       cutsParquet |= next.cuts() == Cuts.AT_ROW_GROUPS && taken < size;
-      end += taken;
+      end += offsetIn(next.file(), from + taken) - offset;
       filled += (double) taken * weightPerByte;
       from += taken;
       if (from < size) {
         close();
       }
     }
+  }
+
+  /**
+   * A file's size to within 0.4%. Cuts go by this, so that mending a few rows of one file is
+   * unlikely to move any cut in the others, whose work a resumed job can then keep.
+   */
+  static long roundedSize(InputFile file) {
+    long step = Math.max(1, Long.highestOneBit(file.size()) / STEPS_TO_DOUBLE);
+    return (file.size() + step / 2) / step * step;
+  }
+
+  /** The byte that stands for a place within a file's rounded size. */
+  private static long offsetIn(InputFile file, long place) {
+    long rounded = roundedSize(file);
+    return place + Math.round((double) place / (double) rounded * (double) (file.size() - rounded));
   }
 
   private void close() {

@@ -3,6 +3,7 @@ package dev.mayfly.protocol;
 import dev.mayfly.proto.BadFile;
 import dev.mayfly.proto.BadRecord;
 import dev.mayfly.proto.ColumnFinding;
+import dev.mayfly.proto.Finders;
 import dev.mayfly.proto.Findings;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SetAside;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** What a job's tasks have found in its input, as far as their committed work goes. */
@@ -25,9 +28,11 @@ public final class JobFindings {
    */
   public record BadRecords(long count, List<BadFile> examples, List<ObjectRef> lists) {}
 
+  private record Fact<T>(T found, FinderSet finders) {}
+
   private static final class File {
     final BadFile name;
-    final Map<Long, BadRecord> records = new TreeMap<>();
+    final Map<Long, Fact<BadRecord>> records = new TreeMap<>();
 
     File(BadFile found) {
       name = found.toBuilder().clearRecords().build();
@@ -35,7 +40,7 @@ public final class JobFindings {
   }
 
   private final Map<String, File> files = new TreeMap<>();
-  private final Map<String, ColumnFinding> columns = new TreeMap<>();
+  private final Map<String, Fact<ColumnFinding>> columns = new TreeMap<>();
   private final SetAsideCounts counts = new SetAsideCounts();
   private int examples;
 
@@ -44,7 +49,10 @@ public final class JobFindings {
    * limit.
    */
   public Optional<String> add(int stage, int task, Findings found) {
-    addFacts(found);
+    found.getColumnsList().forEach(column -> note(column).add(stage, task));
+    for (BadFile bad : found.getBadFilesList()) {
+      bad.getRecordsList().forEach(record -> note(bad, record).add(stage, task));
+    }
     for (SetAside each : found.getSetAsideList()) {
       counts.add(each.toBuilder().setStage(stage).setTask(task).build());
     }
@@ -55,39 +63,77 @@ public final class JobFindings {
 
   /** Takes back what {@link #toMessage} gave. */
   public void load(Findings saved) {
-    addFacts(saved);
+    saved.getColumnsList().forEach(column -> note(column).load(column.getFindersList()));
+    for (BadFile bad : saved.getBadFilesList()) {
+      bad.getRecordsList().forEach(record -> note(bad, record).load(record.getFindersList()));
+    }
     saved.getSetAsideList().forEach(counts::add);
   }
 
   /** Forgets the counts of a task that starts again. Its other findings are still true. */
   public void rollBack(int stage, int task) {
     counts.forget(stage, task);
+    columns.values().forEach(fact -> fact.finders().remove(stage, task));
+    for (File file : files.values()) {
+      file.records.values().forEach(fact -> fact.finders().remove(stage, task));
+    }
   }
 
-  /** Inputs are pinned, so these are true whichever attempt found them, and however often. */
-  private void addFacts(Findings found) {
-    for (ColumnFinding column : found.getColumnsList()) {
-      String key = column.getTable() + '\n' + column.getColumn();
-      if (!column.getUnit().isEmpty()) {
-        columns.putIfAbsent(key + '\n' + column.getUnit(), column);
-      } else if (column.getAbsent().isEmpty() || !columns.containsKey(key)) {
-        columns.put(key, column);
+  /**
+   * Takes over what some tasks of a failed job found. What only others found may have been mended.
+   *
+   * @param earlier that job's {@link #toMessage}
+   * @param tasks for those tasks of its stage {@code from}, their numbers in the stage {@code to}
+   */
+  public void inherit(Findings earlier, int from, int to, Map<Integer, Integer> tasks) {
+    UnaryOperator<List<Finders>> move = finders -> FinderSet.moved(finders, from, to, tasks);
+    for (ColumnFinding column : earlier.getColumnsList()) {
+      List<Finders> finders = move.apply(column.getFindersList());
+      if (!finders.isEmpty()) {
+        note(column).load(finders);
       }
     }
-    for (BadFile bad : found.getBadFilesList()) {
+    for (BadFile bad : earlier.getBadFilesList()) {
       for (BadRecord record : bad.getRecordsList()) {
-        if (examples < MOST_EXAMPLES) {
-          keep(bad, record);
+        List<Finders> finders = move.apply(record.getFindersList());
+        if (!finders.isEmpty()) {
+          note(bad, record).load(finders);
         }
       }
     }
+    for (SetAside each : earlier.getSetAsideList()) {
+      Integer task = each.getStage() == from ? tasks.get(each.getTask()) : null;
+      if (task != null) {
+        counts.add(each.toBuilder().setStage(to).setTask(task).build());
+      }
+    }
   }
 
-  private void keep(BadFile bad, BadRecord record) {
-    File file = files.computeIfAbsent(bad.getFile(), _ -> new File(bad));
-    if (file.records.putIfAbsent(record.getOffset(), record) == null) {
-      examples++;
+  /** Inputs are pinned, so a fact is true whichever attempt found it, and however often. */
+  private FinderSet note(ColumnFinding column) {
+    String key = column.getAbsent().isEmpty() ? keyOf(column) : keyOf(column) + "\nabsent";
+    return columns
+        .computeIfAbsent(
+            key, _ -> new Fact<>(column.toBuilder().clearFinders().build(), new FinderSet()))
+        .finders();
+  }
+
+  private static String keyOf(ColumnFinding column) {
+    return column.getTable() + '\n' + column.getColumn() + '\n' + column.getUnit();
+  }
+
+  private FinderSet note(BadFile bad, BadRecord record) {
+    if (examples < MOST_EXAMPLES) {
+      File file = files.computeIfAbsent(bad.getFile(), _ -> new File(bad));
+      var fact = new Fact<>(record.toBuilder().clearFinders().build(), new FinderSet());
+      if (file.records.putIfAbsent(record.getOffset(), fact) == null) {
+        examples++;
+      }
     }
+    return Optional.ofNullable(files.get(bad.getFile()))
+        .map(file -> file.records.get(record.getOffset()))
+        .map(Fact::finders)
+        .orElseGet(FinderSet::new);
   }
 
   private String withExample(SetAsideCounts.Excess excess) {
@@ -95,7 +141,7 @@ public final class JobFindings {
         + files.values().stream()
             .filter(file -> file.name.getTable().equals(excess.table()))
             .findFirst()
-            .map(file -> example(file.name, file.records.values().iterator().next()))
+            .map(file -> example(file.name, file.records.values().iterator().next().found()))
             .orElse("");
   }
 
@@ -110,8 +156,9 @@ public final class JobFindings {
   /** Once every task has finished: why the job must fail, if it must. */
   public Optional<String> verdict() {
     Map<List<String>, ColumnFinding> units = new HashMap<>();
-    for (ColumnFinding column : columns.values()) {
-      if (!column.getAbsent().isEmpty()) {
+    for (Fact<ColumnFinding> fact : columns.values()) {
+      ColumnFinding column = fact.found();
+      if (!column.getAbsent().isEmpty() && !columns.containsKey(keyOf(column))) {
         return Optional.of(column.getAbsent());
       }
       ColumnFinding other =
@@ -137,7 +184,7 @@ public final class JobFindings {
   }
 
   public BadRecords badRecords() {
-    return new BadRecords(badRecordCount(), toMessage().getBadFilesList(), counts.lists());
+    return new BadRecords(badRecordCount(), badFiles(Fact::found), counts.lists());
   }
 
   /** The objects that a task's committed findings name. */
@@ -151,11 +198,23 @@ public final class JobFindings {
 
   /** Everything, by file and then by offset. */
   public Findings toMessage() {
-    Findings.Builder all =
-        Findings.newBuilder().addAllColumns(columns.values()).addAllSetAside(counts.all());
-    for (File file : files.values()) {
-      all.addBadFiles(file.name.toBuilder().addAllRecords(file.records.values()));
-    }
-    return all.build();
+    Findings.Builder all = Findings.newBuilder().addAllSetAside(counts.all());
+    columns
+        .values()
+        .forEach(
+            fact -> all.addColumns(fact.found().toBuilder().addAllFinders(fact.finders().save())));
+    return all.addAllBadFiles(
+            badFiles(fact -> fact.found().toBuilder().addAllFinders(fact.finders().save()).build()))
+        .build();
+  }
+
+  private List<BadFile> badFiles(Function<Fact<BadRecord>, BadRecord> form) {
+    return files.values().stream()
+        .map(
+            file ->
+                file.name.toBuilder()
+                    .addAllRecords(file.records.values().stream().map(form).toList())
+                    .build())
+        .toList();
   }
 }

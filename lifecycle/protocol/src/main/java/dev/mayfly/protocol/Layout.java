@@ -1,5 +1,6 @@
 package dev.mayfly.protocol;
 
+import java.util.HexFormat;
 import java.util.OptionalLong;
 
 /**
@@ -43,6 +44,9 @@ public final class Layout {
    */
   public static final String CATALOG_JOB = "t_";
 
+  private static final String HEIR = "_r";
+  private static final int HEIR_DIGITS = 10;
+
   private Layout() {}
 
   /** Whether a key is in the folder of a job that changes the catalog. */
@@ -57,7 +61,18 @@ public final class Layout {
 
   /** The folder of a job, ending in a slash. A {@code Slice}'s name is relative to it. */
   public static String jobFolder(String job) {
-    return ROOT + "jobs/" + job + "/";
+    return ROOT + "jobs/" + founderOf(job) + "/";
+  }
+
+  /** An id for a job that resumes another, and so has the same folder. */
+  public static String heirOf(String job, long random) {
+    return founderOf(job) + HEIR + HexFormat.of().toHexDigits(random, HEIR_DIGITS);
+  }
+
+  /** The first job to have had a job's folder. That is the job itself, unless it resumes one. */
+  public static String founderOf(String job) {
+    int mark = job.length() - HEIR_DIGITS - HEIR.length();
+    return job.startsWith(HEIR, mark) ? job.substring(0, mark) : job;
   }
 
   /** The folder of a job's printed output, ending in a slash. */

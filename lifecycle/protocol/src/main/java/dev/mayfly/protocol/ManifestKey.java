@@ -47,6 +47,11 @@ public record ManifestKey(String path, long version, String job) {
     return job.equals(id) || writer().equals(id);
   }
 
+  /** Whether its files lie in a job's folder, which a job shares with those that resume it. */
+  public boolean hasFolderOf(String id) {
+    return Layout.founderOf(writer()).equals(Layout.founderOf(id));
+  }
+
   /** The id of the job that wrote it. */
   public String writer() {
     return isTombstone() ? job.substring(REMOVED.length()) : job;

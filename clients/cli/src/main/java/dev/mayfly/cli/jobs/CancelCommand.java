@@ -12,7 +12,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** {@code mayfly cancel}. */
-@Command(description = "Stop a job and its workers. Nothing is published.")
+@Command(
+    description = {
+      "Stop a job and its workers. Nothing is published.",
+      "A failed job gives up the work that is kept for a resume."
+    })
 public final class CancelCommand extends ReportingCommand {
   @Parameters(paramLabel = "JOB", description = "The job's id.")
   private String id;
@@ -20,7 +24,10 @@ public final class CancelCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     JobStatus job = cancel();
-    if (job.state() != JobState.CANCELLED) {
+    if (job.state() == JobState.FAILED) {
+      report(job, List.of(JobText.heading(job) + "; its kept work is given up"));
+      return true;
+    } else if (job.state() != JobState.CANCELLED) {
       throw new IOException("it is too late to cancel: " + JobText.heading(job));
     }
     report(job, List.of(JobText.heading(job)));

@@ -1,9 +1,11 @@
 package dev.mayfly.cli.jobs;
 
 import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.text.Errors;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.cli.text.ProgressDisplay;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -34,5 +36,35 @@ public abstract class FollowingCommand extends ReportingCommand {
   protected final void explain(JobStatus job) {
     terminal().note("mayfly: " + JobText.heading(job) + "; nothing was published");
     JobText.failure(job).forEach(terminal()::note);
+  }
+
+  protected final void noteAccepted(JobStatus job) {
+    terminal().note("job " + job.id() + " is accepted, and goes on if this command ends");
+  }
+
+  /** Ctrl-C during the upload would otherwise hold the output path until the reservation ends. */
+  protected final void abandonSubmitsAtExit(MayflyClient client) {
+    var _ =
+        atExit(
+            () -> {
+              client.abandonSubmits();
+              return true;
+            },
+            "the output path stays reserved");
+  }
+
+  /** Has a step run if this process is told to end. */
+  protected final Thread atExit(Parallel.Call<?> step, String otherwise) {
+    Thread hook =
+        new Thread(
+            () -> {
+              try {
+                var _ = step.run();
+              } catch (IOException e) {
+                terminal().note("mayfly: " + otherwise + ": " + Errors.describe(e));
+              }
+            });
+    Runtime.getRuntime().addShutdownHook(hook);
+    return hook;
   }
 }

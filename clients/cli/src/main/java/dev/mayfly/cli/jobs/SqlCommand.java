@@ -3,7 +3,6 @@ package dev.mayfly.cli.jobs;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.cli.jobs.PrintedResult.Style;
 import dev.mayfly.client.MayflyClient;
@@ -18,13 +17,13 @@ import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.ResultFiles;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -95,7 +94,7 @@ public final class SqlCommand extends SubmittingCommand {
   private @Nullable DetachedSql thisTry;
 
   /** A query, and how its job writes the rows. */
-  private record Request(QueryText text, PreparedSql sql, String format, boolean headerless) {}
+  private record Request(QueryText text, PreparedSql sql, ResultFiles files) {}
 
   /** Those of the result, as the query was last planned. */
   private @Nullable Schema columns;
@@ -189,7 +188,8 @@ public final class SqlCommand extends SubmittingCommand {
   }
 
   private Request request(QueryText text, PreparedSql sql) {
-    return new Request(text, sql, Objects.requireNonNullElse(format, "csv"), headerless);
+    return new Request(
+        text, sql, new ResultFiles(Objects.requireNonNullElse(format, "csv"), headerless));
   }
 
   private boolean runOnGateway(QueryText text, Session session) throws IOException {
@@ -239,7 +239,8 @@ public final class SqlCommand extends SubmittingCommand {
 
   private boolean print(MayflyClient client, QueryText text, PreparedSql sql) throws IOException {
     Style style = style();
-    var request = new Request(text, sql, style.format(), style.format().equals("csv"));
+    var request =
+        new Request(text, sql, new ResultFiles(style.format(), style.format().equals("csv")));
     String path = PrintedResult.newPath(client);
     if (!runForItself(client, submission(request, path))) {
       return false;
@@ -262,22 +263,10 @@ public final class SqlCommand extends SubmittingCommand {
   }
 
   private Submission submission(Request request, String output) {
-    String sql = request.text().sql();
-    List<String> source =
-        new ArrayList<>(List.of(sql, request.format(), String.valueOf(request.headerless())));
-    new TreeMap<>(parameters).forEach((name, value) -> source.add(name + "=" + value));
-    if (settings().dialect() != Dialect.MAYFLY) {
-      source.add("dialect " + settings().dialect());
-    }
-    if (!settings().timeZone().equals(ZoneOffset.UTC)) {
-      source.add("zone " + settings().timeZone());
-    }
-    if (schema != null) {
-      source.add("schema " + settings().schema());
-    }
-    return Submission.transacting(
-            request.text().name(), source, catalog -> plan(request, catalog), output)
-        .describedAs(request.sql().description());
+    return request
+        .sql()
+        .publishing(
+            request.text().name(), request.files(), catalog -> plan(request, catalog), output);
   }
 
   private PlannedTransaction plan(Request request, StoreCatalog catalog) throws IOException {
@@ -315,7 +304,6 @@ public final class SqlCommand extends SubmittingCommand {
 
   private Output output(Plan plan, Request request) {
     columns = plan.schema();
-    Map<String, String> options = request.headerless() ? Map.of("header", "false") : Map.of();
-    return new Output(plan, request.format(), options, Tuning.AUTOMATIC);
+    return request.files().write(plan);
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mayfly submit}. */
@@ -26,17 +27,23 @@ public final class SubmitCommand extends SubmittingCommand {
   @Parameters(index = "2..*", paramLabel = "ARGS", description = "For the job, after '--'.")
   private List<String> arguments = new ArrayList<>();
 
+  @Option(names = "--repeatable", description = ResumeCommand.REPEATABLE)
+  private boolean repeatable;
+
   @Override
   protected boolean run() throws IOException {
     if (!Submission.usesTables(jar, className)) {
-      return submit(Submission.of(jar, className, arguments, output()));
+      return submit(Submission.of(jar, className, arguments, output()).repeatable(repeatable));
     }
     try (MayflyClient client = connectPatiently()) {
       Session session = Session.DEFAULT.withKey(key()).limitedTo(limits());
       var job = new PreparedJob(client, jar, className, arguments, session);
       return hasOutput()
-          ? submit(client, job.publishingAt(output()))
-          : change(client, job.appending(), className.substring(className.lastIndexOf('.') + 1));
+          ? submit(client, job.publishingAt(output()).repeatable(repeatable))
+          : change(
+              client,
+              job.appending().repeatable(repeatable),
+              className.substring(className.lastIndexOf('.') + 1));
     }
   }
 }

@@ -2,12 +2,9 @@ package dev.mayfly.cli.jobs;
 
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.CommitText;
-import dev.mayfly.cli.text.Errors;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.client.MayflyClient;
-import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.http.Durations;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -21,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options and the behaviour that all ways to start a job share. */
@@ -67,18 +65,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
   @Option(names = "--name", paramLabel = "NAME", description = "What lists of jobs call it.")
   private @Nullable String name;
 
-  @Option(
-      names = "--deadline",
-      paramLabel = "TIME",
-      description =
-          "Fail the job this long after its submit, such as 30m (default: the cluster's).")
-  private @Nullable String deadline;
-
-  @Option(
-      names = "--max-cost",
-      paramLabel = "DOLLARS",
-      description = "Fail the job when it has cost this much (default: the cluster's).")
-  private @Nullable Double maxCost;
+  @Mixin private LimitOptions limits = new LimitOptions();
 
   @Option(
       names = "--priority",
@@ -130,8 +117,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
   }
 
   protected final JobLimits limits() {
-    Long deadlineMs = deadline == null ? null : Long.valueOf(Durations.parse(deadline).toMillis());
-    return new JobLimits(deadlineMs, maxCost, priority);
+    return limits.with(priority);
   }
 
   protected final Submission withOptions(Submission plain) {
@@ -272,34 +258,8 @@ public abstract class SubmittingCommand extends FollowingCommand {
     return ended;
   }
 
-  private void noteAccepted(JobStatus job) {
-    terminal().note("job " + job.id() + " is accepted, and goes on if this command ends");
-  }
-
-  /** Ctrl-C during the upload would otherwise hold the output path until the reservation ends. */
   private JobStatus submitOrAbandon(MayflyClient client, Submission submission) throws IOException {
-    var _ =
-        atExit(
-            () -> {
-              client.abandonSubmits();
-              return true;
-            },
-            "the output path stays reserved");
+    abandonSubmitsAtExit(client);
     return client.submit(submission);
-  }
-
-  /** Has a step run if this process is told to end. */
-  protected final Thread atExit(Parallel.Call<?> step, String otherwise) {
-    Thread hook =
-        new Thread(
-            () -> {
-              try {
-                var _ = step.run();
-              } catch (IOException e) {
-                terminal().note("mayfly: " + otherwise + ": " + Errors.describe(e));
-              }
-            });
-    Runtime.getRuntime().addShutdownHook(hook);
-    return hook;
   }
 }

@@ -74,7 +74,7 @@ public final class JobText {
     return withTasks(job).isEmpty() ? List.of() : table.lines();
   }
 
-  private static String limits(JobLimits limits) {
+  public static String limits(JobLimits limits) {
     Long deadlineMs = limits.deadlineMs();
     Double maxDollars = limits.maxDollars();
     return format(
@@ -187,6 +187,16 @@ public final class JobText {
     if (failure.stackTrace() != null) {
       failure.stackTrace().lines().map(line -> "  " + line).forEach(lines::add);
     }
+    if (job.resume() instanceof JobStatus.Resume(_, _, long keptUntil, String by)) {
+      if (keptUntil > 0) {
+        lines.add(
+            format(
+                "its work is kept until %s: `mayfly resume %s` goes on from there",
+                Instant.ofEpochMilli(keptUntil).truncatedTo(ChronoUnit.SECONDS), job.id()));
+      } else if (by != null) {
+        lines.add("resumed by job " + by);
+      }
+    }
     return lines;
   }
 
@@ -204,6 +214,9 @@ public final class JobText {
    */
   public static List<String> account(JobStatus job) {
     List<String> lines = new ArrayList<>();
+    if (job.resume() instanceof JobStatus.Resume(String from, long tasks, _, _) && from != null) {
+      lines.add("resumes job " + from + ", with the work of " + count(tasks, "task"));
+    }
     if (job.counts().inputBytes() > 0) {
       lines.add("read: " + Amounts.bytes(job.counts().inputBytes()) + " of input");
     }

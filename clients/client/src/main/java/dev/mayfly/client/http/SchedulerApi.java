@@ -10,6 +10,7 @@ import dev.mayfly.client.http.Transport.Request;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.Drain;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
@@ -130,7 +131,17 @@ public final class SchedulerApi implements LeaderChecks {
         .as(JobStatus.class);
   }
 
-  /** Cancels a job, unless it is sealed or has ended. */
+  /** Raises those of a running job's deadline and cost limit that are given. */
+  public JobStatus raiseLimits(String job, JobLimits limits) throws IOException {
+    return leader.call(Request.write("POST", path(job) + "/limits", limits)).as(JobStatus.class);
+  }
+
+  /** The recipe of one of this user's jobs that can be resumed. */
+  public SubmitRequest.Part recipe(String job) throws IOException {
+    return get(path(job) + "/recipe", SubmitRequest.Part.class);
+  }
+
+  /** Cancels a job, unless it is sealed or has ended. A failed job gives up its kept work. */
   public JobStatus cancel(String job) throws IOException {
     return leader.call(Request.write("POST", path(job) + "/cancel", Map.of())).as(JobStatus.class);
   }

@@ -159,6 +159,20 @@ public final class StoreCatalog implements Catalog {
     return TableColumns.at(unnoted(store, listers, _ -> {}), location, options);
   }
 
+  /** The catalog for a plan that is to have the tasks of an earlier one. */
+  public StoreCatalog forLoad(int slots, double share) {
+    Speeds shared =
+        new Speeds(
+            speeds.linkBytesPerSecond(),
+            speeds.storeBytesPerSecond(),
+            speeds.readsPerSecond(),
+            speeds.writesPerSecond(),
+            speeds.latency(),
+            share);
+    var workers = new TableListing.Workers(listers.jobs(), slots, listers.bucket());
+    return new StoreCatalog(store, workers, shared, output, notices);
+  }
+
   /** A catalog whose reads this one does not hear of. */
   private StoreCatalog unnoted(
       ObjectStore bucket, TableListing.Workers workers, Consumer<String> told) {

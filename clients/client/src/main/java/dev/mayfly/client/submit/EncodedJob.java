@@ -7,6 +7,7 @@ import dev.mayfly.api.task.CommitTask;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.SubmitRequest;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A planned job as bytes, ready to upload. All that can be wrong with it locally is behind it. */
@@ -34,7 +36,15 @@ final class EncodedJob {
   private final List<byte[]> code = new ArrayList<>();
   private final Parts parts;
 
-  EncodedJob(PlannedTransaction planned, @Nullable JobJar jobJar) throws IOException {
+  /** Empty if its work is not to be kept after a failure. */
+  private final byte[] recipe;
+
+  EncodedJob(
+      PlannedTransaction planned,
+      @Nullable JobJar jobJar,
+      Submission submission,
+      StoreCatalog catalog)
+      throws IOException {
     this.planned = planned;
     graph = planned.graph();
     long tasks = graph.stages().stream().mapToLong(stage -> stage.tasks().size()).sum();
@@ -49,8 +59,18 @@ final class EncodedJob {
       code.add(StageCode.serialize(stage, jobJar == null ? _ -> {} : jobJar::requireShipped));
     }
     shipped = jobJar != null && jobJar.isNeeded() ? jar : new byte[0];
+    if (shipped.length > 0
+        && submission.resumption().required()
+        && !submission.resumption().repeatable()) {
+      throw new IllegalArgumentException(
+          "nothing shows whether the job's own code reads a clock, chance or anything but its"
+              + " inputs; add --repeatable if it does not, or else submit it anew");
+    }
     List<byte[]> uses = new ArrayList<>(code);
     uses.add(shipped);
+    Optional<Recipe> kept = tasks == 0 ? Optional.empty() : Recipe.of(submission, catalog, jar);
+    recipe = kept.isEmpty() ? new byte[0] : kept.get().encode();
+    uses.add(recipe);
     graph.stages().forEach(stage -> stage.tasks().forEach(task -> uses.add(task.payload())));
     this.parts = new Parts(uses);
   }
@@ -168,7 +188,11 @@ final class EncodedJob {
         columns,
         cut(submission.description(), Limits.JOB_SOURCE),
         submission.limits(),
-        transaction.equals(Transaction.reading(List.of())) ? null : transaction);
+        transaction.equals(Transaction.reading(List.of())) ? null : transaction,
+        recipe.length == 0
+            ? null
+            : new SubmitRequest.Resumable(
+                parts.partFor(recipe), submission.resumption().repeatable()));
   }
 
   /** Stepping back by a code point never parts a surrogate pair. */

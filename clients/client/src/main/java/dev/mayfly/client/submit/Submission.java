@@ -8,7 +8,9 @@ import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.OutputPaths;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,8 @@ public record Submission(
     boolean retry,
     OnChange onChange,
     boolean allowLoop,
-    @Nullable Long firstTriedAt) {
+    @Nullable Long firstTriedAt,
+    Resumption resumption) {
 
   /** The output path of a job that changes the catalog. */
   public static final String NO_OUTPUT = "";
@@ -92,7 +95,8 @@ public record Submission(
         false,
         OnChange.REFUSE,
         false,
-        null);
+        null,
+        Resumption.NONE);
   }
 
   /** With the cluster's limits. */
@@ -146,13 +150,14 @@ public record Submission(
   private static Submission ofClass(
       Path jar, String className, List<String> arguments, Work work, String output) {
     return new Submission(
-        className.substring(className.lastIndexOf('.') + 1),
-        jar,
-        work,
-        Stream.concat(Stream.of(className), arguments.stream()).toList(),
-        output,
-        false,
-        null);
+            className.substring(className.lastIndexOf('.') + 1),
+            jar,
+            work,
+            Stream.concat(Stream.of(className), arguments.stream()).toList(),
+            output,
+            false,
+            null)
+        .madeFrom(new ClassOrigin(jar, className, arguments).toMap());
   }
 
   /** A plan that was made before the submit, and can't be made again. */
@@ -211,7 +216,8 @@ public record Submission(
         retry,
         onChange,
         allowLoop,
-        firstTriedAt);
+        firstTriedAt,
+        resumption);
   }
 
   /** Sets the submit key. */
@@ -229,7 +235,8 @@ public record Submission(
         retry,
         onChange,
         allowLoop,
-        firstTriedAt);
+        firstTriedAt,
+        resumption);
   }
 
   /** Makes its key, which must be set, one for a task that is retried. */
@@ -247,7 +254,8 @@ public record Submission(
         again,
         onChange,
         allowLoop,
-        firstTriedAt);
+        firstTriedAt,
+        resumption);
   }
 
   /** Says what a retry does if something has changed. It must come after {@link #retrying}. */
@@ -265,7 +273,8 @@ public record Submission(
         retry,
         choice,
         allowLoop,
-        firstTriedAt);
+        firstTriedAt,
+        resumption);
   }
 
   /** Answers for a loop that would be refused. It must come after {@link #retrying}. */
@@ -283,7 +292,8 @@ public record Submission(
         retry,
         onChange,
         allowed,
-        firstTriedAt);
+        firstTriedAt,
+        resumption);
   }
 
   /** Sets the name that lists of jobs show. */
@@ -301,7 +311,8 @@ public record Submission(
         retry,
         onChange,
         allowLoop,
-        firstTriedAt);
+        firstTriedAt,
+        resumption);
   }
 
   /** Sets its deadline, cost limit and priority. They are no part of what its key stands for. */
@@ -319,7 +330,8 @@ public record Submission(
         retry,
         onChange,
         allowLoop,
-        firstTriedAt);
+        firstTriedAt,
+        resumption);
   }
 
   /** Sets what its page shows of what it runs. At first that is its source, one part a line. */
@@ -337,7 +349,8 @@ public record Submission(
         retry,
         onChange,
         allowLoop,
-        firstTriedAt);
+        firstTriedAt,
+        resumption);
   }
 
   /** Says when its key was first sent, so that a repeat from before the history starts no job. */
@@ -355,6 +368,51 @@ public record Submission(
         retry,
         onChange,
         allowLoop,
-        millis);
+        millis,
+        resumption);
+  }
+
+  /** Has it go on from a failed job's work, and be refused if that is no longer kept. */
+  public Submission resuming(String job) {
+    return with(new Resumption(job, true, resumption.repeatable(), resumption.origin()));
+  }
+
+  /** The same, but it then runs anew. It changes nothing if it already resumes a job. */
+  public Submission resumingIfKept(@Nullable String job) {
+    return resumption.job() != null
+        ? this
+        : with(new Resumption(job, false, resumption.repeatable(), resumption.origin()));
+  }
+
+  /** Sets {@link Resumption#repeatable}. */
+  public Submission repeatable(boolean declared) {
+    return with(
+        new Resumption(resumption.job(), resumption.required(), declared, resumption.origin()));
+  }
+
+  /** Adds to {@link Resumption#origin}. */
+  public Submission madeFrom(Map<String, String> more) {
+    Map<String, String> origin = new HashMap<>(resumption.origin());
+    origin.putAll(more);
+    return with(
+        new Resumption(resumption.job(), resumption.required(), resumption.repeatable(), origin));
+  }
+
+  private Submission with(Resumption changed) {
+    return new Submission(
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        limits,
+        description,
+        retry,
+        onChange,
+        allowLoop,
+        firstTriedAt,
+        changed);
   }
 }

@@ -78,13 +78,18 @@ public final class Submitter {
           return kept.get();
         }
       }
+      Optional<Failed> failed = toResume(submission, known);
+      StoreCatalog sized =
+          failed
+              .map(job -> bucket.forLoad(job.recipe().slots(), job.recipe().share()))
+              .orElse(bucket);
       StoreCatalog catalog =
           submission.output().equals(Submission.NO_OUTPUT)
-              ? bucket
-              : bucket.publishingAt(submission.output());
+              ? sized
+              : sized.publishingAt(submission.output());
       try {
         EncodedJob encoded = catalog.inOneState(state -> encode(submission, state));
-        return reserveAndStart(submission, key, known, encoded, catalog, reserved);
+        return reserveAndStart(submission, key, known, failed, encoded, catalog, reserved);
       } catch (ReservationEnded e) {
         if (plans == MOST_PLANS) {
           throw e.refused;
@@ -104,6 +109,23 @@ public final class Submitter {
         basisBefore = basis;
       }
     }
+  }
+
+  /** A job whose work is kept. */
+  private record Failed(String id, Recipe recipe) {}
+
+  private Optional<Failed> toResume(Submission submission, KeyStatus known) throws IOException {
+    Resumption asked = submission.resumption();
+    String id = asked.job() == null && submission.retry() ? known.resumable() : asked.job();
+    if (id == null) {
+      return Optional.empty();
+    }
+    Optional<Recipe> recipe =
+        Recipe.read(api, store, id).filter(kept -> kept.output().equals(submission.output()));
+    if (recipe.isEmpty() && asked.required()) {
+      throw new IOException("job " + id + " has no work left that this submit could resume");
+    }
+    return recipe.map(kept -> new Failed(id, kept));
   }
 
   /** Asks for the key's success, if it has one. The scheduler refuses if that is no answer. */
@@ -174,7 +196,7 @@ public final class Submitter {
   private static EncodedJob encode(Submission submission, StoreCatalog catalog) throws IOException {
     try (JobJar jar = submission.jar() == null ? null : new JobJar(submission.jar())) {
       PlannedTransaction planned = plan(submission.work(), jar, catalog);
-      return new EncodedJob(planned, jar);
+      return new EncodedJob(planned, jar, submission, catalog);
     } catch (NoClassDefFoundError e) {
       throw new BadInputException(
           "the job uses %s, which is not in %s"
@@ -203,6 +225,7 @@ public final class Submitter {
       Submission submission,
       String key,
       KeyStatus known,
+      Optional<Failed> failed,
       EncodedJob encoded,
       StoreCatalog catalog,
       Consumer<String> reserved)
@@ -211,6 +234,7 @@ public final class Submitter {
     ReserveRequest reservation =
         request(submission, key, encoded.requestHash(submission))
             .tryId(tryId)
+            .resumes(failed.map(Failed::id).orElse(null))
             .workers(encoded.workersToStart())
             .workerMemoryMb(encoded.memoryToStartMb())
             .readVersion(catalog.versionRead().orElse(null))

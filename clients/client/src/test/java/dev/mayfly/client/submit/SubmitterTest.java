@@ -135,7 +135,13 @@ class SubmitterTest {
     var scan = new TaskGraph.Stage("scan", new Stub(0), List.of(), task, 0);
     var plan = new TaskGraph.Stage("plan", new Stub(expected), List.of(0, 1), task, 0);
     var graph = new TaskGraph(List.of(scan, scan, plan), "csv", List.of());
-    assertThat(new EncodedJob(PlannedTransaction.ofQuery(graph, List.of()), null).workersToStart())
+    assertThat(
+            new EncodedJob(
+                    PlannedTransaction.ofQuery(graph, List.of()),
+                    null,
+                    Submission.of("job", null, graph, "out"),
+                    new StoreCatalog(new MemoryStore(), 1))
+                .workersToStart())
         .isEqualTo(workers);
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     Nothing then shows whether that result was pruned, or lost with the bucket
  * @param repeat whether this answers a submit whose key had already started the job
  * @param commit what came of its transaction, once it has committed, repeated or been rejected
+ * @param resume null unless it can be resumed, has been, or resumes another job
  */
 public record JobStatus(
     String id,
@@ -41,7 +42,8 @@ public record JobStatus(
     boolean repeat,
     Counts counts,
     Cost cost,
-    @Nullable CommitStatus commit) {
+    @Nullable CommitStatus commit,
+    @Nullable Resume resume) {
 
   /** Who cancels a gateway's query whose client has gone. No user has this name. */
   public static final String CLIENT_TIMEOUT = "the client timeout";
@@ -62,6 +64,11 @@ public record JobStatus(
   public boolean needsANewPlan() {
     return metADamagedPart()
         || (commit != null && commit.outcome() == CommitStatus.Outcome.CONFLICT);
+  }
+
+  /** Whether it has failed, and its committed work is still kept. */
+  public boolean canBeResumed() {
+    return resume != null && resume.keptUntil() > 0;
   }
 
   /** The same, with another reason for waiting. */
@@ -110,8 +117,20 @@ public record JobStatus(
         isRepeat,
         counts,
         cost,
-        commit);
+        commit,
+        resume);
   }
+
+  /**
+   * Its place among jobs that go on from each other's work.
+   *
+   * @param from the id of the failed job that it resumes
+   * @param inheritedTasks how many of its tasks began with that job's committed work
+   * @param keptUntil until when it can be resumed, or zero if it can't
+   * @param by the id of the job that has resumed it
+   */
+  public record Resume(
+      @Nullable String from, long inheritedTasks, long keptUntil, @Nullable String by) {}
 
   /**
    * An estimate for the whole job.

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowLoop lets a retry replace a path whichever version of it its input was made from
  * @param unplanned why the client has no plan, if it has none. The request can then only be
  *     answered with an earlier success, and is refused as not found if its key needs a plan
+ * @param resumes the id of a failed job, whose kept work this one takes over
  */
 public record ReserveRequest(
     String key,
@@ -49,7 +50,8 @@ public record ReserveRequest(
     @Nullable InputListing inputListing,
     @Nullable OnChange onChange,
     boolean allowLoop,
-    @Nullable String unplanned) {
+    @Nullable String unplanned,
+    @Nullable String resumes) {
   public static final int MOST_READS = 4096;
 
   /** The most bytes of a request's JSON. */
@@ -93,6 +95,7 @@ public record ReserveRequest(
     private @Nullable OnChange onChange;
     private boolean allowLoop;
     private @Nullable String unplanned;
+    private @Nullable String resumes;
 
     private Builder(String key, String requestHash, long firstTriedAt, String output) {
       this.key = key;
@@ -176,6 +179,11 @@ public record ReserveRequest(
       return this;
     }
 
+    public Builder resumes(@Nullable String resumes) {
+      this.resumes = resumes;
+      return this;
+    }
+
     public ReserveRequest build() {
       return new ReserveRequest(
           key,
@@ -196,7 +204,8 @@ public record ReserveRequest(
           inputListing,
           onChange,
           allowLoop,
-          unplanned);
+          unplanned,
+          resumes);
     }
   }
 }

@@ -16,7 +16,8 @@ public record SubmitRequest(
     List<Column> columns,
     @Nullable String source,
     @Nullable JobLimits limits,
-    @Nullable Transaction transaction) {
+    @Nullable Transaction transaction,
+    @Nullable Resumable resumable) {
   /** For a job that does not use the catalog. */
   public SubmitRequest(
       String name,
@@ -26,7 +27,7 @@ public record SubmitRequest(
       List<Column> columns,
       @Nullable String source,
       @Nullable JobLimits limits) {
-    this(name, jar, stages, format, columns, source, limits, null);
+    this(name, jar, stages, format, columns, source, limits, null, null);
   }
 
   /** With no source to show, and the cluster's limits. */
@@ -34,6 +35,15 @@ public record SubmitRequest(
       String name, @Nullable Part jar, List<Stage> stages, String format, List<Column> columns) {
     this(name, jar, stages, format, columns, null, null);
   }
+
+  /**
+   * Asks that the job's committed work be kept if it fails.
+   *
+   * @param recipe what a client needs to plan it again. The scheduler only hands it back
+   * @param repeatable declares that the code in its JAR reads no clock, no chance and nothing but
+   *     its inputs
+   */
+  public record Resumable(Part recipe, boolean repeatable) {}
 
   /** Tasks that run the same code. */
   public record Stage(

@@ -8,6 +8,7 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.PutStep;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import java.time.Duration;
@@ -69,7 +70,7 @@ public sealed interface Event {
   record Caller(String analyst, boolean admin) {}
 
   /**
-   * Answered with {@link Effect.Answer} or {@link Effect.Refuse}, as are the next four.
+   * Answered with {@link Effect.Answer} or {@link Effect.Refuse}, as are the next five.
    *
    * @param body with its output path normalised
    * @param seen the newest manifest at that path in storage
@@ -99,6 +100,9 @@ public sealed interface Event {
       this(request, caller, job, spec, "");
     }
   }
+
+  /** Raises those of a job's deadline and cost limit that are given. */
+  record Raise(long request, Caller caller, String job, JobLimits limits) implements Event {}
 
   /** Cancels a job. */
   record Cancel(long request, Caller caller, String job) implements Event {}

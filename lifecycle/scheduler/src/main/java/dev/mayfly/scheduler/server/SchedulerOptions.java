@@ -101,6 +101,11 @@ final class SchedulerOptions {
   double costCeiling = 1000;
 
   @Option(
+      names = "--keep-failed",
+      description = "How long a failed job can be resumed. 0s keeps no work.")
+  Duration keepFailed = Duration.ofHours(24);
+
+  @Option(
       names = "--shared-folders",
       split = ",",
       paramLabel = "FOLDER",
@@ -187,7 +192,8 @@ final class SchedulerOptions {
     return new LimitPolicy(
         new JobLimits(defaultDeadline.toMillis(), defaultMaxCost, defaultPriority),
         deadlineCeiling,
-        costCeiling);
+        costCeiling,
+        keepFailed);
   }
 
   Set<String> sharedFolders() {

@@ -33,6 +33,7 @@ public final class Checker {
     new OwnerCheck(history, findings).run();
     new TableCheck(history, log, findings).run();
     checkPuts();
+    checkResumes();
     history.all(Event.Fault.class).forEach(fault -> findings.count(fault.kind()));
     history.all(Event.Counted.class).forEach(told -> findings.count(told.what(), told.times()));
     history.all(Event.Waited.class).stream()
@@ -44,6 +45,26 @@ public final class Checker {
             .mapToLong(line -> line.number("at"))
             .sorted()
             .toArray();
+  }
+
+  private void checkResumes() {
+    for (Event.Resumed job : history.all(Event.Resumed.class)) {
+      findings.require(
+          Promise.EXACT_OUTPUT,
+          job.rows().equals(Oracle.answer(job.work()))
+              && job.badRecords().equals(Oracle.badRecords(job.work())),
+          "the resumed job %s has other rows or bad records than its input gives",
+          job.job());
+      findings.count("failed jobs resumed", job.inheritedTasks() > 0 ? 1 : 0);
+    }
+    for (Event.Raised raised : history.all(Event.Raised.class)) {
+      findings.require(
+          Promise.DURABLE_JOBS,
+          !raised.metItsDeadline(),
+          "job %s failed on a deadline that had been raised",
+          raised.job());
+      findings.count("limits raised");
+    }
   }
 
   private void checkPuts() {

@@ -21,6 +21,13 @@ public sealed interface Event {
   record Planned(String key, Work work, String output, boolean replace, List<Stage> stages)
       implements Event {}
 
+  /** The result of a job that was retried after each deadline, until it succeeded. */
+  record Resumed(String job, Work work, long inheritedTasks, Rows rows, Rows badRecords)
+      implements Event {}
+
+  /** A job has ended, after the scheduler had confirmed that it has ample time. */
+  record Raised(String job, boolean metItsDeadline) implements Event {}
+
   /** The shape of a planned stage. */
   record Stage(List<Integer> inputs, List<Range> tasks) {}
 

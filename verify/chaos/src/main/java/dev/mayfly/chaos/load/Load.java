@@ -100,6 +100,7 @@ public final class Load implements AutoCloseable {
     }
     owner = new Owner(clients.getFirst(), shared);
     startOwner(random.split(), random.split());
+    analysts.repeat("resumer", new Resumer(clients.getLast(), shared, random.split()));
   }
 
   private void startOwner(SplittableRandom own, SplittableRandom strangers) throws IOException {

@@ -79,7 +79,7 @@ final class Reader {
     return left;
   }
 
-  private Event read(String key) throws IOException {
+  Event read(String key) throws IOException {
     long sent = history.now();
     try {
       byte[] manifest = store.get(key);

@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.check;
 
+import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.protocol.Layout;
@@ -27,14 +28,20 @@ final class Accounts {
   private final Set<String> triesThatStarted = new HashSet<>();
 
   void planned(Plan plan) {
-    plans.put(plan.key(), plan);
+    plans.putIfAbsent(plan.key(), plan);
+    plans.put(plan.key() + plan.spec().getSource(), plan);
+  }
+
+  /** Any of a key's plans may be the one that starts its job. */
+  Plan planOf(JobAccount job, JobSpec submitted) {
+    return Objects.requireNonNull(plans.get(job.plan.key() + submitted.getSource()));
   }
 
   void reserved(ReserveJob reservation) {
     Plan plan = Objects.requireNonNull(plans.get(reservation.getKey()));
     for (JobAccount other : all()) {
       Invariant.DURABLE_JOBS.require(
-          !other.plan.equals(plan) || hasFreedItsKey(other, reservation),
+          !other.plan.key().equals(plan.key()) || hasFreedItsKey(other, reservation),
           () -> plan.key() + " became a second job after " + other.id);
       String held = other.plan.output() + "/";
       String wanted = plan.output() + "/";
@@ -46,6 +53,7 @@ final class Accounts {
     }
     JobAccount job = new JobAccount(reservation.getJob(), plan);
     jobs.put(job.id, job);
+    job.resumes = jobs.get(reservation.getResumes());
     if (plan.removes()) {
       job.versionsRead.add(reservation.getReadVersion());
       job.start();
@@ -97,7 +105,7 @@ final class Accounts {
   /** The job in whose folder a key lies. Other keys are manifests. */
   Optional<JobAccount> ownerOf(String key) {
     return key.startsWith(JOBS)
-        ? Optional.of(job(key.substring(JOBS.length(), key.indexOf('/', JOBS.length()))))
+        ? Optional.of(job(key.substring(JOBS.length(), key.indexOf('/', JOBS.length()))).lastHeir())
         : Optional.empty();
   }
 }

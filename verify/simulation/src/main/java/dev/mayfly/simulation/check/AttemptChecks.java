@@ -240,7 +240,8 @@ public final class AttemptChecks {
       long cut = cuts.get(i);
       Invariant.SAFE_RESUME.require(
           previous < cut && cut < end, () -> parent + " was split outside its unread range");
-      parent.job.add(parent.stage, cut, i + 1 < cuts.size() ? cuts.get(i + 1) : end);
+      parent.job.add(parent.stage, cut, i + 1 < cuts.size() ? cuts.get(i + 1) : end).payload =
+          parent.payload;
       previous = cut;
     }
     world.reachIf(

@@ -2,6 +2,7 @@ package dev.mayfly.simulation.check;
 
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Plan;
@@ -17,20 +18,30 @@ import org.jspecify.annotations.Nullable;
 /** What the oracle knows of one job. It forgets nothing. */
 final class JobAccount {
   final String id;
-  final Plan plan;
+  Plan plan;
   final List<List<TaskAccount>> stages = new ArrayList<>();
 
   /** Those that are open or done, oldest first. */
   final List<MergeAccount> merges = new ArrayList<>();
 
   JobState state = JobState.RESERVED;
+  long deadlineMs;
+
+  /** Whether it has failed, and can still be resumed. */
+  boolean keepsWork;
+
+  @Nullable JobAccount resumes;
+  @Nullable JobAccount heir;
   boolean swept;
   boolean forgotten;
 
   /** How many commits of the catalog had been served when it started. */
   int servedAtStart;
 
-  /** By the clock of the leader that proposed its end, counted from the start of the run. */
+  /**
+   * By the clock of the leader that proposed its end, or that of its kept work, counted from the
+   * start of the run.
+   */
   long endedAtMs;
 
   /** The output as it stood at the seal. */
@@ -57,19 +68,28 @@ final class JobAccount {
 
   void start() {
     state = JobState.RUNNING;
+    deadlineMs = plan.spec().getDeadlineMs();
     addStages(plan.submitted().getStagesList());
   }
 
   void addStages(List<StageSpec> specs) {
     for (StageSpec stage : specs) {
       stages.add(new ArrayList<>());
-      stage.getTasksList().forEach(task -> add(stages.size() - 1, task.getStart(), task.getEnd()));
+      for (TaskSpec task : stage.getTasksList()) {
+        add(stages.size() - 1, task.getStart(), task.getEnd()).payload = task.getPayload();
+      }
     }
   }
 
-  void add(int stage, long start, long end) {
+  TaskAccount add(int stage, long start, long end) {
     List<TaskAccount> tasks = stages.get(stage);
     tasks.add(new TaskAccount(this, stage, tasks.size(), start, end));
+    return tasks.getLast();
+  }
+
+  /** The job that has its folder now. */
+  JobAccount lastHeir() {
+    return heir == null ? this : heir.lastHeir();
   }
 
   void end(JobState how, LogRecord record) {

@@ -1,7 +1,9 @@
 package dev.mayfly.simulation.check;
 
+import dev.mayfly.proto.FailJob;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -31,6 +33,7 @@ public final class Oracle {
   private final Agreement agreement = new Agreement();
   private final AttemptChecks attempts;
   private final MergeChecks merges;
+  private final ResumeChecks resumes;
   private final OutputChecks output;
   private final PutChecks puts = new PutChecks();
   private long maxTasks;
@@ -40,6 +43,7 @@ public final class Oracle {
     classes = new ClassChecks(world);
     attempts = new AttemptChecks(world, accounts, bucket);
     merges = new MergeChecks(world, accounts);
+    resumes = new ResumeChecks(world, accounts, bucket);
     output = new OutputChecks(world, accounts, bucket);
     bucket.watch(output);
   }
@@ -90,7 +94,9 @@ public final class Oracle {
   private static void requireRemembered(JobAccount job, State state) {
     Job held = state.job(job.id);
     Invariant.DURABLE_JOBS.require(
-        held == null ? job.forgotten : held.state() == job.state,
+        held == null
+            ? job.forgotten
+            : held.state() == job.state && held.resumableWork().isPresent() == job.keepsWork,
         () -> "a member that is up to date does not show job " + job.id + " as " + job.state);
     if (job.state != JobState.RUNNING) {
       return;
@@ -141,6 +147,10 @@ public final class Oracle {
           });
     } else {
       world.reachIf(record.hasPlanMerge(), Branch.MERGE_REFUSED);
+      world.reachIf(
+          record.getFail().hasDeadlineMs()
+              && accounts.job(record.getFail().getJob()).state == JobState.RUNNING,
+          Branch.RAISE_OVERTOOK_A_FAILURE);
       world.reachIf(applied.outcome() == Outcome.REPEAT, Branch.REQUEST_REPEATED);
     }
   }
@@ -156,9 +166,12 @@ public final class Oracle {
       case CATALOG -> tables().accepted(record, state);
       case PUT -> puts.accepted(record.getPut(), record.getAtMs());
       case SUBMIT -> {
-        inState(record.getSubmit().getJob(), JobState.RESERVED).start();
+        JobAccount job = inState(record.getSubmit().getJob(), JobState.RESERVED);
+        job.plan = accounts.planOf(job, record.getSubmit().getSpec());
+        job.start();
+        resumes.started(job, record, state);
         maxTasks = record.getSubmit().getMaxTasks();
-        accounts.job(record.getSubmit().getJob()).servedAtStart = tables().served();
+        job.servedAtStart = tables().served();
       }
       case GRANT -> {
         attempts.granted(record.getGrant(), token, term);
@@ -166,7 +179,11 @@ public final class Oracle {
       }
       case COMMIT -> {
         attempts.committed(record.getCommit(), term);
-        merges.committed(record.getCommit().getCommit().getLease());
+        LeaseRef lease = record.getCommit().getCommit().getLease();
+        merges.committed(lease);
+        if (record.getCommit().getCommit().getCheckpoint().getPlanCount() > 0) {
+          resumes.inherit(accounts.job(lease.getJob()), lease.getStage() + 1, state);
+        }
       }
       case END_LEASE -> {
         attempts.ended(record.getEndLease());
@@ -186,11 +203,9 @@ public final class Oracle {
         job.end(JobState.SUCCEEDED, record);
         world.reach(Branch.JOB_SUCCEEDED);
       }
-      case CANCEL -> {
-        inState(record.getCancel().getJob(), JobState.RESERVED, JobState.RUNNING)
-            .end(JobState.CANCELLED, record);
-        world.reach(Branch.JOB_CANCELLED);
-      }
+      case CANCEL -> cancelled(accounts.job(record.getCancel().getJob()), record);
+      case RAISE_LIMITS -> resumes.raised(record.getRaiseLimits());
+      case DROP_WORK -> resumes.expired(record);
       case EXPIRE -> {
         inState(record.getExpire().getJob(), JobState.RESERVED).end(JobState.ABANDONED, record);
         world.reach(Branch.JOB_ABANDONED);
@@ -212,6 +227,16 @@ public final class Oracle {
       default ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
+    }
+  }
+
+  private void cancelled(JobAccount job, LogRecord record) {
+    if (job.state == JobState.FAILED) {
+      resumes.dropped(job, record);
+      world.reach(Branch.KEPT_WORK_CANCELLED);
+    } else {
+      inState(job.id, JobState.RESERVED, JobState.RUNNING).end(JobState.CANCELLED, record);
+      world.reach(Branch.JOB_CANCELLED);
     }
   }
 
@@ -247,14 +272,23 @@ public final class Oracle {
           }
           case SEAL -> output.isBarred(job);
           case CATALOG -> tables().justifies(job, held.rejection());
-          case FAIL -> failure.getMessage().contains("wait to plan more") && competesToPlan(job);
+          case FAIL ->
+              record.getFail().hasDeadlineMs()
+                  ? record.getFail().getDeadlineMs() == job.deadlineMs
+                  : failure.getMessage().contains("wait to plan more") && competesToPlan(job);
           default -> false;
         };
     Invariant.JOBS_FINISH.require(
         justified, () -> "job " + job.id + " failed without cause: " + failure.getMessage());
     job.end(JobState.FAILED, record);
+    boolean metLimit = record.getFail().getLimitCase() != FailJob.LimitCase.LIMIT_NOT_SET;
+    job.keepsWork =
+        (record.hasEndLease() || metLimit)
+            && job.plan.spec().hasResume()
+            && job.tasks().anyMatch(task -> task.head != null);
+    world.reachIf(metLimit, Branch.JOB_MET_ITS_LIMIT);
     world.reachIf(
-        !record.hasCatalog(),
+        !record.hasCatalog() && !metLimit,
         badInput ? Branch.JOB_FAILED_BY_ITS_INPUT : Branch.JOB_FAILED_BY_FAULTS);
   }
 
@@ -270,7 +304,7 @@ public final class Oracle {
   public void told(Plan plan, JobStatus status) {
     JobAccount job = accounts.job(status.id());
     Invariant.DURABLE_JOBS.require(
-        job.plan.equals(plan)
+        job.plan.key().equals(plan.key())
             && (status.state().ended()
                 ? status.state() == job.state
                 : status.state().compareTo(job.state) <= 0),

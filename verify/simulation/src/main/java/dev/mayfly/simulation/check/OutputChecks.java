@@ -216,7 +216,7 @@ public final class OutputChecks implements Bucket.Watcher {
   }
 
   private static boolean isDead(JobAccount job, String key) {
-    return job.state.ended()
+    return (job.state.ended() && !job.keepsWork)
         ? !job.sealed.contains(key)
         : isOfEndedAttempt(job, key) && job.tasks().noneMatch(task -> task.names(key));
   }
@@ -249,6 +249,12 @@ public final class OutputChecks implements Bucket.Watcher {
       Row.decode(bytes.orElseThrow()).forEach(row -> values.add(row.value()));
     }
     Collections.sort(values);
+    world.reachIf(
+        job.resumes != null
+            && job.resumes.tasks().anyMatch(task -> files.stream().anyMatch(task::names)),
+        job.plan.output().isEmpty()
+            ? Branch.INHERITED_FILE_COMMITTED
+            : Branch.INHERITED_FILE_PUBLISHED);
     Invariant.EXACT_OUTPUT.require(
         !job.plan.hasBadInput() && values.equals(job.plan.expected()),
         () -> "job " + job.id + " gave " + values + ", not " + job.plan.expected());
@@ -265,8 +271,9 @@ public final class OutputChecks implements Bucket.Watcher {
         read(job.manifest);
       }
       for (String key : bucket.list(Layout.jobFolder(job.id))) {
+        JobAccount owner = accounts.ownerOf(key).orElseThrow();
         Invariant.ONLY_OUTPUT_REMAINS.require(
-            job.sealed.contains(key) || bucket.writtenAtMs(key) >= job.endedAtMs + sweptUpToMs,
+            owner.sealed.contains(key) || bucket.writtenAtMs(key) >= owner.endedAtMs + sweptUpToMs,
             () -> key + " remains");
       }
     }

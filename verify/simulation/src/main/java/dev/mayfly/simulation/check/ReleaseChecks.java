@@ -116,7 +116,7 @@ public final class ReleaseChecks {
                     release.dropped() ? Branch.DROPPED_FILE_DELETED : Branch.EXPIRED_FILE_DELETED));
     return isReleased(key, served)
         && accounts.all().stream()
-            .filter(job -> !job.state.ended() && begun.contains(job.id))
+            .filter(job -> (!job.state.ended() || job.keepsWork) && begun.contains(job.id))
             .flatMap(this::readBy)
             .noneMatch(key::equals);
   }

@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.check;
 
+import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.protocol.Layout;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ final class TaskAccount {
   final long start;
   final List<String> segments = new ArrayList<>();
   long end;
+  Blob payload = Blob.getDefaultInstance();
   @Nullable Checkpoint head;
   @Nullable MergeAccount merge;
   boolean finished;

@@ -19,6 +19,8 @@ final class Trace {
           case RESERVE -> record.getReserve().getJob() + " " + record.getReserve().getKey();
           case SUBMIT -> record.getSubmit().getJob();
           case CANCEL -> record.getCancel().getJob();
+          case RAISE_LIMITS -> record.getRaiseLimits().getJob();
+          case DROP_WORK -> record.getDropWork().getJob();
           case GRANT -> of(record.getGrant(), applied.token());
           case COMMIT -> of(record.getCommit().getCommit());
           case END_LEASE -> of(record.getEndLease());

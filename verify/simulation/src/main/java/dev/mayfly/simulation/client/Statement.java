@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One statement's client. It plans from what some leader shows, and plans again after a conflict.
@@ -88,15 +89,22 @@ public final class Statement {
     Plan plan =
         Plan.ofTransaction(
             world, "statement-" + number + "-" + ++tries, analyst, transaction.build());
+    submit(plan, null, prepares);
+  }
+
+  private void submit(Plan plan, @Nullable String resumes, boolean prepares) {
+    var caller = new Event.Caller(plan.analyst(), false);
     oracle.planned(plan);
     ReserveRequest body =
         ReserveRequest.of(plan.key(), "hash", World.EPOCH_MS + world.nowMs(), plan.output())
+            .resumes(resumes)
             .build();
     call(
         plan,
         request -> new Event.Reserve(request, caller, body, PublishedVersion.getDefaultInstance()),
         job -> {
           bucket.put(Layout.jobFolder(job) + emptyHead().getName(), TableHead.EMPTY.encode());
+          bucket.put(Layout.jobFolder(job) + Plan.MENDED.getStored().getName(), Plan.MENDED_INPUT);
           call(
               plan,
               request -> new Event.Submit(request, caller, job, plan.submitted()),
@@ -173,6 +181,10 @@ public final class Statement {
     status.ifPresent(known -> oracle.told(plan, known));
     if (oracle.unended().contains(job)) {
       world.after(world.between(100, 1500), () -> poll(plan, job, prepares));
+    } else if (tries < MOST_TRIES
+        && status.filter(JobStatus::canBeResumed).isPresent()
+        && world.chance(0.8)) {
+      submit(plan.again(world, "statement-" + number + "-" + ++tries), job, prepares);
     } else if (tries < MOST_TRIES
         && (prepares
             || status

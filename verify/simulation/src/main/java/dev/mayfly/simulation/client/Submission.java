@@ -2,6 +2,7 @@ package dev.mayfly.simulation.client;
 
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OnChange;
@@ -34,14 +35,14 @@ public final class Submission {
   private final Cluster cluster;
   private final Bucket bucket;
   private final Oracle oracle;
-  private final Plan plan;
+  private Plan plan;
   private final Event.Caller caller;
 
   /** Whether the job reads the output that it replaces. */
   private final boolean appends;
 
   /** Whether a workflow runs it as a task, which it retries whatever became of the last try. */
-  private final boolean retried;
+  private boolean retried;
 
   private long firstTriedAtMs;
   private @Nullable String lastJob;
@@ -84,6 +85,11 @@ public final class Submission {
 
   /** Another job may publish at the path between a try's planning and its reservation. */
   private void newTry() {
+    newTry(null);
+  }
+
+  private void newTry(@Nullable String resumes) {
+    retried |= resumes != null;
     String tryId = plan.key() + "-" + ++tries;
     Long read = appends ? Listing.published(bucket, plan.output()).getVersion() : null;
     ReserveRequest body =
@@ -91,6 +97,7 @@ public final class Submission {
             .replace(plan.replace())
             .readVersion(read)
             .tryId(tryId)
+            .resumes(resumes)
             .retry(retried)
             .onChange(retried ? OnChange.RERUN : null)
             .inputHash(retried ? "input-" + world.between(1, 2) : null)
@@ -131,6 +138,7 @@ public final class Submission {
         world.between(10, 1500),
         () -> {
           bucket.put(Layout.jobFolder(job) + Layout.uploadName("jar"), plan.jar());
+          bucket.put(Layout.jobFolder(job) + Plan.MENDED.getStored().getName(), Plan.MENDED_INPUT);
           if (world.chance(terminated ? 0.3 : 0.95)) {
             call(
                 () -> number -> new Event.Submit(number, caller, job, plan.submitted()),
@@ -150,6 +158,13 @@ public final class Submission {
     if (world.chance(0.1)) {
       later(world.between(0, 30_000), () -> cancel(job));
     }
+    long deadlineMs = plan.spec().getDeadlineMs();
+    if (deadlineMs > 0 && world.chance(0.4)) {
+      var limits = new JobLimits(deadlineMs + world.between(1, 20_000), null, null);
+      later(
+          deadlineMs - world.between(0, 300),
+          () -> call(() -> number -> new Event.Raise(number, caller, job, limits), _ -> {}));
+    }
     poll(job, world.chance(0.15));
   }
 
@@ -158,6 +173,9 @@ public final class Submission {
     Optional<JobStatus> status = cluster.status(job);
     status.ifPresent(known -> oracle.told(plan, known));
     if (status.map(known -> known.state().ended()).orElse(!oracle.unended().contains(job))) {
+      if (status.filter(JobStatus::canBeResumed).isPresent()) {
+        failed(job);
+      }
       return;
     }
     boolean nearlyDone =
@@ -169,6 +187,23 @@ public final class Submission {
       later(world.between(0, 300), () -> cancel(job));
     }
     later(racesTheSeal ? 400 : 4000, () -> poll(job, racesTheSeal && !nearlyDone));
+  }
+
+  /** A resume may race a cancel, and the end of the time for which the work is kept. */
+  private void failed(String job) {
+    if (world.chance(0.2)) {
+      later(world.between(0, 15_000), () -> cancel(job));
+    }
+    if (tries < 2 * MOST_TRIES && world.chance(0.85)) {
+      later(
+          world.between(0, 15_000),
+          () -> {
+            plan = plan.again(world, plan.key());
+            oracle.planned(plan);
+            firstTriedAtMs = World.EPOCH_MS + world.nowMs();
+            newTry(job);
+          });
+    }
   }
 
   private void cancel(String job) {

@@ -44,10 +44,15 @@ public final class LaterStages {
    * The stages in a payload. Each run cuts their first tasks anew, so work from two plans can't be
    * mixed unseen, and gives the new tasks a payload that storage can lose.
    */
-  public static List<StageSpec> plan(World world, ByteString payload, Blob stored) {
+  public static List<StageSpec> plan(World world, ByteString payload, Blob stored, Blob mended) {
     List<StageSpec> planned = new ArrayList<>();
     for (StageSpec stage : parse(payload).getStagesList()) {
       StageSpec.Builder cut = stage.toBuilder();
+      for (int task = 0; task < stage.getTasksCount(); task++) {
+        if (Plan.isMended(stage.getTasks(task).getPayload())) {
+          cut.setTasks(task, stage.getTasks(task).toBuilder().setPayload(mended));
+        }
+      }
       if (stage.getTasksCount() > 1) {
         TaskSpec first = stage.getTasks(0);
         int at = world.between((int) first.getStart(), (int) first.getEnd());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.MergeSpec;
+import dev.mayfly.proto.ResumeSpec;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.TransactionSpec;
@@ -23,6 +24,11 @@ public record Plan(
   private static final JobSpec REMOVAL =
       JobSpec.newBuilder().addStages(StageSpec.getDefaultInstance()).build();
 
+  /** The object that a source task has as its payload once its input has been mended. */
+  public static final ByteString MENDED_INPUT = ByteString.copyFromUtf8("mended");
+
+  public static final Blob MENDED = Blobs.stored(Layout.uploadName("mended"), MENDED_INPUT);
+
   /** Draws the job that is submitted under this number. */
   public static Plan draw(World world, int number) {
     String key = "submit-" + number;
@@ -39,12 +45,21 @@ public record Plan(
     List<Integer> ordinary = new ArrayList<>();
     for (int i = 0; i < stages; i++) {
       StageSpec stage = drawStage(world, ordinary, positions);
+      if (i > 0 && LaterStages.plans(spec.getStages(ordinary.getLast())) && world.chance(0.5)) {
+        // As in SQL, it does not read the stage that planned it.
+        stage =
+            stage.toBuilder()
+                .clearInputs()
+                .addAllInputs(ordinary.subList(Math.max(0, i - 2), i - 1))
+                .build();
+      }
       ordinary.add(spec.getStagesCount());
       spec.addStages(stage);
       if (i + 1 < stages && !LaterStages.plans(stage) && world.chance(0.5)) {
         spec.addStages(drawMerging(world));
       }
     }
+    drawLimits(world, spec, 30_000);
     if (world.chance(0.15)) {
       String output = world.pick(List.of("by-" + analyst, "shared", "bill/day"));
       return new Plan(key, analyst, output, true, REMOVAL, jar);
@@ -91,10 +106,51 @@ public record Plan(
                       TaskSpec.newBuilder()
                           .setEnd(code.positions())
                           .setPayload(Blob.newBuilder().setInline(ByteString.copyFromUtf8(read)))));
+      drawLimits(world, spec, 6000);
     } else {
       spec.addStages(StageSpec.getDefaultInstance());
     }
     return new Plan(key, analyst, "", false, spec.build(), ByteString.EMPTY);
+  }
+
+  private static void drawLimits(World world, JobSpec.Builder spec, int longestMs) {
+    spec.setResume(
+        ResumeSpec.newBuilder().setKeepMs(world.between(5000, 90_000)).setRepeatable(true));
+    if (world.chance(0.2)) {
+      spec.setDeadlineMs(world.between(1000, longestMs));
+    }
+  }
+
+  /** The same job as a client plans it after a failure, perhaps on mended input. */
+  public Plan again(World world, String newKey) {
+    JobSpec.Builder next = spec.toBuilder().setSource(spec.getSource() + "+").clearDeadlineMs();
+    drawLimits(world, next, 10_000);
+    boolean mends = world.chance(hasBadInput() ? 0.9 : 0.4);
+    for (int index = 0; mends && index < spec.getStagesCount(); index++) {
+      StageSpec.Builder stage = spec.getStages(index).toBuilder();
+      stage.setCode(StageCode.decode(stage.getCode()).mended().encode());
+      if (stage.getInputsCount() == 0 && stage.getTasksCount() > 1 && world.chance(0.6)) {
+        int task = world.between(1, stage.getTasksCount() - 1);
+        stage.setTasks(task, stage.getTasks(task).toBuilder().setPayload(MENDED));
+      }
+      next.setStages(index, stage);
+    }
+    if (world.chance(0.5)) {
+      // This changes nothing but the payload of each stage that plans.
+      int last = spec.getStagesCount() - 1;
+      next.setStages(last, next.getStages(last).toBuilder().setName(next.getSource()));
+    }
+    return new Plan(newKey, analyst, output, replace, next.build(), jar);
+  }
+
+  /** A task that plans stores its own copy of such a payload. */
+  public static boolean isMended(Blob payload) {
+    return payload.getStored().getSha256().equals(MENDED.getStored().getSha256());
+  }
+
+  /** What a source task reads at a position. */
+  public static int sourceValue(Blob payload, int position) {
+    return isMended(payload) ? position + 1000 : position;
   }
 
   /** Whether a write replaces all of a table's files, and releases them. */
@@ -198,7 +254,11 @@ public record Plan(
     }
     Stream<Integer> input =
         stage.getInputsCount() == 0
-            ? IntStream.range(0, StageCode.decode(stage.getCode()).positions()).boxed()
+            ? stage.getTasksList().stream()
+                .flatMap(
+                    task ->
+                        IntStream.range((int) task.getStart(), (int) task.getEnd())
+                            .mapToObj(position -> sourceValue(task.getPayload(), position)))
             : stage.getInputsList().stream().flatMap(this::valuesOf);
     return input.map(value -> Row.through(index, value));
   }

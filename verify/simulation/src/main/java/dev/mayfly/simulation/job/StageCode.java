@@ -28,6 +28,10 @@ public record StageCode(
     return merges ? Limits.MERGE_POSITIONS / positions : 1;
   }
 
+  StageCode mended() {
+    return new StageCode(holding, positions, stepMs, wide, -1, merges);
+  }
+
   public Blob encode() {
     ByteBuffer bytes = ByteBuffer.allocate(6 * Integer.BYTES);
     bytes.putInt(holding.ordinal()).putInt(positions).putInt(stepMs);

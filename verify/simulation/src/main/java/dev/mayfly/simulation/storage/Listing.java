@@ -34,9 +34,12 @@ public record Listing(String owner, long sealedAtMs, List<String> files) {
   public static Event.Found publishedBy(Bucket bucket, String path, String job) {
     return bucket.list(path + "/").stream()
         .flatMap(key -> ManifestKey.parse(path, key).stream())
-        .filter(key -> key.isBy(job))
+        .filter(key -> key.hasFolderOf(job))
         .findAny()
-        .map(key -> new Event.Found(key.version(), Set.copyOf(read(bucket, key).files())))
+        .map(
+            key ->
+                new Event.Found(
+                    key.isBy(job) ? key.version() : 0, Set.copyOf(read(bucket, key).files())))
         .orElse(new Event.Found(0, Set.of()));
   }
 

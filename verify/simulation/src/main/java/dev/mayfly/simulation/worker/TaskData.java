@@ -15,6 +15,7 @@ import dev.mayfly.proto.StagedTable;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.job.Blobs;
 import dev.mayfly.simulation.job.LaterStages;
+import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.job.Row;
 import dev.mayfly.simulation.job.StageCode;
 import dev.mayfly.simulation.job.TableHead;
@@ -108,7 +109,7 @@ final class TaskData {
     }
     List<Integer> values =
         grant.getInputsCount() == 0
-            ? List.of(position)
+            ? List.of(Plan.sourceValue(grant.getPayload(), position))
             : inputByRoute.getOrDefault(position, List.of()).stream().map(Row::value).toList();
     for (int value : values) {
       int route = platform.world.between(0, code.positions() - 1);
@@ -152,13 +153,19 @@ final class TaskData {
       commit(checkpoint, objects);
     } else if (finished && !grant.getPayload().getInline().isEmpty()) {
       ByteString bytes = ByteString.copyFromUtf8("a payload from " + attemptFolder);
-      ObjectRef pack = write(bytes, ".payloads", objects);
-      Blob stored = Blobs.stored(pack.getKey().substring(jobFolder.length()), bytes);
-      checkpoint.addKept(pack);
+      Blob stored = keep(bytes, checkpoint, objects);
+      Blob mended = keep(Plan.MENDED_INPUT, checkpoint, objects);
       checkpoint.addAllPlan(
-          LaterStages.plan(platform.world, grant.getPayload().getInline(), stored));
+          LaterStages.plan(platform.world, grant.getPayload().getInline(), stored, mended));
     }
     return new Snapshot(checkpoint.addAllKept(kept).build(), objects);
+  }
+
+  private Blob keep(
+      ByteString payload, Checkpoint.Builder result, Map<String, ByteString> objects) {
+    ObjectRef pack = write(payload, ".payloads", objects);
+    result.addKept(pack);
+    return Blobs.stored(pack.getKey().substring(jobFolder.length()), payload);
   }
 
   private void commit(Checkpoint.Builder result, Map<String, ByteString> objects) {

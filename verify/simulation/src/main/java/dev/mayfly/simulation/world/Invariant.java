@@ -18,6 +18,8 @@ public enum Invariant {
   A_KEY_COMMITS_ONCE,
   /** Nothing is sealed without its right, and no loss undoes a revocation that the log has. */
   RIGHTS_HOLD,
+  /** A resumed job inherits a task only if it has the same code and input, and then it does. */
+  REUSE_IS_EXACT,
   OWN_CODE_RUNS_ALONE,
   MEMBERS_AGREE,
   NOTHING_NEEDED_IS_DELETED,

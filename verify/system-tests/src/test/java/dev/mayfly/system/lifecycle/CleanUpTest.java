@@ -95,6 +95,8 @@ class CleanUpTest {
     RunningJob job = cluster.submit(nightly);
     job.awaitFailure();
     assertThat(job.audit().results()).isNotEmpty();
+    assertThat(job.status().canBeResumed()).isTrue();
+    cluster.client().api().cancel(job.id());
     return job;
   }
 

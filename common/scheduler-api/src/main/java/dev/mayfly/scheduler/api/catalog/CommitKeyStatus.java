@@ -3,13 +3,15 @@ package dev.mayfly.scheduler.api.catalog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client learns of a key before it plans. With neither field, it submits its job, which
- * still ends as a repeat if the key is spent by then.
+ * What a client learns of a key before it plans. With neither of the first two fields, it submits
+ * its job, which still ends as a repeat if the key is spent by then.
  *
  * @param repeat the commit that the same statement has made under the key
  * @param running the caller's own job that is running the same statement under the key
+ * @param resumable the caller's own job that has failed under the key, if its work is kept
  */
-public record CommitKeyStatus(@Nullable CommitStatus repeat, @Nullable String running) {
+public record CommitKeyStatus(
+    @Nullable CommitStatus repeat, @Nullable String running, @Nullable String resumable) {
   /** How the refusal of a key ends if it was spent on this very statement, whose table has gone. */
   public static final String TABLE_GONE =
       ", whose table has since been dropped or replaced; give a new key to write its rows again";

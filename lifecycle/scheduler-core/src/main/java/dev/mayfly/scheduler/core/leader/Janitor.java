@@ -52,6 +52,7 @@ final class Janitor {
   private final MemoryWatch memory;
   private final Set<Job> busy = new HashSet<>();
   private final Set<Job> sweptSinceEnd = new HashSet<>();
+  private final Set<Job> sweptWhileKept = new HashSet<>();
   private final Map<Job, Long> sweptWhileRunningAtMs = new HashMap<>();
   private final Map<Job, Long> sweepingSinceMs = new LinkedHashMap<>();
 
@@ -153,9 +154,15 @@ final class Janitor {
       if ((old || overLimit) && !asked && now > job.firstTriedAtMs()) {
         forget(job);
       }
+    } else if (job.resumableWork().isPresent()) {
+      sweptWhileRunningAtMs.remove(job);
+      if (now > job.endedAtMs() + zombieMs() && sweptWhileKept.add(job)) {
+        sweep(job, () -> busy.remove(job));
+      }
     } else if (job.state().ended()) {
       sweptWhileRunningAtMs.remove(job);
-      if (now > job.endedAtMs() + zombieMs()) {
+      sweptWhileKept.remove(job);
+      if (now > job.closedAtMs() + zombieMs()) {
         sweep(job, () -> markSwept(job));
       } else if (sweptSinceEnd.add(job)) {
         sweep(job, () -> busy.remove(job));
@@ -176,6 +183,11 @@ final class Janitor {
 
   /** No listing shows the parts of an unfinished upload, but they can fill a store all the same. */
   private void sweep(Job job, Runnable then) {
+    if (!job.ownsFolder()) {
+      busy.add(job);
+      then.run();
+      return;
+    }
     String folder = Layout.jobFolder(job.id());
     BooleanSupplier turn = beginTurn(job);
     deleteUnder(
@@ -200,7 +212,10 @@ final class Janitor {
     deleteUnder(
         job,
         beginTurn(job),
-        job.stages().isEmpty() && job.state() != JobState.SUCCEEDED && !job.hasOwnCommit()
+        job.stages().isEmpty()
+                && job.state() != JobState.SUCCEEDED
+                && !job.hasOwnCommit()
+                && job.ownsFolder()
             ? Layout.jobFolder(job.id())
             : Layout.logFolder(job.id()),
         keys -> keys,

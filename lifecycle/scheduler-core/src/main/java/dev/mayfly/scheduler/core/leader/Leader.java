@@ -79,6 +79,7 @@ public final class Leader {
   private final Billing billing;
   private final LimitWatch limits;
   private final MemoryWatch memory;
+  private final KeptWorkWatch keptWork;
   private final TaskRoom room;
   private final Waits waits;
   private final Outlook outlook;
@@ -111,6 +112,7 @@ public final class Leader {
     Hosts hosts = new Hosts(context);
     placement = new Placement(context, queue, stages, hosts);
     memory = new MemoryWatch(context);
+    keptWork = new KeptWorkWatch(context, memory);
     room = new TaskRoom(context, placement);
     setbacks = new Setbacks(context, placement, hosts);
     Budgets budgets = new Budgets(context, hosts, setbacks);
@@ -183,6 +185,7 @@ public final class Leader {
       case Event.Drain drain -> drains.drain(drain);
       case Event.Reserve request -> requests.reserve(request);
       case Event.Submit request -> requests.submit(request);
+      case Event.Raise request -> requests.raise(request);
       case Event.Cancel request -> requests.cancel(request);
       case Event.Release request -> requests.release(request);
       case Event.Prune request -> requests.prune(request);
@@ -220,6 +223,7 @@ public final class Leader {
       waits.count(outlook, sinceReviewMs);
       limits.review(outlook);
       memory.review();
+      keptWork.review();
       room.review();
     }
   }
@@ -233,7 +237,8 @@ public final class Leader {
     changes.forEach(change -> billing.observe(change, record.getAtMs()));
     changes.forEach(change -> context.serve(change.job(), () -> follow(change)));
     switch (record.getChangeCase()) {
-      case RESERVE, SUBMIT, CANCEL, RELEASE, PRUNED -> requests.decided(record, verdict);
+      case RESERVE, SUBMIT, RAISE_LIMITS, CANCEL, RELEASE, PRUNED ->
+          requests.decided(record, verdict);
       case GRANT -> attempts.grantDecided(record.getGrant());
       case SPLIT -> splitDecided(record.getSplit());
       case EXPIRE -> janitor.decided(record.getExpire().getJob());
@@ -256,6 +261,7 @@ public final class Leader {
           PLAN_MERGE,
           DROP_MERGE,
           RAISE_LEVEL,
+          DROP_WORK,
           CHANGE_NOT_SET -> {}
     }
   }

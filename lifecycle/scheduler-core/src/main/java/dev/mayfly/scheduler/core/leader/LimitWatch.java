@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.proto.FailJob;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -24,7 +25,7 @@ record LimitWatch(LeaderContext context, Executors executors) {
         LiveView.Wait wait = view.waitOf(job);
         context.failJob(
             job,
-            "EXCEEDED_TIME_LIMIT",
+            FailJob.newBuilder().setErrorName("EXCEEDED_TIME_LIMIT").setDeadlineMs(deadlineMs),
             "the job passed its deadline of %s s%s; --deadline gives it longer"
                 .formatted(
                     plain((double) deadlineMs / 1000),
@@ -39,7 +40,7 @@ record LimitWatch(LeaderContext context, Executors executors) {
           && JobCosts.of(job, context.wallMs()).dollars() >= maxDollars) {
         context.failJob(
             job,
-            "EXCEEDED_CPU_LIMIT",
+            FailJob.newBuilder().setErrorName("EXCEEDED_CPU_LIMIT").setMaxDollars(maxDollars),
             "the job reached its cost limit of $%s; --max-cost allows more"
                 .formatted(plain(maxDollars)));
       }

@@ -76,9 +76,14 @@ final class MemoryWatch {
     }
   }
 
+  /** What is left before new jobs wait. The kept work of failed jobs counts as left. */
+  long spareBytes() {
+    return limit / 4 * 3 - held;
+  }
+
   /** Why no job may be added now, if none may. */
   Optional<String> shortage() {
-    return held <= limit / 4 * 3
+    return spareBytes() >= 0
         ? Optional.empty()
         : Optional.of(
             "jobs fill %s of the schedulers' %s MiB, and the rest is kept for those that run"

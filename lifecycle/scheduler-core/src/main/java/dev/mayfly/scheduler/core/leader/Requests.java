@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.leader;
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkPruned;
+import dev.mayfly.proto.RaiseLimits;
 import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SubmitJob;
@@ -111,6 +112,10 @@ final class Requests {
             .setMaxJobs(context.settings.maxJobs())
             .setMaxJobsPerAnalyst(context.settings.maxJobsPerAnalyst());
     memory.shortage().ifPresent(reservation::setNoRoom);
+    String failed = body.resumes();
+    if (failed != null) {
+      reservation.setResumes(failed).setJob(Layout.heirOf(failed, context.uniqueNumber()));
+    }
     Optional.ofNullable(body.readVersion()).ifPresent(reservation::setReadVersion);
     Optional.ofNullable(body.plannedAfter()).ifPresent(reservation::setPlannedAfter);
     Optional.ofNullable(body.inputListing())
@@ -143,6 +148,17 @@ final class Requests {
 
   private long reservationEndMs() {
     return context.wallMs() + context.settings.reservation().toMillis();
+  }
+
+  void raise(Event.Raise request) {
+    RaiseLimits.Builder raise =
+        RaiseLimits.newBuilder()
+            .setJob(request.job())
+            .setAnalyst(request.caller().analyst())
+            .setAdmin(request.caller().admin());
+    Optional.ofNullable(request.limits().deadlineMs()).ifPresent(raise::setDeadlineMs);
+    Optional.ofNullable(request.limits().maxDollars()).ifPresent(raise::setMaxDollars);
+    propose(request.request(), LogRecord.newBuilder().setRaiseLimits(raise));
   }
 
   void cancel(Event.Cancel request) {

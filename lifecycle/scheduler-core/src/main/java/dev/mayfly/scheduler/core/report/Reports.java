@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.KeptWork;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
 import java.util.List;
@@ -55,7 +56,17 @@ public final class Reports {
         false,
         counts(job),
         JobCosts.of(job, nowMs),
-        ApiForms.outcomeOf(job));
+        ApiForms.outcomeOf(job),
+        resume(job));
+  }
+
+  private static JobStatus.@Nullable Resume resume(Job job) {
+    String from = job.resumes().isEmpty() ? null : job.resumes();
+    String by = job.heir().isEmpty() ? null : job.heir();
+    long keptUntil = job.resumableWork().map(KeptWork::untilMs).orElse(0L);
+    return from == null && by == null && keptUntil == 0
+        ? null
+        : new JobStatus.Resume(from, job.tally(Tally.INHERITED), keptUntil, by);
   }
 
   private static JobLimits limits(JobSpec spec) {

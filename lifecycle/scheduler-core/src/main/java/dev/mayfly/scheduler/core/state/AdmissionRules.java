@@ -38,11 +38,13 @@ final class AdmissionRules {
   private final State state;
   private final Consumer<Change> changes;
   private final Endings endings;
+  private final ResumeRules resumes;
 
   AdmissionRules(State state, Consumer<Change> changes, Endings endings) {
     this.state = state;
     this.changes = changes;
     this.endings = endings;
+    resumes = new ResumeRules(state, endings);
   }
 
   Verdict reserve(ReserveJob request, long at) {
@@ -115,6 +117,7 @@ final class AdmissionRules {
   private Verdict reserveAnew(ReserveJob request, long at) {
     Optional<Refusal> refusal =
         timeProblem(request, at)
+            .or(() -> resumes.problem(request))
             .or(() -> PathRules.reservationProblem(state, request))
             .or(() -> state.puts().obstacle(request, at))
             .or(() -> loadProblem(request));
@@ -326,6 +329,7 @@ final class AdmissionRules {
     job.submittedAtMs = at;
     job.planBytes = spec.getSerializedSize();
     job.spec = spec.toBuilder().clearStages().build();
+    resumes.handOver(job, at);
     job.addStages(spec.getStagesList());
     CommitRules.passKey(state, job.transaction().getKey());
     changes.accept(new Change.Submitted(job));
@@ -349,8 +353,7 @@ final class AdmissionRules {
       case PUBLISHING, SUCCEEDED ->
           Verdict.refused(
               Reason.CONFLICT, "too late to cancel: the output of job " + job.id() + " is sealed");
-      case FAILED, ABANDONED ->
-          Verdict.refused(Reason.CONFLICT, "job " + job.id() + " has already ended");
+      case FAILED, ABANDONED -> resumes.cancel(job, at);
     };
   }
 
@@ -371,11 +374,11 @@ final class AdmissionRules {
     return Verdict.refused(later(message));
   }
 
-  private static Verdict unknown(String job) {
+  static Verdict unknown(String job) {
     return Verdict.refused(Reason.NOT_FOUND, "there is no job " + job);
   }
 
-  private static Verdict notYours(Job job) {
+  static Verdict notYours(Job job) {
     return Verdict.refused(Reason.FORBIDDEN, "job " + job.id() + " belongs to " + job.analyst());
   }
 }

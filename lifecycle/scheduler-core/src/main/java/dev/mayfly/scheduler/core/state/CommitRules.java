@@ -24,6 +24,7 @@ import dev.mayfly.scheduler.core.state.catalog.Proposal;
 import dev.mayfly.scheduler.core.state.catalog.Room;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -129,7 +130,7 @@ final class CommitRules {
     }
     Optional<String> unfit = job.findings.verdict();
     if (unfit.isPresent()) {
-      endings.failJob(job, unfit.get(), at);
+      endings.failKeepingWork(job, unfit.get(), at);
       return Verdict.REFUSED;
     }
     Optional<List<Job>> riders = Groups.ridersOf(job, state);
@@ -266,6 +267,9 @@ final class CommitRules {
       return Verdict.REFUSED;
     }
     state.catalog = new Catalog(restore.getCatalog());
+    endings.dropAllWork(at);
+    leaveFolders(restore.getGivenUpList());
+    leaveFolders(restore.getKeptList());
     restore.getGivenUpList().forEach(this::adopt);
     restore.getKeptList().forEach(this::adopt);
     Set<CommitSummary> kept = new HashSet<>(restore.getKeptList());
@@ -291,6 +295,21 @@ final class CommitRules {
       }
     }
     return Verdict.DONE;
+  }
+
+  /** A job that the log may not know has committed files in the folder of one that it resumed. */
+  private void leaveFolders(List<CommitSummary> commits) {
+    Map<String, List<String>> byFounder =
+        commits.stream()
+            .map(CatalogObjects::jobOf)
+            .collect(Collectors.groupingBy(Layout::founderOf));
+    for (Job job : state.jobs()) {
+      for (String committer : byFounder.getOrDefault(Layout.founderOf(job.id()), List.of())) {
+        if (job.ownsFolder() && !committer.equals(job.id())) {
+          job.heir = committer;
+        }
+      }
+    }
   }
 
   /** With no seal, only its copy says which of the job's objects are needed. */

@@ -4,7 +4,9 @@ import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The one way in which a lease ends, and the one way in which a job does. */
@@ -71,7 +73,52 @@ final class Endings {
     failJob(job, JobFailure.newBuilder().setMessage(message).build(), at);
   }
 
+  /** Fails a running job in a way that its user may mend, so its committed work is kept. */
+  void failKeepingWork(Job job, JobFailure failure, long at) {
+    endLeases(job, at);
+    // The client of such a job plans another at once.
+    boolean isFollowed = failure.getErrorName().equals(JobStatus.Failure.DAMAGED_PART);
+    Optional<KeptWork> work = isFollowed ? Optional.empty() : KeptWork.of(job, at);
+    failJob(job, failure, at);
+    if (work.isPresent()) {
+      job.kept = work.get();
+      state.resumable.put(job.id(), job);
+    }
+  }
+
+  void failKeepingWork(Job job, String message, long at) {
+    failKeepingWork(job, JobFailure.newBuilder().setMessage(message).build(), at);
+  }
+
+  /** Ends the time in which a job can be resumed, and with it the reservations to do so. */
+  void dropWork(Job job, long at) {
+    if (state.resumable.remove(job.id()) == null) {
+      return;
+    }
+    job.kept = null;
+    job.workDroppedAtMs = at;
+    for (Job other : List.copyOf(state.activeJobs())) {
+      if (other.state == JobState.RESERVED && other.resumes().equals(job.id())) {
+        endJob(other, JobState.ABANDONED, at);
+      }
+    }
+  }
+
+  /** In a history that is lost, any of it may have been resumed or swept. */
+  void dropAllWork(long at) {
+    List.copyOf(state.resumableJobs()).forEach(job -> dropWork(job, at));
+  }
+
+  private void endLeases(Job job, long at) {
+    for (Stage stage : job.stages) {
+      for (Lease lease : List.copyOf(stage.leases)) {
+        endLease(lease, Ending.JOB_ENDED, "the job has ended", at);
+      }
+    }
+  }
+
   void endJob(Job job, JobState how, long at) {
+    job.kept = null;
     job.state = how;
     job.endedAtMs = at;
     job.findings = new JobFindings();
@@ -82,12 +129,8 @@ final class Endings {
     String key = job.transaction().getKey();
     job.holdsKey = false;
     job.spec = job.spec.toBuilder().clearJar().clearOutput().clearTransaction().build();
-    for (Stage stage : job.stages) {
-      for (Lease lease : List.copyOf(stage.leases)) {
-        endLease(lease, Ending.JOB_ENDED, "the job has ended", at);
-      }
-      stage.dropTasks();
-    }
+    endLeases(job, at);
+    job.stages.forEach(Stage::dropTasks);
     state.deactivate(job);
     CommitRules.passKey(state, key);
     if (how == JobState.SUCCEEDED && job.removes()) {

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SavedTask;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,10 @@ public final class Footprint {
 
   private Footprint() {}
 
-  /** It is quick but for the files of a job that has ended. */
+  /**
+   * Without the work that it can be resumed from. It is quick but for the files of a job that has
+   * ended.
+   */
   public static long of(Job job) {
     long bytes =
         JOB + of(job.reservation) + of(job.spec) + of(job.failure) + job.commit.getSerializedSize();
@@ -31,9 +35,19 @@ public final class Footprint {
     if (!job.findings.isEmpty()) {
       bytes += 3 * of(job.findings.toMessage());
     }
+    bytes += job.kept == null || job.state.ended() ? 0 : job.kept.bytes();
     for (Stage stage : job.stages) {
       // A bound of a span takes a few bytes encoded, and eight in the heap.
       bytes += STAGE + 2 * of(stage.spec) + MESSAGE * stage.spec.getTasksCount() + stage.taskBytes;
+    }
+    return bytes;
+  }
+
+  static long of(KeptStage stage) {
+    long bytes = STAGE + 2 * of(stage.saved());
+    for (SavedTask task : stage.tasks()) {
+      bytes += TASK + ofPayload(task.getPayload()) + ofHead(task.getHead());
+      bytes += of(task.getSegmentsList()) + MESSAGE * task.getMarksCount();
     }
     return bytes;
   }

@@ -27,13 +27,17 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One job, from its reservation until it is forgotten. An ended job keeps only a summary. */
+/**
+ * One job, from its reservation until it is forgotten. An ended job keeps only a summary, and
+ * perhaps its {@link KeptWork}.
+ */
 public final class Job {
   ReserveJob reservation;
   final long reservedAtMs;
@@ -57,6 +61,12 @@ public final class Job {
   CommitSummary commit = CommitSummary.getDefaultInstance();
   Rejection rejection = Rejection.NOT_REJECTED;
   boolean holdsKey;
+
+  /** After a failure, its own work. While it runs, inherited work that a later plan may want. */
+  @Nullable KeptWork kept;
+
+  String heir = "";
+  long workDroppedAtMs;
 
   /** The numbers of the results that its plan reads, until it ends. */
   long[] sources = Lineage.NO_SOURCES;
@@ -217,6 +227,31 @@ public final class Job {
     return cancelledBy;
   }
 
+  /** What another job could resume it from. */
+  public Optional<KeptWork> resumableWork() {
+    return Optional.ofNullable(state.ended() ? kept : null);
+  }
+
+  /** The id of the failed job that it resumes, or nothing. */
+  public String resumes() {
+    return reservation.getResumes();
+  }
+
+  /** The id of the job that has resumed it, or nothing. */
+  public String heir() {
+    return heir;
+  }
+
+  /** Whether it is the one job that may delete in its folder: see {@link ResumeRules}. */
+  public boolean ownsFolder() {
+    return heir.isEmpty() && (resumes().isEmpty() || !stages.isEmpty());
+  }
+
+  /** When it ended, or later gave up its kept work. */
+  public long closedAtMs() {
+    return Math.max(endedAtMs, workDroppedAtMs);
+  }
+
   public boolean swept() {
     return swept;
   }
@@ -318,12 +353,18 @@ public final class Job {
     if (!state.ended()) {
       stages.forEach(stage -> stage.tasks.forEach(task -> task.objects().forEach(named::add)));
     }
+    if (kept != null) {
+      kept.objects(id()).forEach(named::add);
+    }
     return found.filter(key -> !named.contains(key)).filter(writerHasEnded(lastToken)).toList();
   }
 
   /** Tests keys in the job's folder. It holds no state of the job, so any thread may use it. */
   public Predicate<String> writerHasEnded(long lastToken) {
-    if (state.ended()) {
+    if (!ownsFolder()) {
+      return _ -> false;
+    }
+    if (state.ended() && kept == null) {
       return _ -> true;
     }
     int folder = Layout.jobFolder(id()).length();
@@ -343,15 +384,21 @@ public final class Job {
   }
 
   void addStages(List<StageSpec> specs) {
-    for (StageSpec stageSpec : specs) {
-      Stage stage = new Stage(this, stages.size(), stageSpec);
-      addStage(stage);
-      for (TaskSpec task : stageSpec.getTasksList()) {
-        long given = task.getWeight() > 0 ? task.getWeight() : task.getEnd() - task.getStart();
-        double weight = (double) Math.max(1, given);
-        stage.add(stage.taskCount, task.getStart(), task.getEnd(), weight, task.getPayload());
-        stage.weight += weight;
-      }
+    int first = stages.size();
+    specs.forEach(this::addStage);
+    if (kept != null) {
+      new Inheritance(this, kept).passOn(first);
+    }
+  }
+
+  void addStage(StageSpec planned) {
+    Stage stage = new Stage(this, stages.size(), planned);
+    addStage(stage);
+    for (TaskSpec task : planned.getTasksList()) {
+      long given = task.getWeight() > 0 ? task.getWeight() : task.getEnd() - task.getStart();
+      double weight = (double) Math.max(1, given);
+      stage.add(stage.taskCount, task.getStart(), task.getEnd(), weight, task.getPayload());
+      stage.weight += weight;
     }
   }
 

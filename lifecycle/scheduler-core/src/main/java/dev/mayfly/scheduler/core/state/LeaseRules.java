@@ -107,7 +107,7 @@ final class LeaseRules {
         job.findings.add(task.stage().index(), task.index(), commit.getCheckpoint().getFindings());
     job.badRecords = job.findings.badRecordCount();
     if (excess.isPresent()) {
-      endings.failJob(job, excess.get(), at);
+      endings.failKeepingWork(job, excess.get(), at);
     } else if (task.stage().finished()) {
       changes.accept(new Change.StageFinished(task.stage()));
     }
@@ -137,7 +137,7 @@ final class LeaseRules {
     } else if (task.charge >= WHOLE_BUDGET) {
       String again =
           record.getCharge() < WHOLE_BUDGET ? " (tried repeatedly without progress)" : "";
-      endings.failJob(
+      endings.failKeepingWork(
           task.job(),
           JobFailure.newBuilder()
               .setMessage(failure.getMessage() + again)

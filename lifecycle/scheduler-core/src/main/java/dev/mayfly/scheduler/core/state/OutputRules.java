@@ -41,7 +41,7 @@ final class OutputRules {
     }
     Optional<String> unfit = job.findings.verdict();
     if (unfit.isPresent()) {
-      endings.failJob(job, unfit.get(), at);
+      endings.failKeepingWork(job, unfit.get(), at);
       return Verdict.REFUSED;
     }
     long newest = seal.getSeen().getVersion();
@@ -84,16 +84,20 @@ final class OutputRules {
   Verdict fail(FailJob fail, long at) {
     Job job = state.job(fail.getJob());
     if (job == null
-        || job.state != (fail.getUnpublishable() ? JobState.PUBLISHING : JobState.RUNNING)) {
+        || job.state != (fail.getUnpublishable() ? JobState.PUBLISHING : JobState.RUNNING)
+        || LimitRules.wasRaised(job, fail)) {
       return Verdict.REFUSED;
     }
-    endings.failJob(
-        job,
+    JobFailure failure =
         JobFailure.newBuilder()
             .setMessage(fail.getReason())
             .setErrorName(fail.getErrorName())
-            .build(),
-        at);
+            .build();
+    if (fail.getLimitCase() == FailJob.LimitCase.LIMIT_NOT_SET) {
+      endings.failJob(job, failure, at);
+    } else {
+      endings.failKeepingWork(job, failure, at);
+    }
     // No manifest can take its version, or name its files.
     job.seal = Seal.getDefaultInstance();
     job.files = List.of();

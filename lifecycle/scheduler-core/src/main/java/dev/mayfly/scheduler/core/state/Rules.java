@@ -16,6 +16,8 @@ public final class Rules {
   private final WaitRules waits;
   private final LevelRules levels;
   private final CommitRules commits;
+  private final LimitRules limits;
+  private final ResumeRules resumes;
 
   /** Every change that a record makes is passed to {@code changes}, which must only collect it. */
   public Rules(State state, Consumer<Change> changes) {
@@ -28,6 +30,8 @@ public final class Rules {
     vouching = new VouchingRules(state, endings);
     output = new OutputRules(state, changes, endings);
     waits = new WaitRules(state);
+    limits = new LimitRules(state);
+    resumes = new ResumeRules(state, endings);
     levels = new LevelRules(state);
     commits = new CommitRules(state, changes, endings);
   }
@@ -42,6 +46,8 @@ public final class Rules {
     long at = record.getAtMs();
     return switch (record.getChangeCase()) {
       case RAISE_LEVEL -> levels.raise(record.getRaiseLevel());
+      case RAISE_LIMITS -> limits.raise(record.getRaiseLimits());
+      case DROP_WORK -> resumes.drop(record.getDropWork(), at);
       case RESERVE ->
           levels.reserve(record.getReserve(), request -> admission.reserve(request, at));
       case SUBMIT -> levels.submit(record.getSubmit(), request -> admission.submit(request, at));

@@ -4,10 +4,12 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.Parser;
 import dev.mayfly.proto.SavedJob;
+import dev.mayfly.proto.SavedKeptStage;
 import dev.mayfly.proto.SavedLease;
 import dev.mayfly.proto.SavedStage;
 import dev.mayfly.proto.SavedState;
 import dev.mayfly.proto.SavedTask;
+import dev.mayfly.proto.SavedWork;
 import dev.mayfly.proto.SubmitTry;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.JobState;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -48,6 +51,9 @@ public final class Snapshots {
           for (Task task : stage.tasks) {
             save(task).writeDelimitedTo(out);
           }
+        }
+        if (job.kept != null) {
+          writeTasks(job.kept, out);
         }
       }
     } catch (IOException e) {
@@ -82,9 +88,33 @@ public final class Snapshots {
           stage.requireMerges().load(savedJob.getStages(stage.index()).getMergesList());
         }
       }
+      if (savedJob.hasKept()) {
+        job.kept = read(savedJob.getKept(), in);
+        job.resumableWork().ifPresent(_ -> state.resumable.put(job.id(), job));
+      }
     }
     state.spentKeys().load(saved);
     return state;
+  }
+
+  private static void writeTasks(KeptWork work, OutputStream out) throws IOException {
+    for (KeptStage stage : work.stages.values()) {
+      for (SavedTask task : stage.tasks()) {
+        task.writeDelimitedTo(out);
+      }
+    }
+  }
+
+  private static KeptWork read(SavedWork saved, CodedInputStream in) {
+    KeptWork work = new KeptWork(saved.getUntilMs(), saved.getSpec(), saved.getFindings());
+    for (SavedKeptStage stage : saved.getStagesList()) {
+      List<SavedTask> tasks = new ArrayList<>();
+      while (tasks.size() < stage.getStage().getTasks()) {
+        tasks.add(next(in, SavedTask.parser()));
+      }
+      work.add(new KeptStage(stage, tasks));
+    }
+    return work;
   }
 
   private static <T> T next(CodedInputStream in, Parser<T> parser) {
@@ -115,6 +145,8 @@ public final class Snapshots {
             .setCommit(job.commit)
             .setRejection(job.rejection)
             .setHoldsKey(job.holdsKey)
+            .setHeir(job.heir)
+            .setWorkDroppedAtMs(job.workDroppedAtMs)
             .setSwept(job.swept);
     job.tries.forEach(
         (id, released) -> saved.addTries(SubmitTry.newBuilder().setId(id).setReleased(released)));
@@ -127,22 +159,27 @@ public final class Snapshots {
     if (job.failure != null) {
       saved.setFailure(job.failure);
     }
-    for (Stage stage : job.stages) {
-      saved.addStages(
-          SavedStage.newBuilder()
-              .setSpec(stage.spec)
-              .setTasks(stage.taskCount)
-              .setFinished(stage.finishedCount)
-              .setWeight(stage.weight)
-              .setCovered(stage.covered)
-              .addAllTallies(Arrays.stream(stage.tallies).boxed().toList())
-              .setStartedAtMs(stage.startedAtMs)
-              .setLastEndedAtMs(stage.lastEndedAtMs)
-              .addAllMerges(stage.spec.hasMerges() ? stage.requireMerges().save() : List.of())
-              .setPlannedTheRest(stage.plannedTheRest)
-              .setNeedsMemoryMb(stage.needsMemoryMb));
+    if (job.kept != null) {
+      saved.setKept(job.kept.save());
     }
+    job.stages.forEach(stage -> saved.addStages(save(stage)));
     return saved.build();
+  }
+
+  static SavedStage save(Stage stage) {
+    return SavedStage.newBuilder()
+        .setSpec(stage.spec)
+        .setTasks(stage.taskCount)
+        .setFinished(stage.finishedCount)
+        .setWeight(stage.weight)
+        .setCovered(stage.covered)
+        .addAllTallies(Arrays.stream(stage.tallies).boxed().toList())
+        .setStartedAtMs(stage.startedAtMs)
+        .setLastEndedAtMs(stage.lastEndedAtMs)
+        .addAllMerges(stage.spec.hasMerges() ? stage.requireMerges().save() : List.of())
+        .setPlannedTheRest(stage.plannedTheRest)
+        .setNeedsMemoryMb(stage.needsMemoryMb)
+        .build();
   }
 
   private static Job load(SavedJob saved) {
@@ -163,6 +200,8 @@ public final class Snapshots {
     job.commit = saved.getCommit();
     job.rejection = saved.getRejection();
     job.holdsKey = saved.getHoldsKey();
+    job.heir = saved.getHeir();
+    job.workDroppedAtMs = saved.getWorkDroppedAtMs();
     job.sources = saved.getSourcesList().stream().mapToLong(Long::longValue).toArray();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;
@@ -188,7 +227,7 @@ public final class Snapshots {
     Arrays.setAll(tallies, i -> i < saved.size() ? saved.get(i) : 0);
   }
 
-  private static SavedTask save(Task task) {
+  static SavedTask save(Task task) {
     SavedTask.Builder saved =
         SavedTask.newBuilder()
             .setOrigin(task.origin())

@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,7 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that survives a change of leader. */
@@ -29,6 +34,10 @@ public final class State {
   final JobIndex byPath = new JobIndex();
   final JobIndex activeByPath = new JobIndex();
   private final JobIndex activeByAnalyst = new JobIndex();
+
+  /** By id, so that their order is the same after a snapshot. */
+  final SortedMap<String, Job> resumable = new TreeMap<>();
+
   final SubmitKeys keys = new SubmitKeys();
   final ClosedTries closedTries = new ClosedTries();
   final Lineage lineage = new Lineage();
@@ -59,9 +68,12 @@ public final class State {
     return level;
   }
 
-  /** The ids of the jobs that were planned below a level, and have not ended. */
+  /** The ids of the jobs that were planned below a level, and have not ended or can be resumed. */
   public List<String> jobsBelow(int wanted) {
-    return active.stream().filter(job -> job.planFormat() < wanted).map(Job::id).toList();
+    return Stream.concat(active.stream(), resumableJobs().stream())
+        .filter(job -> job.planFormat() < wanted)
+        .map(Job::id)
+        .toList();
   }
 
   /** Every job that is remembered, oldest first. */
@@ -76,6 +88,18 @@ public final class State {
 
   public Collection<Job> activeJobsOf(String analyst) {
     return activeByAnalyst.at(analyst);
+  }
+
+  /** The failed jobs whose work is kept. */
+  public Collection<Job> resumableJobs() {
+    return Collections.unmodifiableCollection(resumable.values());
+  }
+
+  /** Of an analyst's jobs that can be resumed, the last to fail that passes a test. */
+  public Optional<Job> lastResumable(String analyst, Predicate<Job> wanted) {
+    return resumableJobs().stream()
+        .filter(job -> job.analyst().equals(analyst) && wanted.test(job))
+        .max(Comparator.comparingLong(Job::endedAtMs));
   }
 
   public @Nullable Job job(String id) {
@@ -122,7 +146,10 @@ public final class State {
     return new KeyStatus(
         job.map(Job::keyStamp).orElse(""),
         job.map(report).orElse(null),
-        job.map(Job::requestHash).orElse(null));
+        job.map(Job::requestHash).orElse(null),
+        lastResumable(analyst, failed -> failed.reservation.getKey().equals(key))
+            .map(Job::id)
+            .orElse(null));
   }
 
   /** Returns a task of a job that has not ended. */

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.scheduler.api.JobState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,12 @@ final class SubmitKeys {
     return newestFirst.stream()
         .filter(job -> !job.state.ended())
         .findFirst()
-        .or(() -> newestFirst.stream().findFirst());
+        .or(() -> newestFirst.stream().filter(job -> !isAbandonedHeir(job)).findFirst());
+  }
+
+  /** Such a job frees no key, which still stands for the job that it was to resume. */
+  private static boolean isAbandonedHeir(Job job) {
+    return job.state == JobState.ABANDONED && !job.resumes().isEmpty();
   }
 
   void add(Job job) {

@@ -28,5 +28,7 @@ public enum Tally {
   SLOT_WAIT_MILLIS,
   WORKER_WAIT_MILLIS,
   STORAGE_WAIT_MILLIS,
-  INPUT_BYTES
+  INPUT_BYTES,
+  /** Tasks that began with the committed work of a failed job. */
+  INHERITED
 }

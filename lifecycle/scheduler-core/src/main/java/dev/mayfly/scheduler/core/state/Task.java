@@ -6,6 +6,7 @@ import dev.mayfly.proto.CheckpointId;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.CommitMark;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SavedTask;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
@@ -177,15 +178,16 @@ public final class Task {
     Stream<String> output =
         Stream.concat(segments.stream(), job().findings.listsOf(stage.index(), index))
             .map(ObjectRef::getKey);
-    if (head == null) {
-      return output;
-    }
+    return head == null ? output : Stream.concat(output, objectsOf(head, job().id()));
+  }
+
+  /** The keys of the objects that a task resumes from. */
+  static Stream<String> objectsOf(Checkpoint head, String job) {
     Stream<String> state =
         head.getState().hasStored()
-            ? Stream.of(Layout.jobFolder(job().id()) + head.getState().getStored().getName())
+            ? Stream.of(Layout.jobFolder(job) + head.getState().getStored().getName())
             : Stream.empty();
-    return Stream.concat(
-        output, Stream.concat(state, head.getKeptList().stream().map(ObjectRef::getKey)));
+    return Stream.concat(state, head.getKeptList().stream().map(ObjectRef::getKey));
   }
 
   CheckpointId headId() {
@@ -231,26 +233,43 @@ public final class Task {
   }
 
   void advance(Checkpoint checkpoint, Commit.Kind kind) {
-    double before = weightLeft();
-    setHead(checkpoint.toBuilder().clearSegments().clearPlan().clearFindings().clearCuts().build());
-    segments.addAll(checkpoint.getSegmentsList());
-    stage.countOutput(checkpoint.getSegmentsList(), 1);
     mark(
         CommitMark.newBuilder()
             .setId(checkpoint.getId())
             .setReleased(kind != Commit.Kind.PERIODIC)
             .build());
-    if (kind == Commit.Kind.FINISHED) {
+    moveTo(
+        checkpoint.toBuilder().clearSegments().clearPlan().clearFindings().clearCuts().build(),
+        checkpoint.getSegmentsList(),
+        kind == Commit.Kind.FINISHED);
+    if (checkpoint.getPlanCount() > 0) {
+      stage.plannedTheRest = true;
+      job().addStages(checkpoint.getPlanList());
+    }
+  }
+
+  /** Takes the committed work of the same task in a failed job, but none of its failures. */
+  void inherit(SavedTask saved) {
+    needsMemoryMb = saved.getNeedsMemoryMb();
+    if (saved.hasHead()) {
+      headMemoryMb = saved.getHeadMemoryMb();
+      moveTo(saved.getHead(), saved.getSegmentsList(), saved.getFinished());
+      stage.count(Tally.INHERITED, 1);
+    }
+  }
+
+  private void moveTo(Checkpoint next, List<ObjectRef> written, boolean isLast) {
+    double before = weightLeft();
+    setHead(next);
+    segments.addAll(written);
+    stage.countOutput(written, 1);
+    if (isLast) {
       finished = true;
       stage.finishedCount++;
     }
     stage.covered += before - weightLeft();
     if (stage.merges != null) {
-      stage.merges.committed(this, checkpoint.getSegmentsList());
-    }
-    if (checkpoint.getPlanCount() > 0) {
-      stage.plannedTheRest = true;
-      job().addStages(checkpoint.getPlanList());
+      stage.merges.committed(this, written);
     }
   }
 

@@ -59,6 +59,7 @@ final class VouchingRules {
       endings.failJob(
           job, "the cluster lost part of its history while this job ran; submit it again", at);
     }
+    endings.dropAllWork(at);
     return Verdict.DONE;
   }
 
@@ -137,6 +138,7 @@ final class VouchingRules {
   private void succeed(Job job, Seal seal, long at) {
     job.seal = seal;
     job.failure = null;
+    endings.dropWork(job, at);
     noteResult(job);
     if (job.state.ended()) {
       job.state = JobState.SUCCEEDED;

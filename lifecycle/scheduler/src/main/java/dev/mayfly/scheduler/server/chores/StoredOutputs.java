@@ -216,13 +216,16 @@ public final class StoredOutputs {
     }
   }
 
-  /** Returns what a job has published at its path. */
+  /**
+   * Returns the version that a job has published at its path, and the published files in its
+   * folder.
+   */
   Event.Found publishedBy(String job, String path) throws IOException {
     long version = 0;
     Set<String> files = new HashSet<>();
     for (ManifestKey key : manifests.keys(path)) {
-      if (key.isBy(job)) {
-        version = key.version();
+      if (key.hasFolderOf(job)) {
+        version = key.isBy(job) ? key.version() : version;
         try {
           manifests.read(key).objects().forEach(file -> files.add(file.key()));
         } catch (NotAManifestException mayYetBeRepaired) {

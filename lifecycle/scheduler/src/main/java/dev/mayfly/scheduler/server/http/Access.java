@@ -29,7 +29,7 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
   private static final Pattern OPEN_TO_ALL =
       Pattern.compile(
           "GET /v1/(me|cluster|totals|jobs|jobs/[^/]+(/attempts|/source)?)"
-              + "|POST /v1/jobs/[^/]+/cancel");
+              + "|POST /v1/jobs/[^/]+/(cancel|limits)");
 
   /** Refuses a request, such as {@code POST /v1/jobs}, unless this user may send it. */
   void require(String request) {

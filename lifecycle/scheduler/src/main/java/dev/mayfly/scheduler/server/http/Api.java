@@ -88,6 +88,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     vouching = new VouchRoutes(services.driver(), services.log());
     JobRoutes jobs = new JobRoutes(services);
     LevelRoutes level = new LevelRoutes(services, releases);
+    ResumeRoutes resumes = new ResumeRoutes(services.driver(), services.log(), services.limits());
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log());
     routes =
@@ -99,6 +100,9 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("POST /v1/key/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("PUT " + JOB + "/plan", PLAN_BODY, onLeader(jobs::submit)),
             new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(ifSeen(jobs::cancel))),
+            new Route(
+                "POST " + JOB + "/limits", SMALL_BODY, onLeader(ifSeen(resumes::raiseLimits))),
+            new Route("GET " + JOB + "/recipe", 0, onLeader(resumes::recipe)),
             new Route("POST " + JOB + "/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
             new Route("POST /v1/catalog/read", ReserveRequest.MOST_BYTES, onLeader(catalog::read)),
@@ -132,7 +136,7 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("POST /v1/drain", SMALL_BODY, evenIfStale(level::drain)),
             new Route("GET /v1/me", 0, call -> Json.ok(member.signedIn(call))),
             new Route("GET /metrics", 0, _ -> scrape()));
-    threads.execute(() -> WarmUp.run(services.outputs()));
+    threads.execute(() -> WarmUp.run(services.outputs(), services.limits()));
   }
 
   /** A job that a user may not see is answered like one that does not exist. */

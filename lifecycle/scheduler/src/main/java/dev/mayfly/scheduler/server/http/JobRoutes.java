@@ -172,6 +172,7 @@ final class JobRoutes {
     Json.check(
         body.retry() || (body.onChange() == null && !body.allowLoop()),
         "onChange and allowLoop need retry");
+    Json.check(!"".equals(body.resumes()), "resumes is empty");
     Json.check(!body.retry() || !body.remove(), "a removal can't have retry");
     InputListing listing = body.inputListing();
     Json.check(
@@ -200,6 +201,7 @@ final class JobRoutes {
         .inputListing(listing)
         .onChange(body.onChange())
         .allowLoop(body.allowLoop())
+        .resumes(optional(body.resumes(), "resumes", KEY_CHARACTERS))
         .unplanned(optional(body.unplanned(), "unplanned", ReserveRequest.MOST_REASON))
         .build();
   }
@@ -275,7 +277,7 @@ final class JobRoutes {
     JobSpec spec =
         secrecy.marked(
             call.access(),
-            SubmittedPlans.encode(plan, limits.defaults()).toBuilder().setLevel(level).build(),
+            SubmittedPlans.encode(plan, limits).toBuilder().setLevel(level).build(),
             plan.transaction());
     call.access().require(plan.transaction());
     if (!call.caller().admin()) {

@@ -12,13 +12,22 @@ import java.util.Objects;
 /**
  * The limits that a job gets if it sets none, and the most that it may set unless an administrator
  * submits it.
+ *
+ * @param keepFailed for how long a failed job can be resumed
  */
-public record LimitPolicy(JobLimits defaults, Duration deadlineCeiling, double costCeiling) {
+public record LimitPolicy(
+    JobLimits defaults, Duration deadlineCeiling, double costCeiling, Duration keepFailed) {
+  private static final Duration LONGEST_KEEP = Duration.ofDays(30);
+
   public LimitPolicy {
     JobLimits ceilings = new JobLimits(deadlineCeiling.toMillis(), costCeiling, null);
     String problem = defaults.problem().or(ceilings::problem).orElse(null);
     if (problem != null) {
       throw new IllegalArgumentException(problem);
+    }
+    if (keepFailed.isNegative() || keepFailed.compareTo(LONGEST_KEEP) > 0) {
+      throw new IllegalArgumentException(
+          "--keep-failed may be at most " + LONGEST_KEEP.toDays() + " days");
     }
     defaults =
         new JobLimits(

@@ -10,6 +10,7 @@ import dev.mayfly.proto.ColumnSpec;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.MergeSpec;
 import dev.mayfly.proto.OutputSpec;
+import dev.mayfly.proto.ResumeSpec;
 import dev.mayfly.proto.Slice;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
@@ -41,7 +42,7 @@ final class SubmittedPlans {
 
   private SubmittedPlans() {}
 
-  static JobSpec encode(SubmitRequest plan, JobLimits defaults) {
+  static JobSpec encode(SubmitRequest plan, LimitPolicy policy) {
     List<SubmitRequest.Stage> stages = required(plan.stages(), "stages");
 
     limit(stages.size(), Limits.JOB_STAGES, "a job", "stages");
@@ -53,13 +54,21 @@ final class SubmittedPlans {
             .setOutput(output(plan));
     JobLimits limits = Objects.requireNonNullElse(plan.limits(), JobLimits.DEFAULTS);
     limits.problem().ifPresent(problem -> check(false, problem));
-    for (JobLimits each : List.of(defaults, limits)) {
+    for (JobLimits each : List.of(policy.defaults(), limits)) {
       Optional.ofNullable(each.deadlineMs()).ifPresent(spec::setDeadlineMs);
       Optional.ofNullable(each.maxDollars()).ifPresent(spec::setMaxDollars);
       Optional.ofNullable(each.priority()).ifPresent(spec::setPriority);
     }
     if (plan.jar() != null) {
       spec.setJar(blob(plan.jar(), "jar"));
+    }
+    SubmitRequest.Resumable resumable = plan.resumable();
+    if (resumable != null) {
+      spec.setResume(
+          ResumeSpec.newBuilder()
+              .setKeepMs(policy.keepFailed().toMillis())
+              .setRecipe(blob(required(resumable.recipe(), "resumable.recipe"), "resumable.recipe"))
+              .setRepeatable(resumable.repeatable()));
     }
     if (plan.transaction() != null) {
       spec.setTransaction(SubmittedTransactions.encode(plan.transaction()));

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterStatus;
-import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
@@ -31,11 +30,10 @@ final class WarmUp {
 
   private WarmUp() {}
 
-  static void run(StoredOutputs outputs) {
+  static void run(StoredOutputs outputs, LimitPolicy limits) {
     Json.read("{}".getBytes(UTF_8), ReserveRequest.class);
     var _ =
-        SubmittedPlans.encode(
-                Json.read(PLAN.getBytes(UTF_8), SubmitRequest.class), JobLimits.DEFAULTS)
+        SubmittedPlans.encode(Json.read(PLAN.getBytes(UTF_8), SubmitRequest.class), limits)
             .toByteArray();
     Json.ok(Json.read(STATUS.getBytes(UTF_8), JobStatus.class));
     Json.ok(Json.read("{\"functions\": [{}]}".getBytes(UTF_8), ClusterStatus.class));

@@ -82,6 +82,7 @@ public final class AuditTrail implements AutoCloseable {
           line.put("job", record.getReserve().getJob())
               .put("analyst", record.getReserve().getAnalyst())
               .put("key", record.getReserve().getKey())
+              .put("resumes", record.getReserve().getResumes())
               .put("output", record.getReserve().getOutput());
       case SUBMIT -> {
         ArrayNode tasks = line.put("job", record.getSubmit().getJob()).putArray("tasks");
@@ -151,6 +152,12 @@ public final class AuditTrail implements AutoCloseable {
           line.put("job", record.getCatalog().getJob())
               .put("step", record.getCatalog().getStepCase().name());
       case RAISE_LEVEL -> line.put("level", record.getRaiseLevel().getLevel());
+      case RAISE_LIMITS ->
+          line.put("job", record.getRaiseLimits().getJob())
+              .put("analyst", record.getRaiseLimits().getAnalyst())
+              .put("deadlineMs", record.getRaiseLimits().getDeadlineMs())
+              .put("maxDollars", record.getRaiseLimits().getMaxDollars());
+      case DROP_WORK -> line.put("job", record.getDropWork().getJob());
       case CHANGE_NOT_SET -> {}
     }
   }

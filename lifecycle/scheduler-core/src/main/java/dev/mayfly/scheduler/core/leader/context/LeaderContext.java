@@ -111,15 +111,14 @@ public final class LeaderContext {
   }
 
   public void failJob(Job job, String reason) {
-    failJob(job, "", reason);
+    failJob(job, FailJob.newBuilder(), reason);
   }
 
-  /** The same, with the name by which SQL clients know such an error. */
-  public void failJob(Job job, String errorName, String reason) {
-    propose(
-        LogRecord.newBuilder()
-            .setFail(
-                FailJob.newBuilder().setJob(job.id()).setReason(reason).setErrorName(errorName)));
+  /**
+   * The same, with the name by which SQL clients know such an error, and the limit that was met.
+   */
+  public void failJob(Job job, FailJob.Builder cause, String reason) {
+    propose(LogRecord.newBuilder().setFail(cause.setJob(job.id()).setReason(reason)));
   }
 
   /** Gives up the merge that a task is a part of. */

@@ -11,6 +11,7 @@ import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.RestoreCatalog;
 import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -77,6 +78,7 @@ final class CatalogRecovery {
             context.state.jobs().stream()
                 .filter(Job::changesCatalog)
                 .flatMap(job -> Stream.of(job.id(), CatalogObjects.jobOf(job.commit())))
+                .map(Layout::founderOf)
                 .collect(Collectors.toSet()));
   }
 

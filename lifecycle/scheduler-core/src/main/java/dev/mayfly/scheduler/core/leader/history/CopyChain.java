@@ -6,6 +6,7 @@ import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
@@ -61,7 +62,7 @@ final class CopyChain {
   private @Nullable String tooNew;
 
   /**
-   * @param jobs those about which the log wants to know
+   * @param jobs the founders of the folders about whose jobs the log wants to know
    */
   CopyChain(DiskWitness witness, Set<String> jobs) {
     this.witness = witness;
@@ -209,7 +210,7 @@ final class CopyChain {
         .map(CatalogObjects::summariesOf)
         .orElseGet(() -> List.of(CommitSummary.newBuilder().setId(id).build()))
         .stream()
-        .filter(summary -> jobs.contains(CatalogObjects.jobOf(summary)))
+        .filter(summary -> jobs.contains(Layout.founderOf(CatalogObjects.jobOf(summary))))
         .forEach(ofJobs::add);
     CommitId needed = copy.map(CatalogCommit::getPrevious).orElse(id);
     if (copy.isPresent() && copy.get().hasAfterLoss()) {

@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a client that its statement is a repeat, so that it need not plan. Where that is not sure,
@@ -23,7 +24,7 @@ public final class KeyInquiries {
   /** Clients repeat their requests for as long as storage is away. */
   private static final int MOST_WAITING = 1000;
 
-  private static final CommitKeyStatus NOT_KNOWN = new CommitKeyStatus(null, null);
+  private static final CommitKeyStatus NOT_KNOWN = new CommitKeyStatus(null, null, null);
 
   private final LeaderContext context;
   private final Vouching vouching;
@@ -45,7 +46,7 @@ public final class KeyInquiries {
               && job.transaction().getStatementHash().equals(request.key().statementHash());
       context.emit(
           new Effect.KeyAnswer(
-              request.request(), joins ? new CommitKeyStatus(null, job.id()) : NOT_KNOWN));
+              request.request(), joins ? new CommitKeyStatus(null, job.id(), null) : NOT_KNOWN));
       return;
     }
     if (waiting == MOST_WAITING) {
@@ -87,12 +88,30 @@ public final class KeyInquiries {
               when maySee(request.caller(), commit.getAnalyst()) ->
               new Effect.KeyAnswer(
                   number,
-                  new CommitKeyStatus(ApiForms.of(commit, CommitStatus.Outcome.REPEAT), null));
+                  new CommitKeyStatus(
+                      ApiForms.of(commit, CommitStatus.Outcome.REPEAT), null, null));
           case SpentKeys.Refused(String reason, String analyst)
               when analyst.isEmpty() || maySee(request.caller(), analyst) ->
               new Effect.Refuse(number, new Refusal(Refusal.Reason.CONFLICT, reason));
-          case SpentKeys.Standing _ -> new Effect.KeyAnswer(number, NOT_KNOWN);
+          case SpentKeys.Standing _ ->
+              new Effect.KeyAnswer(number, new CommitKeyStatus(null, null, resumable(request)));
         });
+  }
+
+  private @Nullable String resumable(Event.AskKey request) {
+    return context
+        .state
+        .lastResumable(
+            request.caller().analyst(),
+            job ->
+                job.resumableWork()
+                    .orElseThrow()
+                    .spec()
+                    .getTransaction()
+                    .getKey()
+                    .equals(request.key().key()))
+        .map(Job::id)
+        .orElse(null);
   }
 
   /** Anyone else submits a job, whose rights are judged before its key is looked at. */

@@ -1,0 +1,149 @@
+package dev.mayfly.client.submit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.input.StoreCatalog;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.OnChange;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectChangedException;
+import dev.mayfly.storage.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * What a job leaves with the scheduler, so that any client of its user can plan it again.
+ *
+ * @param slots those of the cluster when it was first planned
+ * @param share its share of them then. A plan for another load would have other tasks
+ * @param key its submit key, or nothing if that served only to repeat one submit
+ * @param origin as in {@link Resumption}
+ */
+public record Recipe(
+    int slots,
+    double share,
+    String output,
+    String key,
+    boolean replace,
+    OnChange onChange,
+    boolean allowLoop,
+    boolean repeatable,
+    Map<String, String> origin) {
+  private static final int FORMAT = 1;
+
+  /** Empty for a result that is only printed, which nobody could fetch after a resume. */
+  static Optional<Recipe> of(Submission submission, StoreCatalog catalog, byte[] jar) {
+    if (submission.output().startsWith(Layout.PRINTED)) {
+      return Optional.empty();
+    }
+    Map<String, String> origin = new HashMap<>(submission.resumption().origin());
+    if (jar.length > 0) {
+      origin.put(ClassOrigin.JAR_HASH, Parts.sha256(jar));
+    }
+    boolean publishes = !submission.output().equals(Submission.NO_OUTPUT);
+    return Optional.of(
+        new Recipe(
+            catalog.slots(),
+            catalog.speeds().share(),
+            submission.output(),
+            publishes ? Objects.requireNonNullElse(submission.key(), "") : "",
+            submission.replace(),
+            submission.onChange(),
+            submission.allowLoop(),
+            submission.resumption().repeatable(),
+            origin));
+  }
+
+  /** That of one of this user's jobs, if it can still be resumed. */
+  public static Optional<Recipe> read(SchedulerApi api, ObjectStore store, String job)
+      throws IOException {
+    try {
+      SubmitRequest.Part part = api.recipe(job);
+      SubmitRequest.Stored stored = part.stored();
+      if (stored == null) {
+        return decode(Objects.requireNonNull(part.inline()));
+      }
+      try (InputStream in =
+          store.read(
+              Layout.jobFolder(job) + stored.name(), stored.offset(), stored.length(), null)) {
+        byte[] bytes = in.readAllBytes();
+        return Parts.sha256(bytes).equals(stored.sha256()) ? decode(bytes) : Optional.empty();
+      }
+    } catch (NoSuchObjectException | ObjectChangedException lost) {
+      return Optional.empty();
+    } catch (RefusedException e) {
+      if (e.refusal().reason() == Refusal.Reason.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Not as JSON, whose first use of a type would hold up each command's submit. */
+  byte[] encode() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    DataOutputStream out = new DataOutputStream(bytes);
+    out.writeByte(FORMAT);
+    out.writeInt(slots);
+    out.writeDouble(share);
+    write(output, out);
+    write(key, out);
+    out.writeBoolean(replace);
+    write(onChange.name(), out);
+    out.writeBoolean(allowLoop);
+    out.writeBoolean(repeatable);
+    for (Map.Entry<String, String> entry : origin.entrySet()) {
+      write(entry.getKey(), out);
+      write(entry.getValue(), out);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static Optional<Recipe> decode(byte[] bytes) throws IOException {
+    DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
+    if (in.read() != FORMAT) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Recipe(
+            in.readInt(),
+            in.readDouble(),
+            text(in),
+            text(in),
+            in.readBoolean(),
+            OnChange.valueOf(text(in)),
+            in.readBoolean(),
+            in.readBoolean(),
+            pairs(in)));
+  }
+
+  private static Map<String, String> pairs(DataInputStream in) throws IOException {
+    Map<String, String> pairs = new HashMap<>();
+    while (in.available() > 0) {
+      pairs.put(text(in), text(in));
+    }
+    return pairs;
+  }
+
+  private static void write(String text, DataOutputStream out) throws IOException {
+    byte[] bytes = text.getBytes(UTF_8);
+    out.writeInt(bytes.length);
+    out.write(bytes);
+  }
+
+  private static String text(DataInputStream in) throws IOException {
+    return new String(in.readNBytes(in.readInt()), UTF_8);
+  }
+}

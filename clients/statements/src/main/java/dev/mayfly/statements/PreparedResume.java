@@ -1,0 +1,163 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.submit.ClassOrigin;
+import dev.mayfly.client.submit.Recipe;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A failed job, ready to go on as a new job. That is planned on the inputs as they are now, with
+ * the failed job's options and clock, and runs only the tasks that differ or had not finished.
+ *
+ * {@snippet :
+ * JobStatus job = PreparedResume.of(client, id).limitedTo(new JobLimits(null, 250.0, null)).run();
+ * }
+ *
+ * @param limits each that is null is the failed job's. All count from the new job's submit
+ * @param repeatable as in {@link Submission#repeatable}, unless the failed job has declared it
+ * @param jar where a Java job's JAR is now, or null if it has not moved
+ */
+public record PreparedResume(
+    MayflyClient client, String job, JobLimits limits, boolean repeatable, @Nullable Path jar) {
+  /** Submits the failed job's work once, with some changes. */
+  private interface Start {
+    JobStatus with(UnaryOperator<Submission> changes) throws IOException;
+  }
+
+  public static PreparedResume of(MayflyClient client, String job) {
+    return new PreparedResume(client, job, JobLimits.DEFAULTS, false, null);
+  }
+
+  public PreparedResume limitedTo(JobLimits newLimits) {
+    return new PreparedResume(client, job, newLimits, repeatable, jar);
+  }
+
+  /**
+   * Returns once the new job is durable. If the job has been resumed before, this returns the last
+   * of that line as a repeat, or resumes it if it has failed too.
+   */
+  public JobStatus start() throws IOException {
+    return run(started -> started);
+  }
+
+  /** The same, and returns once it has ended in whichever way. */
+  public JobStatus run() throws IOException {
+    return run(started -> client.await(started.id()));
+  }
+
+  /** The same. After a conflict it is planned again, as any statement is. */
+  public JobStatus run(PreparedChange.Follower follower) throws IOException {
+    JobStatus last = client.lastHeir(job);
+    if (!last.id().equals(job) && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
+      return follower.follow(last.asRepeat()).asRepeat();
+    }
+    Start start = startOf(last);
+    JobStatus ended = follower.follow(start.with(plain -> plain.resuming(last.id())));
+    for (int tries = 1; PreparedSql.isTriedAgain(ended, tries); tries++) {
+      ended = follower.follow(start.with(plain -> plain));
+    }
+    return ended;
+  }
+
+  private Start startOf(JobStatus failed) throws IOException {
+    Optional<Recipe> kept = Recipe.read(client.api(), client.store(), failed.id());
+    if (kept.isEmpty()) {
+      throw refusal(failed, whyNoRecipe(failed));
+    }
+    Recipe recipe = kept.get();
+    Start plain = plainStart(failed, recipe.origin());
+    String description = client.api().source(failed.id()).text();
+    JobLimits old = failed.limits();
+    JobLimits all =
+        new JobLimits(
+            limits.deadlineMs() == null ? old.deadlineMs() : limits.deadlineMs(),
+            limits.maxDollars() == null ? old.maxDollars() : limits.maxDollars(),
+            limits.priority() == null ? old.priority() : limits.priority());
+    boolean keyed = !recipe.key().isEmpty();
+    return changes ->
+        plain.with(
+            submission ->
+                changes
+                    .apply(submission)
+                    .named(failed.name())
+                    .describedAs(description)
+                    .limitedTo(all)
+                    .repeatable(repeatable || recipe.repeatable())
+                    .replacing(recipe.replace())
+                    .withKey(keyed ? recipe.key() : null)
+                    .retrying(keyed)
+                    .onChange(recipe.onChange())
+                    .allowingLoop(recipe.allowLoop()));
+  }
+
+  private Start plainStart(JobStatus failed, Map<String, String> origin) throws IOException {
+    String output = failed.output();
+    boolean commits = output.equals(Submission.NO_OUTPUT);
+    PreparedSql sql = PreparedSql.in(origin, client).orElse(null);
+    ResultFiles files = ResultFiles.in(origin).orElse(null);
+    if (sql != null && commits) {
+      return starting(sql.asChange(), failed);
+    } else if (sql != null && files != null) {
+      return starting(
+          sql.publishing(failed.name(), files, storage -> sql.plan(storage, files::write), output));
+    }
+    ClassOrigin code =
+        ClassOrigin.in(origin, jar)
+            .orElseThrow(
+                () ->
+                    refusal(
+                        failed,
+                        "only the program that planned it can plan it again, with"
+                            + " Submission.resuming"));
+    Optional<Session> session = SessionOrigin.in(origin);
+    if (session.isEmpty()) {
+      return starting(Submission.of(code.jar(), code.className(), code.arguments(), output));
+    }
+    var tables =
+        new PreparedJob(client, code.jar(), code.className(), code.arguments(), session.get());
+    return commits ? starting(tables.appending(), failed) : starting(tables.publishingAt(output));
+  }
+
+  private Start starting(Submission submission) {
+    return changes -> client.submit(changes.apply(submission));
+  }
+
+  private Start starting(PreparedChange change, JobStatus failed) {
+    return changes ->
+        switch (change.start(changes, _ -> {})) {
+          case Outcome.Change started -> started.job();
+          case Outcome.Finished done when done.repeat() ->
+              throw refusal(failed, "its key has since committed, in job " + done.job());
+          default -> throw refusal(failed, "its statement now has nothing to change");
+        };
+  }
+
+  private String whyNoRecipe(JobStatus failed) throws IOException {
+    if (failed.state() != JobState.FAILED) {
+      return "it has not failed; its state is " + failed.state().name().toLowerCase(Locale.ROOT);
+    } else if (!failed.analyst().equals(client.api().me().name())) {
+      return "it belongs to " + failed.analyst();
+    } else if (failed.output().startsWith(Layout.PRINTED)) {
+      return "no work is kept for a result that is only printed; run it with --output";
+    } else if (failed.canBeResumed()) {
+      return "its recipe is lost, or is not one that this release reads; submit it again";
+    }
+    return "none of its work is kept, since it had committed none, failed in a way that keeps none,"
+        + " or has given it up; submit it again";
+  }
+
+  private static IOException refusal(JobStatus failed, String why) {
+    return new IOException("job " + failed.id() + " can't be resumed: " + why);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.sql.Dialect;
+import dev.mayfly.sql.script.SqlSettings;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** A session's part of {@link dev.mayfly.client.submit.Resumption#origin}. */
+final class SessionOrigin {
+  private static final String PARAMETER = "parameter ";
+
+  private SessionOrigin() {}
+
+  /** The time is the one that the statement took for the present. */
+  static Map<String, String> of(Session session, Instant now) {
+    SqlSettings sql = session.sql();
+    Map<String, String> origin = new HashMap<>();
+    Optional.ofNullable(sql.schema()).ifPresent(schema -> origin.put("schema", schema));
+    Optional.ofNullable(session.key()).ifPresent(key -> origin.put("key", key));
+    origin.put("dialect", sql.dialect().name());
+    origin.put("zone", sql.timeZone().getId());
+    origin.put("trusted", String.valueOf(session.trusted()));
+    origin.put("clock", String.valueOf(ChronoUnit.NANOS.between(Instant.EPOCH, now)));
+    sql.parameters().forEach((name, value) -> origin.put(PARAMETER + name, value));
+    return origin;
+  }
+
+  static Optional<Session> in(Map<String, String> origin) {
+    String clock = origin.get("clock");
+    if (clock == null) {
+      return Optional.empty();
+    }
+    Map<String, String> parameters = new HashMap<>();
+    origin.forEach(
+        (name, value) -> {
+          if (name.startsWith(PARAMETER)) {
+            parameters.put(name.substring(PARAMETER.length()), value);
+          }
+        });
+    var sql =
+        new SqlSettings(
+            origin.get("schema"),
+            Dialect.valueOf(Objects.requireNonNull(origin.get("dialect"))),
+            ZoneId.of(origin.get("zone")),
+            parameters);
+    var session =
+        new Session(
+            sql,
+            origin.get("key"),
+            JobLimits.DEFAULTS,
+            Boolean.parseBoolean(origin.get("trusted")));
+    return Optional.of(session.at(Instant.EPOCH.plusNanos(Long.parseLong(clock))));
+  }
+}

@@ -1,0 +1,182 @@
+package dev.mayfly.system.statements;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.PreparedResume;
+import dev.mayfly.statements.StatementFailedException;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.RunningJob;
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.Gates;
+import dev.mayfly.system.jobs.RemaindersJob;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Failed jobs that go on from their committed work, by the command and the Java client. */
+class ResumedJobsTest {
+  /** The good table is totalled in a stage that ends before the rate is met. */
+  private static final String QUERY =
+      "SELECT k, (SELECT sum(v) FROM uses) * CAST(rate AS BIGINT) AS due FROM rates";
+
+  private static final List<String> DUE = List.of("1 16", "2 24");
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static Analyst withABadRate(String schema) throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, schema);
+    setRate(schema, "n/a");
+    sql.run("CREATE TABLE uses AS SELECT * FROM (VALUES (1, 1), (1, 2), (2, 5)) t (k, v)");
+    sql.run(
+        "CREATE EXTERNAL TABLE %s.rates (k BIGINT, rate VARCHAR) LOCATION '%s/'"
+            .formatted(schema, schema));
+    return sql;
+  }
+
+  private static void setRate(String schema, String rate) throws IOException {
+    cluster.store().put(schema + "/rates.csv", ("k,rate\n1,2\n2," + rate).getBytes(UTF_8));
+  }
+
+  private static Command mayfly(Object... arguments) throws Exception {
+    return Command.run(cluster.folder(), arguments);
+  }
+
+  private static JobStatus status(String job) throws IOException {
+    return cluster.client().api().status(job);
+  }
+
+  private static String failureOf(Analyst sql, String statement) {
+    return catchThrowableOfType(StatementFailedException.class, () -> sql.run(statement))
+        .job()
+        .id();
+  }
+
+  /** The names of the stages that had no attempt. */
+  private static String inheritedStages(JobStatus job) {
+    return job.stages().stream()
+        .filter(stage -> stage.tasks() > 0 && stage.startedAt() == 0)
+        .map(JobStatus.Stage::name)
+        .toList()
+        .toString();
+  }
+
+  @Test
+  void theCommandResumesAQueryOnceAndItsKeyThenHasSucceeded() throws Exception {
+    withABadRate("command");
+    Object[] query = {"sql", QUERY, "--schema=command", "--output=due", "--key=due", "--no-header"};
+    mayfly(query).assertFailedWith("n/a", "its work is kept until");
+    String failed = cluster.client().api().key("due").job().id();
+    mayfly("resume", failed).assertFailedWith("n/a");
+    setRate("command", "3");
+    cluster.crashAndRestart(TestCluster.SCHEDULER);
+    mayfly("resume", failed, "--max-cost=7").assertSucceeded();
+
+    JobStatus heir = cluster.client().lastHeir(failed);
+    assertThat(inheritedStages(heir)).contains("uses").doesNotContain("command/");
+    assertThat(heir.limits().maxDollars()).isEqualTo(7);
+    assertThat(cluster.lines("due")).containsExactlyInAnyOrder("1,16", "2,24");
+    assertThat(PreparedResume.of(cluster.client(), failed).run().id()).isEqualTo(heir.id());
+    assertThat(mayfly(query).assertSucceeded()).contains(heir.id());
+    assertThat(cluster.client().remove("due")).hasSize(1);
+  }
+
+  @Test
+  void aStatementThatIsSentAgainUnderItsKeyResumesAndCommitsOnce() throws Exception {
+    Analyst sql = withABadRate("keyed").withKey("keyed/due");
+    String create = "CREATE TABLE due AS " + QUERY;
+    String failed = failureOf(sql, create);
+    setRate("keyed", "3");
+    JobStatus heir = status(sql.run(create).job());
+    assertThat(heir.resume().from()).isEqualTo(failed);
+    assertThat(inheritedStages(heir)).contains("uses");
+    assertThat(sql.run(create).repeat()).isTrue();
+    assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrderElementsOf(DUE);
+  }
+
+  @Test
+  void aTableThatHasMovedIsReadAgain() throws Exception {
+    Analyst sql = withABadRate("moved");
+    String failed = failureOf(sql, "CREATE TABLE due AS " + QUERY);
+    setRate("moved", "3");
+    sql.run("DELETE FROM uses WHERE v = 1");
+    assertThat(inheritedStages(PreparedResume.of(cluster.client(), failed).run())).isEqualTo("[]");
+    assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrder("1 14", "2 21");
+  }
+
+  @Test
+  void aRetryReadsTheClockAgainAndAResumeKeepsIt() throws Exception {
+    Analyst sql = withABadRate("clocks").withKey("clocks/due");
+    String create =
+        "CREATE TABLE due AS " + QUERY.replace("sum(v)", "sum(v * extract(DAY FROM current_date))");
+    Function<String, Analyst> on =
+        day -> new Analyst(sql.statements(), sql.session().at(Instant.parse(day + "T00:00:00Z")));
+    String first = failureOf(on.apply("2020-01-01"), create);
+    assertThat(inheritedStages(status(failureOf(on.apply("2020-01-02"), create))))
+        .doesNotContain("uses");
+    setRate("clocks", "3");
+    assertThat(inheritedStages(PreparedResume.of(cluster.client(), first).run())).contains("uses");
+    assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrder("1 32", "2 48");
+  }
+
+  @Test
+  void aCancelGivesTheWorkUp() throws Exception {
+    String failed = failureOf(withABadRate("dropped"), "CREATE TABLE due AS " + QUERY);
+    assertThat(cluster.keys(Layout.jobFolder(failed))).isNotEmpty();
+    assertThat(mayfly("cancel", failed).assertSucceeded()).contains("its kept work is given up");
+    Eventually.until("the work is swept", () -> cluster.keys(Layout.jobFolder(failed)).isEmpty());
+    assertThatThrownBy(PreparedResume.of(cluster.client(), failed)::start)
+        .hasMessageContaining("none of its work is kept");
+  }
+
+  @Test
+  void aJavaJobNeedsADeclarationAndHasItsLimitRaisedWhileItRuns() throws Exception {
+    Gates gates = Gates.in(folder);
+    gates.close(0);
+    cluster.store().put("ids/a.csv", "1\n201\n".getBytes(UTF_8));
+    cluster.store().put("ids/b.csv", ("0\n".repeat(100_000) + "bad\n").getBytes(UTF_8));
+    RunningJob failed =
+        cluster.submit(
+            Submission.of(
+                TestJar.path(),
+                RemaindersJob.class.getName(),
+                List.of("ids/", gates.folder()),
+                "remainders"));
+    failed.awaitFinished(1);
+    assertThat(mayfly("limit", failed.id(), "--max-cost=300").assertSucceeded()).contains("$300");
+    gates.open(0);
+    assertThat(failed.awaitFailure().message()).contains("bad");
+
+    cluster.store().put("ids/b.csv", "2\n".getBytes(UTF_8));
+    assertThatThrownBy(PreparedResume.of(cluster.client(), failed.id())::start)
+        .hasMessageContaining("--repeatable");
+    assertThat(mayfly("resume", failed.id(), "--repeatable").assertSucceeded())
+        .contains("with the work of 1 task");
+    assertThat(cluster.client().lastHeir(failed.id()).limits().maxDollars()).isEqualTo(300);
+    assertThat(cluster.lines("remainders")).containsExactlyInAnyOrder("1,2,202", "2,1,2");
+  }
+}
