@@ -26,6 +26,7 @@ import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.TableName;
+import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.statements.Launch;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.QueryOutput;
@@ -102,7 +103,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     }
     var launch =
         new Launch(
-            jobName(sql),
+            jobName(sql, own.tokensOf(sql)),
             request.submitKey(),
             request.receivedAt(),
             new StoredRows(request.output()),
@@ -138,8 +139,9 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
         .at(Instant.ofEpochMilli(request.clock()));
   }
 
-  private static String jobName(String sql) {
-    return sql.strip()
+  /** Tools such as dbt start every statement with much the same comment. */
+  private static String jobName(String sql, Tokens tokens) {
+    return sql.substring(tokens.peek().offset()).strip()
         .replaceAll("[\\s\\p{C}]+", " ")
         .codePoints()
         .limit(NAME_CHARACTERS)

@@ -71,7 +71,7 @@ record SessionStatements(
     return Optional.ofNullable(content);
   }
 
-  private Tokens tokensOf(String sql) {
+  Tokens tokensOf(String sql) {
     return new Tokens(sql, SessionProperties.parameters(statement.properties()));
   }
 

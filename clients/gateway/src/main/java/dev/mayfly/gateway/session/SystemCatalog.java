@@ -2,6 +2,7 @@ package dev.mayfly.gateway.session;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.statements.catalog.SystemTable;
 import java.util.List;
@@ -28,8 +29,21 @@ final class SystemCatalog {
                               each.name().table(),
                               each.comment())));
 
+  /** dbt reads it whenever it lists a schema. It has only some of Trino's columns. */
+  private static final SystemTable MATERIALIZED_VIEWS =
+      new SystemTable(
+          new TableName(JdbcTables.CATALOG, "metadata", "materialized_views"),
+          Schema.parse(
+              "catalog_name VARCHAR, schema_name VARCHAR, name VARCHAR, comment VARCHAR, definition VARCHAR"),
+          "schema_name",
+          "name",
+          catalog ->
+              catalog
+                  .describe(catalog.relations().filter(entry -> entry.kind() == EntryKind.MATERIALIZED_VIEW))
+                  .map(view -> Row.of(TableName.CATALOG, view.name().schema(), view.name().table(), view.comment(), view.query())));
+
   static final List<SystemTable> TABLES =
-      Stream.concat(JdbcTables.ALL.stream(), Stream.of(TABLE_COMMENTS)).toList();
+      Stream.concat(JdbcTables.ALL.stream(), Stream.of(TABLE_COMMENTS, MATERIALIZED_VIEWS)).toList();
 
   private SystemCatalog() {}
 }

@@ -180,6 +180,8 @@ public final class CatalogReader {
                         each.name(), each.type(), each.required(), each.comment()))
             .toList(),
         table.comment(),
-        null);
+        entry.kind() == EntryKind.MATERIALIZED_VIEW
+            ? Objects.requireNonNull(definition(entry).query()).sql()
+            : null);
   }
 }

@@ -52,7 +52,7 @@ final class CreateText {
                 + comment("\n", table.comment())
                 + properties(table)
                 + " AS\n"
-                + Objects.requireNonNull(catalog.definition(entry).query()).sql();
+                + catalog.describe(entry).query();
           }
           case EXTERNAL -> "CREATE EXTERNAL TABLE " + name + files(catalog.definition(entry));
           default -> "CREATE SCHEMA " + name + " AUTHORIZATION " + quoteName(entry.owner());

@@ -39,6 +39,8 @@ final class ShowReader {
       return columns();
     } else if (tokens.skip("GRANTS")) {
       return grants();
+    } else if (tokens.skip("FUNCTIONS", "FROM") || tokens.skip("FUNCTIONS", "IN")) {
+      return storedFunctions();
     }
     throw tokens.peek().isName()
         ? tokens.unsupported("SHOW " + tokens.peek().text().toUpperCase(Locale.ROOT))
@@ -87,6 +89,18 @@ final class ShowReader {
         FROM information_schema.table_privileges WHERE %s ORDER BY 6, 7, 3, 8
         """
             .formatted(table == null ? "TRUE" : within(table)));
+  }
+
+  /** A schema holds none, but dbt asks before it drops one. */
+  private Statement storedFunctions() {
+    return query(
+        names.target(Target.Kind.SCHEMA),
+        """
+        SELECT schema_name AS "Function", '' AS "Return Type", '' AS "Argument Types",
+          '' AS "Function Type", TRUE AS "Deterministic", '' AS "Description"
+        FROM information_schema.schemata WHERE FALSE AND %s
+        """
+            .formatted(like("schema_name")));
   }
 
   private static String within(Target target) {

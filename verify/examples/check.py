@@ -1,0 +1,219 @@
+"""Runs dbt and Airflow as a user with only a token, kills nodes under them, and checks the rows."""
+
+import itertools
+import json
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import trino
+
+ROOT = Path(__file__).resolve().parents[2]
+SHOP = ROOT / "examples/dbt"
+FEATURES = ROOT / "verify/examples/features"
+AIRFLOW = Path(sys.executable).with_name("airflow")
+PATIENCE_SECONDS = 600
+
+# Each night, one node is killed while one of these runs.
+WRITES = [
+    "INSERT INTO orders",
+    'insert into "mayfly"."shop"."invoices"',
+    'delete from "mayfly"."shop"."daily_revenue"',
+    'merge into "mayfly"."shop"."account_totals"',
+]
+
+
+class Trial:
+    """A cluster, and the clients' settings for it."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.log = (folder / "clients.log").open("w")
+
+    def mayfly(self, *arguments: str) -> str:
+        command = [ROOT / "mayfly", *arguments, "--cluster", self.folder / "cluster"]
+        return subprocess.check_output(command, text=True, stderr=self.log)
+
+    def node(self, role: str) -> dict[str, Any]:
+        nodes = json.loads(self.mayfly("nodes", "--json"))
+        return next(node for node in nodes if node["role"] == role or node.get(role))
+
+    def connect(self) -> None:
+        token = self.mayfly("user", "add", "ana").strip()
+        for schema in ("shop", "shop_dbt_test__audit"):
+            self.mayfly("sql", f"CREATE SCHEMA {schema} AUTHORIZATION ana")
+        url = urlsplit(self.node("gateway")["address"])
+        certificate = str(self.folder / "cluster/tls/public.crt")
+        gateway = {"conn_type": "generic", "host": url.hostname, "port": url.port}
+        for overriding in ("REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"):
+            os.environ.pop(overriding, None)
+        os.environ.update(
+            AIRFLOW_HOME=str(self.folder / "airflow"),
+            AIRFLOW__CORE__DAGS_FOLDER=str(ROOT / "examples/airflow"),
+            AIRFLOW__CORE__LOAD_EXAMPLES="false",
+            AIRFLOW__DATABASE__SQL_ALCHEMY_CONN=f"sqlite:///{self.folder}/airflow.db",
+            AIRFLOW_CONN_MAYFLY=json.dumps(
+                gateway | {"password": token, "extra": {"verify": certificate}}
+            ),
+            DBT_ENV_SECRET_MAYFLY_TOKEN=token,
+            DBT_LOG_PATH=str(self.folder),
+            DBT_PROFILES_DIR=str(SHOP),
+            DBT_TARGET_PATH=str(self.folder / "dbt"),
+            DO_NOT_TRACK="1",
+            MAYFLY_CERTIFICATE=certificate,
+            MAYFLY_HOST=str(url.hostname),
+            MAYFLY_PORT=str(url.port),
+        )
+        self.connection = trino.dbapi.connect(
+            url.geturl(),
+            auth=trino.auth.BasicAuthentication("ana", token),
+            verify=certificate,
+            catalog="mayfly",
+            schema="shop",
+        )
+
+    def run(self, *command: str | Path, project: Path = SHOP) -> None:
+        print(*command)
+        subprocess.check_call(
+            command, cwd=project, stdout=self.log, stderr=self.log, timeout=PATIENCE_SECONDS
+        )
+
+    def sql(self, statement: str) -> list[str]:
+        rows = self.connection.cursor().execute(statement).fetchall()
+        return sorted(" ".join(map(str, row)) for row in rows)
+
+    def expect(self, query: str, *rows: str) -> None:
+        found = self.sql(query)
+        assert found == sorted(rows), f"{query} gave {found}"
+
+    def running(self, scheduler: dict[str, Any]) -> str:
+        """The texts of the jobs that have started and not ended."""
+        lines = Path(scheduler["dir"], "access.jsonl").read_text().split("\n")[:-1]
+        last = {event["job"]: event for event in map(json.loads, lines)}
+        return " ".join(each.get("text", "") for each in last.values() if each["event"] == "start")
+
+    def night(self, day: int, killing: tuple[str, str] | None = None) -> None:
+        print("the DAG for day", day)
+        command = [AIRFLOW, "dags", "test", "shop_nightly", f"2026-01-{day:02}T02:00:00Z"]
+        with subprocess.Popen(command, stdout=self.log, stderr=self.log) as dag:
+            try:
+                if killing:
+                    self.kill(*killing, dag)
+                assert dag.wait(PATIENCE_SECONDS) == 0
+            finally:
+                dag.terminate()
+
+    def kill(self, role: str, write: str, dag: subprocess.Popen[bytes]) -> None:
+        leader, victim = self.node("leader"), self.node(role)
+        while write not in self.running(leader):
+            assert dag.poll() is None, f"the DAG ended, and {write} was not seen"
+            time.sleep(0.02)
+        os.kill(victim["pid"], signal.SIGKILL)
+        print(f"  killed the {role} during {write}")
+        time.sleep(3)  # longer than the load's driver asks again
+        self.mayfly("start", victim["name"])
+
+    def most_tries(self, task: str) -> int:
+        query = "SELECT max(try_number) FROM task_instance WHERE task_id = ?"
+        return sqlite3.connect(self.folder / "airflow.db").execute(query, [task]).fetchone()[0]
+
+    def expect_shop(self, orders: int, revenue: str) -> None:
+        self.expect("SELECT order_id FROM orders", *(str(n + 1) for n in range(orders)))
+        self.expect("SELECT count(*), sum(amount) FROM invoices", f"{orders} {revenue}")
+        self.expect("SELECT sum(orders), sum(revenue) FROM daily_revenue", f"{orders} {revenue}")
+        self.expect("SELECT count(*), sum(revenue) FROM account_totals", f"2 {revenue}")
+        self.expect("SELECT sum(revenue) FROM revenue_by_plan", revenue)
+
+
+def check_shop(trial: Trial) -> None:
+    for statement in (SHOP / "sources.sql").read_text().split(";")[:-1]:
+        trial.sql(statement)
+    trial.run("dbt", "build")
+    trial.expect_shop(2, "40.00")
+
+    trial.run(AIRFLOW, "db", "migrate")
+    for _ in range(2):
+        trial.night(2)
+        trial.expect_shop(4, "145.00")
+
+    trial.sql(
+        "UPDATE accounts SET plan = 'team', updated_at = DATE '2026-01-03' WHERE account_id = 1"
+    )
+    for day, killing in enumerate(itertools.product(["gateway", "leader"], WRITES), start=3):
+        trial.sql(f"INSERT INTO landing VALUES ({day + 2}, DATE '2026-01-{day:02}', 1, 8)")
+        trial.night(day, killing)
+        trial.expect_shop(day + 2, f"{145 + 10 * (day - 2)}.00")
+    assert trial.most_tries("load") > 1, "Airflow did not have to send the load again"
+    print("the most tries of dbt:", trial.most_tries("dbt_build"))
+
+    trial.run("dbt", "build", "--full-refresh")
+    trial.expect_shop(12, "205.00")
+    trial.expect(
+        "SELECT account_id, plan, day(dbt_valid_to) FROM account_history",
+        "1 basic 3",
+        "1 team None",
+        "2 team None",
+    )
+    trial.run("dbt", "docs", "generate")
+    catalog = json.loads((trial.folder / "dbt/catalog.json").read_text())
+    assert (len(catalog["nodes"]), len(catalog["sources"]), catalog["errors"]) == (7, 2, None)
+    column = catalog["nodes"]["model.shop.invoices"]["columns"]["order_id"]
+    assert (column["type"], column["comment"]) == ("bigint", "The order's number.")
+
+
+def check_features(trial: Trial) -> None:
+    def dbt(run: int, *arguments: str) -> None:
+        trial.run("dbt", *arguments, "--vars", f"{{run: {run}}}", project=FEATURES)
+
+    dbt(1, "build")
+    dbt(2, "build")
+    trial.expect(
+        "SELECT name, ratio, price, big, code FROM kinds",
+        'O\'Brien; "Zoë" ? 0.1 19.99 9007199254740993 007',
+        "None 3.0 None None None",
+        "$day :day -2.5 1.00 -1 x",
+    )
+    for model in ("two_keys", "reshaped"):
+        trial.expect(f"SELECT id, version FROM {model}", "1 1", "2 2", "3 2")
+    trial.expect("SELECT * FROM refreshed", "1 1", "2 2")
+    trial.expect("SELECT id FROM renamed", "2", "3")
+    trial.expect("SELECT id FROM batched JOIN contracted USING (id)", "1", "2", "3")
+    trial.expect(
+        "SELECT id, dbt_valid_to IS NULL FROM checked", "1 False", "2 False", "2 True", "3 True"
+    )
+    trial.expect(
+        "SELECT id, dbt_is_deleted FROM with_deletions WHERE dbt_valid_to IS NULL",
+        "1 True",
+        "2 False",
+        "3 False",
+    )
+    trial.expect(
+        "SELECT table_name, grantee FROM information_schema.table_privileges", "renamed bo"
+    )
+    dbt(2, "build", "--full-refresh")
+    trial.expect("SELECT * FROM refreshed", "2 2")
+    dbt(2, "source", "freshness")
+
+
+def main() -> None:
+    trial = Trial(Path(tempfile.mkdtemp(prefix="mayfly-examples-")))
+    print("the logs are in", trial.folder)
+    try:
+        trial.mayfly("up", "--tls", *sys.argv[1:])
+        trial.connect()
+        check_shop(trial)
+        check_features(trial)
+        print("every answer was right")
+    finally:
+        trial.mayfly("down")
+
+
+if __name__ == "__main__":
+    main()
