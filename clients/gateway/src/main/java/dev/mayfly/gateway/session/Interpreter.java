@@ -141,7 +141,8 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
 
   /** Tools such as dbt start every statement with much the same comment. */
   private static String jobName(String sql, Tokens tokens) {
-    return sql.substring(tokens.peek().offset()).strip()
+    return sql.substring(tokens.peek().offset())
+        .strip()
         .replaceAll("[\\s\\p{C}]+", " ")
         .codePoints()
         .limit(NAME_CHARACTERS)

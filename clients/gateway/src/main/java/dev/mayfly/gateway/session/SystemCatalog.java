@@ -34,16 +34,28 @@ final class SystemCatalog {
       new SystemTable(
           new TableName(JdbcTables.CATALOG, "metadata", "materialized_views"),
           Schema.parse(
-              "catalog_name VARCHAR, schema_name VARCHAR, name VARCHAR, comment VARCHAR, definition VARCHAR"),
+              "catalog_name VARCHAR, schema_name VARCHAR, name VARCHAR, comment VARCHAR, definition"
+                  + " VARCHAR"),
           "schema_name",
           "name",
           catalog ->
               catalog
-                  .describe(catalog.relations().filter(entry -> entry.kind() == EntryKind.MATERIALIZED_VIEW))
-                  .map(view -> Row.of(TableName.CATALOG, view.name().schema(), view.name().table(), view.comment(), view.query())));
+                  .describe(
+                      catalog
+                          .relations()
+                          .filter(entry -> entry.kind() == EntryKind.MATERIALIZED_VIEW))
+                  .map(
+                      view ->
+                          Row.of(
+                              TableName.CATALOG,
+                              view.name().schema(),
+                              view.name().table(),
+                              view.comment(),
+                              view.query())));
 
   static final List<SystemTable> TABLES =
-      Stream.concat(JdbcTables.ALL.stream(), Stream.of(TABLE_COMMENTS, MATERIALIZED_VIEWS)).toList();
+      Stream.concat(JdbcTables.ALL.stream(), Stream.of(TABLE_COMMENTS, MATERIALIZED_VIEWS))
+          .toList();
 
   private SystemCatalog() {}
 }

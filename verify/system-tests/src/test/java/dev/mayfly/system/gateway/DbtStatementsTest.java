@@ -53,7 +53,9 @@ class DbtStatementsTest {
                 where t.table_schema = 'listed' order by table_name
                 """))
         .containsExactly(
-            "mayfly|listed|BASE TABLE|m", "mayfly|listed|BASE TABLE|null", "mayfly|listed|VIEW|null");
+            "mayfly|listed|BASE TABLE|m",
+            "mayfly|listed|BASE TABLE|null",
+            "mayfly|listed|VIEW|null");
     assertThat(
             ana.query(
                 """
@@ -89,7 +91,8 @@ class DbtStatementsTest {
         "create table \"mayfly\".\"s\".\"model\" (\"id\" INTEGER, \"day\" DATE)",
         "EXECUTE IMMEDIATE 'insert into s.model (\"id\", \"day\") values (?,?),(?,?)'"
             + " USING 1,DATE '2026-01-01',2,NULL",
-        "create or replace view s.fresh security definer as select 2 as id, date '2026-01-02' as day",
+        "create or replace view s.fresh security definer as select 2 as id, date '2026-01-02' as"
+            + " day",
         "delete from s.model where (day) in (select day from s.fresh)",
         "delete from mayfly.s.model where exists"
             + " (select 1 from mayfly.s.fresh where mayfly.s.model.id = mayfly.s.fresh.id)",
