@@ -205,6 +205,7 @@ The testers are models.
 |---|---|
 | [the-gateway](the-gateway.md) | A statement's state is in its client's next URI, and planning is in child processes |
 | [the-gateways-figures](the-gateways-figures.md) | Publishing is half of a small query's time, and Trino is still ahead |
+| [dbt-and-airflow](dbt-and-airflow.md) | dbt needed one system table and no transactions, and each layer of retries has its own guard |
 | [trust-and-rights](trust-and-rights.md) | A plan needs a trusted user or a gateway, and errors hide what a view hides |
 | [command-start-up](command-start-up.md) | The command loads little, and has a start-up cache |
 | [leaving-a-paused-leader](leaving-a-paused-leader.md) | How a client tells a paused leader from a busy one |
