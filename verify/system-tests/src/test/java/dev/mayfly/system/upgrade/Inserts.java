@@ -1,0 +1,82 @@
+package dev.mayfly.system.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+
+/** One insert after another through Trino's JDBC driver, with no key and no retry of its own. */
+final class Inserts implements AutoCloseable {
+  private final Connection connection;
+  private final List<Integer> acknowledged = new CopyOnWriteArrayList<>();
+  private final FutureTask<Void> stream = new FutureTask<>(this::insertAll);
+  private volatile boolean ending;
+
+  Inserts(TestCluster cluster) throws IOException, SQLException {
+    var properties = new Properties();
+    properties.setProperty("user", "loader");
+    properties.setProperty(
+        "extraHeaders", "Authorization:" + cluster.nodes().addUser("loader", true));
+    connection =
+        DriverManager.getConnection(
+            "jdbc:trino://" + cluster.nodes().url("gateway-1").getAuthority() + "/mayfly",
+            properties);
+    execute("CREATE SCHEMA night");
+    execute("CREATE TABLE night.ledger (n INTEGER)");
+    Thread.ofPlatform().daemon().start(stream);
+  }
+
+  private Void insertAll() throws SQLException {
+    for (int number = 0; !ending; number++) {
+      execute("INSERT INTO night.ledger VALUES (" + number + ")");
+      acknowledged.add(number);
+    }
+    return null;
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Waits for an insert that began after this call. */
+  void awaitMore() throws Exception {
+    int wanted = acknowledged.size() + 2;
+    Eventually.until(
+        "more rows are inserted", () -> stream.isDone() || acknowledged.size() >= wanted);
+    if (stream.isDone()) {
+      stream.get();
+    }
+  }
+
+  void endAndCheck() throws Exception {
+    ending = true;
+    Eventually.get("the last insert ends", stream);
+    List<Integer> stored = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT n FROM night.ledger ORDER BY n")) {
+      while (rows.next()) {
+        stored.add(rows.getInt(1));
+      }
+    }
+    assertThat(stored).isEqualTo(acknowledged);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    ending = true;
+    connection.close();
+  }
+}
