@@ -158,7 +158,7 @@ public final class MaterializedView {
     if (index == null) {
       return new Earlier(StoredParts.NONE, "the view is new");
     } else if (!now.release().equals(properties.get(ViewProperties.RELEASE))) {
-      return new Earlier(StoredParts.NONE, "another release stored them");
+      return new Earlier(StoredParts.NONE, "another build of Mayfly stored them");
     } else if (!now.timeZone().getId().equals(properties.get(ViewProperties.TIME_ZONE))) {
       return new Earlier(StoredParts.NONE, "they were computed in another time zone");
     }

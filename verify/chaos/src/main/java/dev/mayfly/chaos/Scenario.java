@@ -7,6 +7,7 @@ import dev.mayfly.chaos.faults.RareEvents;
 import dev.mayfly.chaos.faults.Rig.Fault;
 import dev.mayfly.chaos.faults.SchedulerFaults;
 import dev.mayfly.chaos.faults.StorageFaults;
+import dev.mayfly.chaos.faults.UpgradeFaults;
 import dev.mayfly.chaos.faults.WorkerFaults;
 import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.cluster.ClusterSpec;
@@ -43,6 +44,7 @@ final class Scenario {
     RESTORES,
     REFUSALS,
     TABLES,
+    UPGRADE,
     EVERYTHING
   }
 
@@ -93,6 +95,7 @@ final class Scenario {
       case STORAGE -> storage();
       case REFUSALS -> refusals();
       case TABLES -> tables();
+      case UPGRADE -> upgrade();
       case EVERYTHING -> everything();
     }
   }
@@ -299,6 +302,16 @@ final class Scenario {
       expect(count);
     }
     expect(Checker.LEADER_KILLED, "keys repeated", "tables read");
+  }
+
+  private void upgrade() throws IOException {
+    withTables = true;
+    longestTask = Duration.ofSeconds(4);
+    faultyWorkers(Duration.ofSeconds(15));
+    spec.faults("5%").schedulerOption("snapshot-entries", "100");
+    series.add(UpgradeFaults.install(folder.resolve("next")).all());
+    expect(
+        "upgraded", "gone back", "leader killed and upgraded", "snapshots restored", "tables read");
   }
 
   private void everything() throws IOException {

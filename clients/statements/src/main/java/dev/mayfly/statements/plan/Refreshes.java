@@ -9,7 +9,6 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.HeadUpload;
 import dev.mayfly.operators.planner.Costs;
-import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.SqlException;
@@ -123,8 +122,7 @@ final class Refreshes {
       MaterializedView view, Stream<Plan> ways, List<MaterializedView.Damage> damage)
       throws IOException {
     Catalog storage = catalog.storage();
-    var now =
-        new MaterializedView.Circumstances(Release.CURRENT.toString(), settings.timeZone(), damage);
+    var now = new MaterializedView.Circumstances(EngineBuild.name(), settings.timeZone(), damage);
     return view.refresh(ways, now, Tuning.AUTOMATIC, storage, Costs.of(storage.speeds()));
   }
 }

@@ -95,6 +95,7 @@ class LevelTest {
     assertThat(worker.grant.getLease().getJob()).isEqualTo(own);
     assertThat(worker.got(ToWorker.MessageCase.YIELD)).isFalse();
     assertThat(rig.status("newer").state()).isEqualTo(JobState.RUNNING);
+    assertThat(rig.status("newer").waitingFor()).contains("upgrade the schedulers");
   }
 
   private SchedulerCore member(Release release) {

@@ -44,6 +44,10 @@ record Outlook(
     if (queue == null) {
       return null;
     }
+    if (context.classes.isTooNew(job)) {
+      return new Wait(
+          "a leader of the release that planned it; upgrade the schedulers", Stall.WORKERS);
+    }
     if (room.waits(job)) {
       return new Wait(
           "room for its next stages: the cluster holds at most %s tasks"
