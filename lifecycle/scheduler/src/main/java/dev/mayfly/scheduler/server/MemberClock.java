@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * predecessor's {@linkplain LeadersTime time}. Thread-safe.
  */
 final class MemberClock implements InstantSource {
-  private static final Duration STEP = Duration.ofSeconds(1);
+  static final Duration STEP = Duration.ofSeconds(1);
 
   private final InstantSource wall;
   private final LongSupplier nanos;
@@ -31,22 +31,51 @@ final class MemberClock implements InstantSource {
 
   @Override
   public synchronized Instant instant() {
-    Instant now = wall.instant().plus(offset);
+    return at(wall.instant());
+  }
+
+  private Instant at(Instant machine) {
+    Instant now = machine.plus(offset);
     long nowNanos = nanos.getAsLong();
     Instant steady = last.plusNanos(nowNanos - lastNanos);
+    if (!offset.isZero() && differ(now, steady)) {
+      // The machine's clock has been set, perhaps to put it right.
+      offset = offset.plus(Duration.between(now, steady));
+      now = steady;
+    }
     last = now.isAfter(steady.plus(STEP)) && runsJobs.getAsBoolean() ? steady : now;
     lastNanos = nowNanos;
     return last;
   }
 
-  /** Goes on from the time that another member shows now, unless the machine's agrees with it. */
-  synchronized void alignWith(Instant other) {
-    Duration difference = Duration.between(wall.instant(), other);
-    offset = difference.abs().compareTo(STEP) > 0 ? difference : Duration.ZERO;
-    var _ = instant();
+  /**
+   * Goes on from another member's time, unless the machine's clock or this one agrees with it.
+   *
+   * @param age how long ago, at most, the other member showed that time
+   */
+  synchronized void alignWith(Instant other, Duration age) {
+    Instant middle = other.plus(age.dividedBy(2));
+    Duration tolerance = STEP.plus(age.dividedBy(2));
+    if (Duration.between(wall.instant(), middle).abs().compareTo(tolerance) <= 0) {
+      setOffset(Duration.ZERO);
+    } else if (Duration.between(instant(), middle).abs().compareTo(tolerance) > 0) {
+      setOffset(Duration.between(wall.instant(), middle));
+    }
   }
 
-  synchronized void alignWithMachine() {
-    offset = Duration.ZERO;
+  /** How far it is ahead of the machine's clock. */
+  synchronized Duration offset() {
+    Instant machine = wall.instant();
+    return Duration.between(machine, at(machine));
+  }
+
+  synchronized void setOffset(Duration ahead) {
+    offset = ahead;
+    last = wall.instant().plus(offset);
+    lastNanos = nanos.getAsLong();
+  }
+
+  private static boolean differ(Instant one, Instant other) {
+    return Duration.between(one, other).abs().compareTo(STEP) > 0;
   }
 }

@@ -63,11 +63,7 @@ final class Scheduler implements AutoCloseable {
   private final Credentials platformKeys;
   private final Directory directory;
   private final CompletableFuture<Driver> running = new CompletableFuture<>();
-  private final MemberClock clock =
-      new MemberClock(
-          InstantSource.system(),
-          System::nanoTime,
-          () -> running.isDone() && running.join().runsJobs());
+  private final MemberClock clock;
   private final Metrics metrics = new Metrics();
 
   /** The log is opened with the driver, whose invoker needs the log's list of members. */
@@ -75,8 +71,12 @@ final class Scheduler implements AutoCloseable {
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
-  private Scheduler(SchedulerOptions options, Map<String, String> environment) {
+  private Scheduler(
+      SchedulerOptions options, Map<String, String> environment, InstantSource machine) {
     this.options = options;
+    clock =
+        new MemberClock(
+            machine, System::nanoTime, () -> running.isDone() && running.join().runsJobs());
     settings = options.settings.toSettings();
     secret = environment.getOrDefault(SECRET, "");
     if (secret.isEmpty()) {
@@ -102,10 +102,11 @@ final class Scheduler implements AutoCloseable {
   static Scheduler start(
       SchedulerOptions options,
       Map<String, String> environment,
+      InstantSource machine,
       ObjectStore store,
       Consumer<Throwable> fatal)
       throws IOException {
-    Scheduler scheduler = new Scheduler(options, environment);
+    Scheduler scheduler = new Scheduler(options, environment, machine);
     try {
       scheduler.startParts(
           new MeteredStore(store, scheduler.metrics), scheduler.watchNodes(store), fatal);
@@ -147,15 +148,20 @@ final class Scheduler implements AutoCloseable {
                 new AccessLog(options.dir.resolve("access.jsonl")),
                 fatal));
     running.complete(driver);
+    Peers peers = own(new Peers(tls));
+    var time = new LeadersTime(clock, peers, options.dir.resolve("clock-offset"));
+    List<String> others = directory.configuredUrlsOfOthers();
+    if (!others.isEmpty()) {
+      time.recall(others);
+    }
     ReplicatedLog log =
         own(ReplicatedLog.open(logSettings(), new Upgrade(driver.listener(), openLog)));
     openLog.complete(log);
     own(
         WorkerPort.open(
             workerPort(), new WorkerPort.Services(driver, tickets, directory, clock, metrics)));
-    Peers peers = own(new Peers(tls));
-    if (options.members.size() > 1) {
-      own(new LeadersTime(clock, directory, peers, driver::leadsNoJob));
+    if (!others.isEmpty()) {
+      own(time).follow(directory, driver::leadsNoJob);
     }
     Api.Services services =
         new Api.Services(

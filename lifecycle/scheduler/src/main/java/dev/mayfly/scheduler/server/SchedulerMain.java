@@ -5,6 +5,7 @@ import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -30,7 +31,8 @@ public final class SchedulerMain {
       }
       Map<String, String> environment = System.getenv();
       RemoteStore store = Stores.open(StorageSettings.fromEnvironment(environment));
-      Scheduler scheduler = Scheduler.start(options, environment, store, SchedulerMain::halt);
+      Scheduler scheduler =
+          Scheduler.start(options, environment, InstantSource.system(), store, SchedulerMain::halt);
       System.out.println("ready " + scheduler.url());
     } catch (CommandLine.ParameterException | IllegalArgumentException e) {
       exit(BAD_USAGE, e);

@@ -32,16 +32,36 @@ class MemberClockTest {
   }
 
   @Test
+  void puttingTheMachinesClockRightChangesNothing() {
+    wall = START.plus(Duration.ofMinutes(10));
+    clock.alignWith(START, Duration.ZERO);
+    runsJobs = true;
+
+    wall = START;
+
+    assertThat(clock.instant()).isEqualTo(START);
+  }
+
+  @Test
+  void aSlowAnswerCountsOnlyIfItShowsThatTheClockIsWrong() {
+    wall = START.plus(Duration.ofMinutes(10));
+    clock.alignWith(START.minusSeconds(1), Duration.ofSeconds(2));
+    clock.alignWith(START.minusSeconds(60), Duration.ofSeconds(60));
+
+    assertThat(clock.instant()).isEqualTo(START);
+  }
+
+  @Test
   void aMemberWhoseMachineIsAheadTakesOverAtItsPredecessorsTime() {
     wall = START.plus(Duration.ofMinutes(10));
-    clock.alignWith(START);
+    clock.alignWith(START, Duration.ZERO);
     runsJobs = true;
     nanos = Duration.ofSeconds(5).toNanos();
     wall = wall.plusSeconds(5);
     assertThat(clock.instant()).isEqualTo(START.plusSeconds(5));
 
     runsJobs = false;
-    clock.alignWithMachine();
+    clock.setOffset(Duration.ZERO);
     assertThat(clock.instant()).isEqualTo(wall);
   }
 }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -50,6 +51,7 @@ final class Rig implements AutoCloseable {
   final ScriptedPlatform platform = new ScriptedPlatform();
   final Map<String, String> environment = new HashMap<>();
   final Path users;
+  final Map<Integer, Duration> clockErrors = new ConcurrentHashMap<>();
 
   /** While this is false, the schedulers' calls to storage hang. */
   volatile boolean storageAnswers = true;
@@ -118,7 +120,13 @@ final class Rig implements AutoCloseable {
     List<String> arguments = arguments(member);
     arguments.addAll(List.of(more));
     parsed.parser().parseArgs(arguments.toArray(String[]::new));
-    running[member] = Scheduler.start(parsed, environment, gatedStore(), fatal::add);
+    running[member] =
+        Scheduler.start(
+            parsed,
+            environment,
+            () -> Instant.now().plus(clockErrors.getOrDefault(member, Duration.ZERO)),
+            gatedStore(),
+            fatal::add);
   }
 
   private ObjectStore gatedStore() {

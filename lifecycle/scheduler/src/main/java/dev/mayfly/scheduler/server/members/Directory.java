@@ -68,6 +68,14 @@ public final class Directory {
         .toList();
   }
 
+  /** The other members' APIs as the command line has them, which needs no log. */
+  public List<String> configuredUrlsOfOthers() {
+    return members.stream()
+        .filter(member -> !member.name().equals(self))
+        .map(member -> scheme + address(member.log(), member.httpPort()))
+        .toList();
+  }
+
   /** This member's API. */
   public String ownUrl() {
     MemberAddress own = named(self).orElseThrow();
@@ -96,6 +104,10 @@ public final class Directory {
             .filter(logged -> logged.name().equals(member.name()))
             .findAny()
             .orElse(member.log());
-    return new Member(current.name(), current.host(), port).address();
+    return address(current, port);
+  }
+
+  private static String address(Member member, int port) {
+    return new Member(member.name(), member.host(), port).address();
   }
 }
