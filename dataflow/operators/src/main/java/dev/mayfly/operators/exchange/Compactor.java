@@ -1,7 +1,9 @@
 package dev.mayfly.operators.exchange;
 
+import dev.mayfly.operators.state.KeyNumbering;
+import dev.mayfly.operators.hash.Spread;
+import org.jspecify.annotations.Nullable;
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.hash.Hasher;
 import dev.mayfly.operators.state.Blocks;
@@ -20,11 +22,10 @@ final class Compactor {
 
   private static final int DIGIT_BITS = 11;
 
-  /** Keys that agree in this many digits from the top stay in any order. */
-  private static final int MOST_DIGITS = 3;
-
   private final int[] keys;
+  private final int[] dealtBy;
   private final long runBytes;
+  private final Spread spread = new Spread();
   private final Blocks codec = new Blocks();
   private final Hasher hasher = new Hasher();
   private final Batch part;
@@ -32,13 +33,14 @@ final class Compactor {
   private final int[] starts = new int[1 << DIGIT_BITS];
   private int[] order = {};
   private int[] spare = {};
+  private long[] numbers = {};
 
-  /** Sorts by whichever of these columns promises to save the most. */
-  Compactor(List<Type> types, int[] keys, long memory) {
-    this.keys = keys;
+  Compactor(ExchangeWriter.Spec spec, long memory) {
+    this.keys = spec.sortKeys();
+    this.dealtBy = spec.keys();
     this.runBytes = Math.min(RUN_BYTES, memory);
-    this.part = new Batch(types);
-    this.run = new Batch(types);
+    this.part = new Batch(spec.types());
+    this.run = new Batch(spec.types());
   }
 
   /** Returns the same rows in other blocks. */
@@ -48,59 +50,64 @@ final class Compactor {
       codec.decode(blocks.get(index), part);
       run.appendRange(part, 0, part.size());
       if (index == blocks.size() - 1 || run.usedBytes() > runBytes) {
-        sort();
-        for (int from = 0; from < run.size(); from += part.size()) {
-          part.fill(run, order, from, run.size());
-          compacted.add(codec.encode(part, bucket));
-        }
+        compactRun(bucket, compacted);
         run.clear();
       }
     }
     return compacted;
   }
 
-  /** A radix sort of the run's row numbers. */
-  private void sort() {
+  /** Sorts by the numbers, unless they have few bits to save and there is a text. */
+  private void compactRun(int bucket, List<byte[]> compacted) {
     int rows = run.size();
     if (order.length < rows) {
       order = new int[2 * rows];
       spare = new int[2 * rows];
+      numbers = new long[2 * rows];
     }
-    for (int row = 0; row < rows; row++) {
-      order[row] = row;
+    KeyNumbering numbering = KeyNumbering.of(run, keys, dealtBy, spread);
+    Vector text = longestText();
+    boolean byNumbers = numbering.widestBits() > (text == null ? 0 : DIGIT_BITS);
+    if (byNumbers || text == null) {
+      numbering.number(run, numbers);
+      sort(numbers, numbering.bits());
+    } else {
+      // Equal texts only have to meet, and two digits of a hash rarely let another come between.
+      sort(hasher.hash(new Batch(new Vector[] {text}, rows)), 2 * DIGIT_BITS);
     }
-    Range widest = chooseKey();
-    int lowest = Math.max(0, widest.bits() - MOST_DIGITS * DIGIT_BITS);
-    for (int shift = lowest; shift < widest.bits(); shift += DIGIT_BITS) {
-      sortByDigit(widest.values(), rows, widest.least(), shift);
+    for (int from = 0; from < rows; from += part.size()) {
+      part.fill(run, order, from, rows);
+      compacted.add(
+          byNumbers ? codec.encodeSorted(part, bucket, numbering) : codec.encode(part, bucket));
     }
   }
 
-  /** The widest numbers, unless they have few bits to save. Then it is the longest text. */
-  private Range chooseKey() {
-    Range widest = new Range(new long[0], 0, 0);
+  private @Nullable Vector longestText() {
     Vector longest = null;
     for (int key : keys) {
       Vector column = run.column(key);
-      if (!column.isText()) {
-        Range other = Range.of(column);
-        widest = other.bits() > widest.bits() ? other : widest;
-      } else if (longest == null || column.usedBytes() > longest.usedBytes()) {
+      if (column.isText() && (longest == null || column.usedBytes() > longest.usedBytes())) {
         longest = column;
       }
     }
-    if (longest == null || widest.bits() > DIGIT_BITS) {
-      return widest;
-    }
-    // Equal texts only have to meet, and two digits of a hash rarely let another come between.
-    return new Range(hasher.hash(new Batch(new Vector[] {longest}, run.size())), 0, 2 * DIGIT_BITS);
+    return longest;
   }
 
-  private void sortByDigit(long[] values, int rows, long least, int shift) {
+  /** A radix sort of the run's row numbers. Those whose highest bits agree stay in any order. */
+  private void sort(long[] values, int bits) {
+    for (int row = 0; row < run.size(); row++) {
+      order[row] = row;
+    }
+    for (int shift = Math.max(0, bits - Blocks.SORTED_BITS); shift < bits; shift += DIGIT_BITS) {
+      sortByDigit(values, run.size(), shift);
+    }
+  }
+
+  private void sortByDigit(long[] values, int rows, int shift) {
     int mask = starts.length - 1;
     Arrays.fill(starts, 0);
     for (int row = 0; row < rows; row++) {
-      starts[(int) ((values[row] - least) >>> shift) & mask]++;
+      starts[(int) (values[row] >>> shift) & mask]++;
     }
     for (int digit = 0, before = 0; digit < starts.length; digit++) {
       int count = starts[digit];
@@ -110,23 +117,9 @@ final class Compactor {
     int[] sorted = spare;
     for (int index = 0; index < rows; index++) {
       int row = order[index];
-      sorted[starts[(int) ((values[row] - least) >>> shift) & mask]++] = row;
+      sorted[starts[(int) (values[row] >>> shift) & mask]++] = row;
     }
     spare = order;
     order = sorted;
-  }
-
-  /** A column's numbers, and the bits that their distances from the least one need. */
-  private record Range(long[] values, long least, int bits) {
-    static Range of(Vector column) {
-      long[] values = column.longs();
-      long least = Long.MAX_VALUE;
-      long greatest = Long.MIN_VALUE;
-      for (int row = 0, rows = column.size(); row < rows; row++) {
-        least = Math.min(least, values[row]);
-        greatest = Math.max(greatest, values[row]);
-      }
-      return new Range(values, least, Long.SIZE - Long.numberOfLeadingZeros(greatest - least));
-    }
   }
 }

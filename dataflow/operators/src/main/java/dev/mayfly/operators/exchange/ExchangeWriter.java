@@ -139,7 +139,7 @@ public final class ExchangeWriter implements Sink {
     }
     Compactor compactor =
         spec.sortKeys().length > 0 && bytes >= LEAST_COMPACTED_BYTES
-            ? new Compactor(spec.types(), spec.sortKeys(), setup.memory() / 4)
+            ? new Compactor(spec, setup.memory() / 4)
             : null;
     ObjectWriter out = setup.context().createSegment(extension);
     int[] bucketBytes = new int[spec.buckets()];

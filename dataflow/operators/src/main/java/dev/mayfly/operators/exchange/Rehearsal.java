@@ -21,7 +21,7 @@ final class Rehearsal {
 
   Rehearsal(ExchangeWriter.Spec spec) {
     partitioner = new Partitioner(spec.types(), spec.keys(), BUCKETS);
-    compactor = new Compactor(spec.types(), spec.sortKeys(), Batch.BYTES);
+    compactor = new Compactor(spec, Batch.BYTES);
   }
 
   void run(Batch batch) throws IOException {

@@ -14,6 +14,11 @@ public final class Hasher {
 
   /** Returns a hash of each row, valid until the next call. */
   public long[] hash(Batch keys) {
+    return hash(keys, -1);
+  }
+
+  /** The same, but of one column of numbers it leaves out the lowest byte. */
+  long[] hash(Batch keys, int shortened) {
     int rows = keys.size();
     if (hashes.length < rows) {
       hashes = new long[rows];
@@ -24,7 +29,7 @@ public final class Hasher {
       if (vector.isText()) {
         addText(vector.bytes(), vector.offsets(), rows, hashes);
       } else {
-        addLongs(vector.longs(), rows, hashes);
+        addLongs(vector.longs(), column == shortened ? Byte.SIZE : 0, rows, hashes);
       }
       // A null holds zero or the empty text. Keys that differ only in that must not collide.
       boolean[] nulls = vector.nulls();
@@ -35,9 +40,9 @@ public final class Hasher {
     return hashes;
   }
 
-  private static void addLongs(long[] values, int rows, long[] hashes) {
+  private static void addLongs(long[] values, int shift, int rows, long[] hashes) {
     for (int row = 0; row < rows; row++) {
-      hashes[row] = mix(hashes[row] + values[row]);
+      hashes[row] = mix(hashes[row] + (values[row] >> shift));
     }
   }
 

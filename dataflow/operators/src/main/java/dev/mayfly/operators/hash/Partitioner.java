@@ -15,7 +15,7 @@ public final class Partitioner {
     void accept(int partition, Batch rows) throws IOException;
   }
 
-  private final Hasher hasher = new Hasher();
+  private final Spread spread = new Spread();
   private final int[] keys;
   private final int[] ends;
   private final Batch part;
@@ -30,14 +30,14 @@ public final class Partitioner {
   /** For each partition, a {@code BIGINT} key that the seed zero deals to it. */
   public static long[] aKeyOfEach(int partitions) {
     long[] found = new long[partitions];
-    Hasher hasher = new Hasher();
+    Spread spread = new Spread();
     Batch tried = new Batch(List.of(Type.BIGINT));
     int missing = partitions;
     for (long first = 1; missing > 0; first += Batch.ROWS) {
       tried.clear();
       LongStream.range(first, first + Batch.ROWS).forEach(tried.column(0)::appendLong);
       tried.setSize(Batch.ROWS);
-      long[] hashes = hasher.hash(tried);
+      long[] hashes = spread.hash(tried);
       for (int row = 0; row < Batch.ROWS; row++) {
         int partition = partitionOf(hashes[row], 0, partitions);
         if (found[partition] == 0) {
@@ -50,7 +50,7 @@ public final class Partitioner {
   }
 
   private static int partitionOf(long hash, int seed, int partitions) {
-    return Hasher.partition(Hasher.mix(hash + seed), partitions);
+    return Hasher.partition(seed == 0 ? hash : Hasher.mix(hash + seed), partitions);
   }
 
   /** Deals the rows. Another {@code seed} divides the same keys in an unrelated way. */
@@ -60,7 +60,7 @@ public final class Partitioner {
 
   /** Returns the hashes of a batch's keys, valid until it is dealt. */
   public long[] hash(Batch batch) {
-    return hasher.hash(batch.select(keys));
+    return spread.hash(batch.select(keys));
   }
 
   /** Deals rows whose {@link #hash hashes} are known. */

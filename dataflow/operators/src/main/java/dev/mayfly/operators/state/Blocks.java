@@ -1,5 +1,6 @@
 package dev.mayfly.operators.state;
 
+import org.jspecify.annotations.Nullable;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
@@ -19,7 +20,10 @@ import java.util.zip.CRC32C;
  * checksum also covers the block's {@link Place}.
  */
 public final class Blocks {
-  private static final int VERSION = 6;
+  /** For {@link #encodeSorted}, rows must be sorted by so many of their numbers' highest bits. */
+  public static final int SORTED_BITS = SortedGroups.SORTED_BITS;
+
+  private static final int VERSION = 7;
   private static final int HEADER = 8;
   private static final int TRAILER = 8;
   private static final int BUCKET_BITS = 24;
@@ -29,12 +33,17 @@ public final class Blocks {
   /** The column is a list of texts, and each row's number among them. */
   private static final int IS_CODED = 4;
 
+  /** The column's values follow the last column, among the {@link SortedGroups}. */
+  private static final int COMES_LATER = 8;
+
   private static final int LEAST_SHARING_ROWS = 16;
   private static final int LEAST_SHARED_BYTES = 6;
   private static final int MOST_SHARED_BYTES = 255;
 
   private final Packer packer = new Packer();
   private final FewTexts fewTexts = new FewTexts();
+  private @Nullable SortedGroups sorted;
+  private boolean[] comesLater = {};
   private int[] codes = {};
   private byte[] scratch = new byte[HEADER + TRAILER];
   private long[] lengths = {};
@@ -42,11 +51,32 @@ public final class Blocks {
 
   /** Encodes a batch. An instance holds scratch space, so one thread uses it. */
   public byte[] encode(Batch batch, int bucket) {
-    int rows = batch.size();
     at = HEADER;
     for (int column = 0; column < batch.width(); column++) {
-      encodeColumn(batch.column(column), rows);
+      encodeColumn(batch.column(column), batch.size(), false);
     }
+    return finish(batch.size(), bucket);
+  }
+
+  /** The same in fewer bytes, for one or more groups that are sorted by a number. */
+  public byte[] encodeSorted(Batch batch, int bucket, KeyNumbering keys) {
+    at = HEADER;
+    for (int column = 0; column < batch.width(); column++) {
+      Vector vector = batch.column(column);
+      encodeColumn(vector, batch.size(), KeyNumbering.isPlain(vector));
+    }
+    reserve(SortedGroups.mostBytes(batch));
+    at = sorted().write(batch, keys, scratch, at);
+    return finish(batch.size(), bucket);
+  }
+
+  /** Only large jobs load its classes. */
+  private SortedGroups sorted() {
+    sorted = sorted == null ? new SortedGroups() : sorted;
+    return sorted;
+  }
+
+  private byte[] finish(int rows, int bucket) {
     byte[] block = Arrays.copyOf(scratch, at + TRAILER);
     ByteBuffer fields = ByteBuffer.wrap(block);
     fields.putInt(at, VERSION << BUCKET_BITS | bucket).putInt(at + 4, rows);
@@ -54,7 +84,7 @@ public final class Blocks {
     return block;
   }
 
-  private void encodeColumn(Vector vector, int rows) {
+  private void encodeColumn(Vector vector, int rows, boolean later) {
     boolean[] nulls = vector.nulls();
     long[] highs = vector.highs();
     boolean coded = vector.isText() && fewTexts.find(vector, rows);
@@ -62,7 +92,8 @@ public final class Blocks {
         (byte)
             ((nulls == null ? 0 : HAS_NULLS)
                 | (highs == null ? 0 : HAS_HIGHS)
-                | (coded ? IS_CODED : 0));
+                | (coded ? IS_CODED : 0)
+ | (later ? COMES_LATER : 0));
     if (coded) {
       reserve(Integer.BYTES);
       ByteBuffer.wrap(scratch).putInt(at, fewTexts.entries.size());
@@ -71,7 +102,7 @@ public final class Blocks {
       pack(fewTexts.codes, rows);
     } else if (vector.isText()) {
       encodeText(vector, rows);
-    } else {
+    } else if (!later) {
       pack(vector.longs(), rows);
     }
     if (highs != null) {
@@ -141,10 +172,17 @@ public final class Blocks {
     int rows = rows(block);
     batch.clear();
     at = HEADER;
+    comesLater = comesLater.length < batch.width() ? new boolean[batch.width()] : comesLater;
+    boolean anyLater = false;
     for (int column = 0; column < batch.width(); column++) {
+      comesLater[column] = (block[at] & COMES_LATER) != 0;
+      anyLater |= comesLater[column];
       decodeColumn(block, batch.column(column), rows);
     }
     batch.setSize(rows);
+    if (anyLater) {
+      sorted().read(block, at, batch, comesLater);
+    }
   }
 
   private void decodeColumn(byte[] block, Vector vector, int rows) {
@@ -155,7 +193,9 @@ public final class Blocks {
       decodeText(block, vector, rows);
     } else {
       vector.resize(rows);
-      unpack(block, vector.longs(), rows);
+      if ((flags & COMES_LATER) == 0) {
+        unpack(block, vector.longs(), rows);
+      }
     }
     if ((flags & HAS_HIGHS) != 0) {
       long[] highs = lengths(rows);

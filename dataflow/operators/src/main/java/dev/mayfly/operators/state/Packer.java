@@ -77,8 +77,12 @@ final class Packer {
   }
 
   /** Keeps a small step small, in either direction. */
-  private static long unsigned(long step) {
+  static long unsigned(long step) {
     return (step << 1) ^ (step >> 63);
+  }
+
+  static long signed(long unsigned) {
+    return (unsigned >>> 1) ^ -(unsigned & 1);
   }
 
   private int writeTiers(Tiers tiers, int rows, byte[] out, int start) {
@@ -153,7 +157,7 @@ final class Packer {
       }
     } else {
       for (int row = 0; row < rows; row++) {
-        base += (values[row] >>> 1) ^ -(values[row] & 1);
+        base += signed(values[row]);
         values[row] = base;
       }
     }

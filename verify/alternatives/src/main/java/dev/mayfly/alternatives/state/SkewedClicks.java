@@ -1,5 +1,8 @@
 package dev.mayfly.alternatives.state;
 
+import dev.mayfly.operators.aggregate.Grouping;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.operators.pipeline.Setup;
@@ -14,6 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 record SkewedClicks() implements Source.Spec {
   static final List<Type> TYPES = Collections.nCopies(4, Type.BIGINT);
+
+  /** The count and the sum of the bytes, by account and day. */
+  static final Grouping TOTALS =
+      new Grouping(
+          TYPES.subList(0, 2),
+          List.of(
+              Aggregation.of(Aggregation.Function.COUNT, new Expr.Column(2, Type.BIGINT)),
+              Aggregation.of(Aggregation.Function.SUM, new Expr.Column(2, Type.BIGINT))),
+          false);
 
   private static final double ACCOUNTS = 1_000_000;
   private static final double TAIL = -0.1;

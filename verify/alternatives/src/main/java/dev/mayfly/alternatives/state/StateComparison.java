@@ -1,8 +1,6 @@
 package dev.mayfly.alternatives.state;
 
 import dev.mayfly.api.data.Type;
-import dev.mayfly.api.plan.Aggregation;
-import dev.mayfly.api.plan.Expr;
 import dev.mayfly.operators.aggregate.FinalAggregation;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.PartialAggregation;
@@ -109,14 +107,7 @@ public final class StateComparison {
   }
 
   private PipelineTask task() {
-    Expr bytes = new Expr.Column(2, Type.BIGINT);
-    Grouping grouping =
-        new Grouping(
-            SkewedClicks.TYPES.subList(0, 2),
-            List.of(
-                Aggregation.of(Aggregation.Function.COUNT, bytes),
-                Aggregation.of(Aggregation.Function.SUM, bytes)),
-            false);
+    Grouping grouping = SkewedClicks.TOTALS;
     if (way == Way.SAVED || way == Way.RELOADED) {
       // The results of a count and of a sum can stand for their states.
       List<Type> results = new ArrayList<>(grouping.keyTypes());
