@@ -29,8 +29,9 @@ final class ModelledAttempt {
   private static final int STALL_NOTICED_MS = 4000;
   private static final int LARGE_WRITE_BYTES = 1 << 20;
 
-  /** What one core can merge. */
-  private static final long MERGED_BYTES_PER_MS = 40_000;
+  /** What a worker can merge. One core takes 100 ns for a group. */
+  static final double MERGED_BYTES_PER_MS =
+      10_000 * NightlyKeys.BYTES_PER_GROUP * Math.min(1, ModelledWorker.MEMORY_MB / 1769.0);
 
   private final ModelledWorker worker;
   private final LeaseKeeper keeper;
@@ -39,7 +40,7 @@ final class ModelledAttempt {
   private final long token;
   private final JobShape.Work work;
 
-  /** The segments that a merge reads. Their rows stand for the milliseconds of scan in them. */
+  /** The segments that a merge reads. Their checksums stand for the milliseconds of scan in them. */
   private final List<ObjectRef> inputs;
 
   private final Deque<Saved> unsent = new ArrayDeque<>();
@@ -151,6 +152,10 @@ final class ModelledAttempt {
     }
     savedOffset = offset;
     long pauseMs = (long) ((double) bytes / (4 * JobShape.BYTES_PER_MS) / worker.speed);
+    if (run.shape.nightly() && sequel != Saved.Sequel.CONTINUES) {
+      // Packing a group takes as long as merging it. A task that goes on reads ahead meanwhile.
+      pauseMs = (long) ((double) bytes / MERGED_BYTES_PER_MS);
+    }
     if (sequel == Saved.Sequel.FINISHES) {
       run.beganLastWrite(worker, grant);
     }
@@ -174,13 +179,14 @@ final class ModelledAttempt {
     long scanMs =
         inputs.isEmpty()
             ? (offset - savedOffset) / JobShape.BYTES_PER_MS
-            : inputs.stream().mapToLong(ObjectRef::getRows).sum();
+            : inputs.stream().mapToLong(ObjectRef::getCrc32C).sum();
     String folder =
         Layout.jobFolder(grant.getLease().getJob()) + Layout.attemptFolder(token, worker.id);
     return ObjectRef.newBuilder()
         .setKey(folder + segments++)
-        .setSize((long) (share * NightlyKeys.bytesOf(scanMs)))
-        .setRows((long) (share * (double) scanMs))
+        .setSize((long) (share * NightlyKeys.groupsIn(scanMs) * NightlyKeys.BYTES_PER_GROUP))
+        .setRows((long) (share * NightlyKeys.groupsIn(scanMs)))
+        .setCrc32C((int) (share * (double) scanMs))
         .setNote(NightlyKeys.note(share))
         .build();
   }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The product's lease keeper, with a task that only takes time. */
 final class ModelledWorker {
+  static final int MEMORY_MB = Integer.getInteger("memory", 2048);
+
   private static final int LATENCY_MS = 2;
 
   private final ModelledJob run;
@@ -53,7 +55,7 @@ final class ModelledWorker {
             new Invocation("ticket", List.of("leader:1")),
             ByteString.copyFrom(secret),
             "host-" + invocation,
-            2048);
+            MEMORY_MB);
     id = identity.workerId();
     keeper =
         new LeaseKeeper(

@@ -2,25 +2,31 @@ package dev.mayfly.alternatives.stragglers;
 
 import com.google.protobuf.ByteString;
 
-/** How large the nightly job's partial results are, by measurements of its scan. */
+/**
+ * How large the nightly job's partial results are, by measurements of its scan. {@code -Ddays=1}
+ * scans one day of the week, and {@code -DbitsPerGroup=32} packs the groups as 0.4.0 did.
+ */
 final class NightlyKeys {
+  static final int DAYS = Integer.getInteger("days", 7);
+  static final double BYTES_PER_GROUP = Integer.getInteger("bitsPerGroup", 24) / 8.0;
+
   private static final double[] SECONDS = {0.01, 1, 6, 22, 171, 1000, 1e7};
-  private static final double[] MEGABYTES = {0.02, 0.9, 3.3, 8, 22, 29, 30};
+  private static final double[] MILLIONS = {0.005, 0.23, 0.86, 2.07, 5.6, 6.95, 7};
   private static final int SKETCH_BYTES = 144;
   private static final int BUCKET_BYTES = 5 * 256;
 
   private NightlyKeys() {}
 
-  /** Of the groups in so many milliseconds of one worker's scan. */
-  static double bytesOf(long scanMs) {
-    double seconds = Math.max(SECONDS[0], (double) scanMs / 1000);
+  /** The groups in so many milliseconds of one worker's scan. */
+  static double groupsIn(long scanMs) {
+    double seconds = Math.max(SECONDS[0], (double) scanMs / 1000 * 7 / DAYS);
     int above = 1;
     while (SECONDS[above] < seconds) {
       above++;
     }
     double along =
         Math.log(seconds / SECONDS[above - 1]) / Math.log(SECONDS[above] / SECONDS[above - 1]);
-    return 1e6 * MEGABYTES[above - 1] * Math.pow(MEGABYTES[above] / MEGABYTES[above - 1], along);
+    return 1e6 * DAYS / 7 * MILLIONS[above - 1] * Math.pow(MILLIONS[above] / MILLIONS[above - 1], along);
   }
 
   /** A note of the real size, for a segment with this share of the buckets. */
