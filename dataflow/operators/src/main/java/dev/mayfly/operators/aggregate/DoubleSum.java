@@ -35,6 +35,11 @@ final class DoubleSum extends Sum {
   }
 
   @Override
+  public long usedBytes(int groups) {
+    return super.usedBytes(groups) + 2L * Double.BYTES * groups;
+  }
+
+  @Override
   public void reset(int group) {
     super.reset(group);
     sums[group] = 0;

@@ -30,6 +30,11 @@ final class ExactSum extends Sum {
   }
 
   @Override
+  public long usedBytes(int groups) {
+    return super.usedBytes(groups) + (long) Long.BYTES * groups;
+  }
+
+  @Override
   public void reset(int group) {
     super.reset(group);
     sums[group] = 0;

@@ -81,6 +81,15 @@ final class GroupKeys {
     table.expect(count);
   }
 
+  /** See {@link KeyTable#limitTo}. */
+  void limitTo(int count) {
+    table.limitTo(count);
+  }
+
+  int slots() {
+    return table.slots();
+  }
+
   /** See {@link KeyTable#find}. */
   int[] find(Batch keys) {
     return table.find(withNumbers(keys, false), lookup);

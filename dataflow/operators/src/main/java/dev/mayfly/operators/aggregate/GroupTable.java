@@ -12,6 +12,11 @@ import java.util.List;
 
 /** Groups in memory: their keys and accumulators. */
 final class GroupTable {
+  /** A vector may be half as large again as its rows, and grows by at least a half. */
+  private static final double LAST_STEP = 1.5 * 1.5;
+
+  private static final int MOST_SLOTS = 1 << 30;
+
   private final boolean fromStates;
   private final int[] keyColumns;
   private final List<Type> keyTypes;
@@ -26,6 +31,9 @@ final class GroupTable {
   private final boolean even;
 
   private int capacity;
+
+  /** Zero until it has taken its last step. */
+  private int mostGroups;
 
   GroupTable(Grouping grouping) {
     fromStates = grouping.fromStates();
@@ -67,13 +75,36 @@ final class GroupTable {
   }
 
   /**
-   * The most heap that it may take while it adds another batch. Its many arrays of a fixed width
-   * double one at a time, but a single array of text can be most of it.
+   * Returns whether it can take another batch within so much heap. Its arrays double while they are
+   * small, and then take their last step to just what fits.
    */
-  long peakBytes() {
-    long varying = Math.max(0, usedBytes() - size() * fixedBytesPerGroup);
-    long fixed = fixedBytesPerGroup - KeyTable.SLOT_BYTES / 2;
-    return fixed * roomFor(size() + Batch.ROWS) * 5 / 4 + varying * 5 / 2;
+  boolean makeRoomWithin(long memory) {
+    // The arrays of a fixed width grow one at a time, but a single one of text can be most of it.
+    double varying = 2.5 * (double) Math.max(0, usedBytes() - size() * fixedBytesPerGroup);
+    long fixed = fixedBytesPerGroup - KeyTable.SLOT_BYTES + Long.BYTES;
+    int wanted = size() + Batch.ROWS;
+    if (mostGroups == 0) {
+      int fitting = fitting(memory, (double) fixed + varying / Math.max(1, size()));
+      if (wanted * LAST_STEP < fitting) {
+        return true;
+      }
+      // Groups may be so large that a whole batch of new ones would never fit, and yet be few.
+      mostGroups = Math.max(fitting, Math.min(2 * wanted, fitting(memory, (double) fixed)));
+      keys.limitTo(mostGroups);
+      growTo(Math.max(capacity, mostGroups));
+    }
+    return wanted <= mostGroups
+        && (double) (fixed * capacity + (long) Long.BYTES * keys.slots()) + varying <= (double) memory;
+  }
+
+  /** The most groups that fit with their slots, whose number is a power of two. */
+  private static int fitting(long memory, double bytesPerGroup) {
+    long most = 0;
+    for (long slots = Batch.ROWS; slots <= MOST_SLOTS; slots *= 2) {
+      long beside = (long) ((double) (memory - Long.BYTES * slots) / bytesPerGroup);
+      most = Math.max(most, Math.min(KeyTable.crowded(slots), beside));
+    }
+    return (int) most;
   }
 
   /** See {@link Accumulator#isFull}. */

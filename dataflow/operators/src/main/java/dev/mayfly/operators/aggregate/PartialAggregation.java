@@ -93,7 +93,7 @@ public final class PartialAggregation implements Sink {
     int groups = table.size();
     bypass.added(batch.size(), groups - before);
     rehearse();
-    draining = groups > mostGroups || table.peakBytes() > memory || table.hasAFullGroup();
+    draining = groups > mostGroups || !table.makeRoomWithin(memory) || table.hasAFullGroup();
     // A table that was restored has groups from rows that were not counted.
     if (draining && rows >= groups && (double) rows < WORTHWHILE_ROWS * groups) {
       mostGroups = CACHED_GROUPS;

@@ -42,7 +42,7 @@ abstract class Sum implements Reversible {
 
   @Override
   public long usedBytes(int groups) {
-    return 17L * groups + (long) REST_BYTES * rests.size();
+    return groups + (long) REST_BYTES * rests.size();
   }
 
   final boolean hasRests() {

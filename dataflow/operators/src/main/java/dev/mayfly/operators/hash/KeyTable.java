@@ -37,8 +37,11 @@ public final class KeyTable {
 
   private final Batch keys;
 
-  /** The upper half of a key's hash and its number plus one, or zero. At most half are in use. */
+  /** The upper half of a key's hash and its number plus one, or zero. */
   private long[] slots = new long[FIRST_SLOTS];
+
+  /** At most half of the slots are in use, unless they can hold this many keys when crowded. */
+  private int mostKeys = Integer.MAX_VALUE;
 
   /** Chosen for the first keys. Without one, {@link Hasher} hashes them. */
   private @Nullable KeyPacking packing;
@@ -98,6 +101,23 @@ public final class KeyTable {
         vector.reserveBytes(Math.toIntExact((long) vector.offsets()[size()] * count / size()));
       }
     }
+  }
+
+  /** How many keys so many slots hold where memory counts for more than short searches. */
+  public static long crowded(long slots) {
+    return slots / 8 * 7;
+  }
+
+  /** Makes room for this many keys and no more, in as few slots as will do. */
+  public void limitTo(int count) {
+    mostKeys = count;
+    for (int column = 0; column < keys.width(); column++) {
+      keys.column(column).reserve(count);
+    }
+  }
+
+  public int slots() {
+    return slots.length;
   }
 
   /** Returns each row's number or {@link #ABSENT}, in an array that the lookup reuses. */
@@ -304,7 +324,7 @@ public final class KeyTable {
   }
 
   private void reserve(int count) {
-    if (2L * count <= slots.length) {
+    if (2L * count <= slots.length || Math.max(count, mostKeys) <= crowded(slots.length)) {
       return;
     }
     long[] larger = new long[4 * Integer.highestOneBit(count)];
