@@ -9,6 +9,11 @@ public record WorkerClass(int level, int memoryMb) implements Comparable<WorkerC
   /** That of a function whose size is not given. Tasks start on the size that is next above it. */
   public static final WorkerClass USUAL = new WorkerClass(SchedulerCore.PLAN_FORMAT, 2048);
 
+  /** Its share of a core on Lambda, which gives one for each 1,769 MB. */
+  public double cores() {
+    return memoryMb / 1769.0;
+  }
+
   @Override
   public int compareTo(WorkerClass other) {
     return level == other.level

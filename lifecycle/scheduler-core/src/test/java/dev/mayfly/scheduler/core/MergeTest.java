@@ -213,6 +213,21 @@ class MergeTest {
   }
 
   @Test
+  void aNarrowStageIsMergedWhileASlowStoreStillHasTime() {
+    rig = new Rig(7);
+    scan(7, true);
+    rig.passSeconds(10);
+    allCommit(Commit.Kind.PERIODIC, 6 * MB);
+    rig.passSeconds(20);
+    allCommit(Commit.Kind.PERIODIC, 6 * MB);
+    rig.passSeconds(1);
+    assertThat(rig.status(job).stages().get(1).tasks()).as("it waits for more").isZero();
+
+    rig.passSeconds(12);
+    assertThat(rig.status(job).stages().get(1).tasks()).isOne();
+  }
+
+  @Test
   void mergesStopIfTheFirstDoesNotShrink() {
     startAMerge();
     commit(working(1).getFirst(), Commit.Kind.FINISHED, 300 * MB);

@@ -85,18 +85,20 @@ public final class WorkerClasses {
         .map(memoryMb -> new WorkerClass(outgrown.level(), memoryMb));
   }
 
-  public WorkerClass of(Task task) {
-    Stage stage = task.stage();
+  /** The one on which a stage's tasks start. */
+  public WorkerClass of(Stage stage) {
     // A merge takes the worker of a task that gives way to it, so it follows that task's stage.
-    Stage followed = task.merge() == null ? stage : task.job().stages().get(stage.index() - 1);
+    Stage followed = stage.spec().hasMerges() ? stage.job().stages().get(stage.index() - 1) : stage;
+    WorkerClass asked = askedFor(stage.job().planFormat(), stage.spec().getMemoryMb());
+    return withAtLeast(asked.level(), Math.max(asked.memoryMb(), followed.needsMemoryMb()));
+  }
+
+  public WorkerClass of(Task task) {
     int level = task.job().planFormat();
     int leastMb =
-        Collections.max(
-            List.of(
-                askedFor(level, stage.spec().getMemoryMb()).memoryMb(),
-                task.needsMemoryMb(),
-                followed.needsMemoryMb(),
-                ofWorker(level, task.headMemoryMb()).memoryMb()));
+        Math.max(
+            of(task.stage()).memoryMb(),
+            Math.max(task.needsMemoryMb(), ofWorker(level, task.headMemoryMb()).memoryMb()));
     return withAtLeast(level, leastMb);
   }
 

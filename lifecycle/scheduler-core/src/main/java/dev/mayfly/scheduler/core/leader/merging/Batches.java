@@ -18,16 +18,30 @@ final class Batches {
   /** Segments that don't shrink are merged only below this size, to save requests. */
   private static final long SMALL_BYTES = 1 << 20;
 
+  /** Rows count as shrinking once a merge has read this many times what it wrote. */
+  private static final double SHRINKING = 2.5;
+
+  /** A merge of few segments can't show so much. */
+  private static final double SHRINKING_OF_FEW = 1.5;
+
   /** A merge's output is written and read again, so it must read this many times as much. */
-  private static final double LEAST_GAIN = 2.5;
+  private static final double LEAST_GAIN = 4;
 
   /** While there is time, a merge waits until it can read this many times its output. */
   private static final int PATIENT_GAIN = 16;
 
+  /** A narrower stage would have so many only near its end, so it needs one from each task. */
   private static final int LEAST_SEGMENTS = 20;
 
   private final List<ObjectRef> candidates;
   private final boolean shrinks;
+  private final int leastSegments;
+
+  /** Of all that the stage's own tasks have written. */
+  private long writtenBytes;
+
+  private long writtenRows;
+  private long outputRows;
 
   /** What the last merge wrote, or a guess. */
   private long outputBytes = 16 << 20;
@@ -36,16 +50,24 @@ final class Batches {
   private int failed;
   private int taken;
 
-  Batches(Merges merges) {
+  Batches(Merges merges, int slots) {
     boolean shrank = false;
     for (Merge merge : merges.all()) {
       failed += merge.state() == SavedMerge.State.FAILED ? 1 : 0;
       if (merge.state() == SavedMerge.State.DONE) {
         done++;
         outputBytes = bytesOf(merge.outputs());
-        shrank |= (double) bytesOf(merge.inputs()) >= LEAST_GAIN * (double) outputBytes;
+        outputRows = rowsOf(merge.outputs());
+        writtenBytes -= outputBytes;
+        writtenRows -= outputRows;
+        countWritten(merge.inputs());
+        double enough = merge.inputs().size() < LEAST_SEGMENTS ? SHRINKING_OF_FEW : SHRINKING;
+        shrank |= (double) bytesOf(merge.inputs()) >= enough * (double) outputBytes;
       }
     }
+    merges.open().forEach(merge -> countWritten(merge.inputs()));
+    countWritten(merges.free());
+    leastSegments = Math.clamp(Math.min(slots, merges.source().taskCount()), (int) LEAST_GAIN, LEAST_SEGMENTS);
     MergeSpec spec = merges.stage().spec().getMerges();
     shrinks = spec.getShrinks() && (shrank || done == 0);
     // Code that fails on one batch will probably fail on the next.
@@ -57,6 +79,34 @@ final class Batches {
 
   static long bytesOf(Collection<ObjectRef> segments) {
     return segments.stream().mapToLong(ObjectRef::getSize).sum();
+  }
+
+  private static long rowsOf(Collection<ObjectRef> segments) {
+    return segments.stream().mapToLong(ObjectRef::getRows).sum();
+  }
+
+  private void countWritten(Collection<ObjectRef> segments) {
+    writtenBytes += bytesOf(segments);
+    writtenRows += rowsOf(segments);
+  }
+
+  long writtenBytes() {
+    return writtenBytes;
+  }
+
+  /** Infinite if no segment has said how many rows it has. */
+  double bytesPerRow() {
+    return writtenRows > 0 && writtenBytes > 0
+        ? (double) writtenBytes / (double) writtenRows
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** How many rows a merge of these segments must hold in order to shrink them. */
+  double rowsToHold(List<ObjectRef> batch) {
+    if (!shrinks) {
+      return 0;
+    }
+    return done == 0 ? (double) rowsOf(batch) / SHRINKING : (double) outputRows;
   }
 
   /** How many segments no batch has taken. */
@@ -81,9 +131,10 @@ final class Batches {
    * Takes the oldest segments, as many as a grant can list, or none if they are not worth it yet.
    *
    * @param readable the bytes that merges can read before the stage ends
+   * @param sure the bytes that the store has shown that it can move in that time
    * @param tooMany whether the stage's readers would need a level of mergers anyway
    */
-  List<ObjectRef> next(double readable, boolean tooMany) {
+  List<ObjectRef> next(double readable, double sure, boolean tooMany) {
     List<ObjectRef> batch = new ArrayList<>();
     int room = Limits.INLINE_LISTS;
     for (ObjectRef segment : candidates.subList(taken, candidates.size())) {
@@ -95,12 +146,12 @@ final class Batches {
       batch.add(segment);
     }
     double least = LEAST_GAIN * (double) outputBytes;
-    double wanted = Math.clamp(readable / 5, least, (double) PATIENT_GAIN * (double) outputBytes);
+    double wanted = Math.clamp(Math.min(readable / 5, sure), least, (double) PATIENT_GAIN * (double) outputBytes);
     boolean worthIt =
         shrinks
             ? (tooMany || readable >= least) && (room < 0 || (double) bytesOf(batch) >= wanted)
             : tooMany;
-    if (!worthIt || batch.size() < (room < 0 ? 2 : LEAST_SEGMENTS)) {
+    if (!worthIt || batch.size() < (room < 0 ? 2 : leastSegments)) {
       return List.of();
     }
     taken += batch.size();

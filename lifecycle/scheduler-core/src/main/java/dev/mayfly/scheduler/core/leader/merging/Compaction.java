@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.merging;
 
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PlanMerge;
@@ -27,8 +28,14 @@ import java.util.stream.Stream;
  * quicker than doing without them. If the log is slow it may repeat a record, which is refused.
  */
 public final class Compaction {
-  /** The part of its link that a merge's task fills, since its core is the limit. */
+  /** The most of its link that a merge's task fills. */
   private static final double PART_OF_THE_LINK = 0.6;
+
+  /** What one core merges. With rows of a few bytes, that is the limit. */
+  private static final double ROWS_PER_SECOND = 10e6;
+
+  /** A worker's table holds this many groups of about 100 bytes for each of its megabytes. */
+  private static final double ROWS_PER_MB = 4000;
 
   /** A merge's tasks take this long at most, since each keeps a task of the stage waiting. */
   private static final double LONGEST_PART_SECONDS = 6;
@@ -96,7 +103,10 @@ public final class Compaction {
     /** Infinite unless the store has been full. */
     final double storeRate = writes.storeBytesPerSecond();
 
-    final double taskRate = Math.min(storeRate, PART_OF_THE_LINK * speeds.linkBytesPerSecond());
+    final WorkerClass worker;
+
+    /** The bytes that a merge's task reads in a second. */
+    final double taskRate;
 
     /** More tasks than this would only wait for the store, or starve the stage. */
     final int most;
@@ -115,9 +125,13 @@ public final class Compaction {
     Review(Merges merges) {
       this.merges = merges;
       progress = StageProgress.of(merges.source(), executors);
-      batches = new Batches(merges);
-      left = progress.secondsLeft();
       int slots = context.settings.slots();
+      batches = new Batches(merges, slots);
+      left = progress.secondsLeft();
+      worker = context.classes.of(merges.stage());
+      double byCore = ROWS_PER_SECOND * Math.min(1, worker.cores()) * batches.bytesPerRow();
+      taskRate =
+          Math.min(storeRate, Math.min(byCore, PART_OF_THE_LINK * speeds.linkBytesPerSecond()));
       int byFleet = Math.max(slots / 4, slots - progress.holders().size());
       most = (int) Math.max(1, Math.min(byFleet, 2.5 * storeRate / taskRate));
       StageProgress merging = StageProgress.of(merges.stage(), executors);
@@ -154,10 +168,13 @@ public final class Compaction {
       Job job = merges.source().job();
       int open = merges.open().size();
       double readable = Math.min(storeRate, most * taskRate) * left;
+      // Few writers may never fill a store that is slow, so its rate can stay unknown.
+      long elapsedMs = Math.max(1, context.wallMs() - merges.source().startedAtMs());
+      double sure = 1000 * left * (double) (batches.writtenBytes() + 1) / (double) elapsedMs;
       for (int tasks = openTasks();
           tasks < wantedTasks && !(batches.onTrial() && open >= MOST_ON_TRIAL);
           open++) {
-        List<ObjectRef> batch = batches.next(readable, batches.left() + tasks > few);
+        List<ObjectRef> batch = batches.next(readable, sure, batches.left() + tasks > few);
         if (batch.isEmpty()) {
           return;
         }
@@ -183,7 +200,10 @@ public final class Compaction {
               bytes / batch.size() / LEAST_READ_BYTES,
               3.0 * speeds.readsPerSecond() / context.settings.slots());
       int allowed = Math.min(Limits.MERGE_PARTS, merges.stage().spec().getMerges().getMostParts());
-      return Math.clamp((long) Math.min(byTime, byRequests), 1, Math.min(allowed, most));
+      // A task whose table fills passes its groups on several times, and the merge gains nothing.
+      double byMemory = Math.ceil(batches.rowsToHold(batch) / ROWS_PER_MB / worker.memoryMb());
+      double wanted = Math.max(byMemory, Math.min(most, Math.min(byTime, byRequests)));
+      return Math.clamp((long) wanted, 1, allowed);
     }
 
     /** The task that is furthest ahead gives up its slot, since it would idle at the end. */

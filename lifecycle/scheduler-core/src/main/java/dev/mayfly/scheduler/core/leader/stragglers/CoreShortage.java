@@ -20,9 +20,6 @@ import java.util.List;
  * sets its pace. Such work costs about the same on either, and ends sooner on the larger.
  */
 public record CoreShortage(LeaderContext context, Executors executors, Recalls recalls) {
-  /** Lambda gives a function one core for each so many megabytes. */
-  private static final double MB_PER_CORE = 1769;
-
   /** A share or a link is full within this part. Far beyond it, the platform sets no share. */
   private static final double MARGIN = 0.12;
 
@@ -71,7 +68,7 @@ public record CoreShortage(LeaderContext context, Executors executors, Recalls r
   }
 
   private boolean isHeldBack(LiveAttempt attempt) {
-    double used = attempt.effort.cores() * MB_PER_CORE / attempt.lease.memoryMb();
+    double used = attempt.effort.cores() / executors.holder(attempt.lease).workerClass().cores();
     double speed = attempt.lease.task().weightOf(attempt.effort.positionsPerSecond());
     return Math.abs(used - 1) < MARGIN
         && speed < (1 - MARGIN) * context.settings.speeds().linkBytesPerSecond();
