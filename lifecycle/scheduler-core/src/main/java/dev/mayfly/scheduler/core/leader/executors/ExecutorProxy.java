@@ -352,7 +352,7 @@ public final class ExecutorProxy implements Executor {
   /** Asks for a checkpoint that carries these cuts, after which the task goes on. */
   public void requestCheckpoint(List<Long> cuts) {
     if (attempt != null && attempt.running()) {
-      attempt.saved(context.nowMs());
+      attempt.askedToSave(context.nowMs());
       SaveNow.Builder save = SaveNow.newBuilder().setToken(attempt.lease.token()).addAllCuts(cuts);
       send(ToWorker.newBuilder().setSaveNow(save));
     }

@@ -57,6 +57,7 @@ public final class LiveAttempt {
   private long stopMs;
   private long heardAtMs;
   private long savedAtMs;
+  private long askedToSaveAtMs;
 
   private long worstSilenceMs;
 
@@ -70,6 +71,7 @@ public final class LiveAttempt {
     effort = new RecentEffort(nowMs);
     startedAtMs = nowMs;
     savedAtMs = nowMs;
+    askedToSaveAtMs = nowMs;
     advancedAtMs = nowMs;
     heardAtMs = nowMs;
   }
@@ -132,6 +134,10 @@ public final class LiveAttempt {
   public void advanced(long nowMs) {
     advancedAtMs = nowMs;
     storageMs = 0;
+    // It stood still in order to save, and its next heartbeat would show that too late.
+    if (headway.stillMs() > 0) {
+      headway.excuse(nowMs);
+    }
   }
 
   public boolean hasAdvanced() {
@@ -203,9 +209,18 @@ public final class LiveAttempt {
     commitsInLog = Math.max(0, commitsInLog - 1);
   }
 
-  /** When it began, last saved, or was last asked to save. */
+  /** When it began, or last saved. */
   public long savedAtMs() {
     return savedAtMs;
+  }
+
+  /** When it began, last saved, or was last asked to save. */
+  public long savedOrAskedAtMs() {
+    return Math.max(savedAtMs, askedToSaveAtMs);
+  }
+
+  void askedToSave(long nowMs) {
+    askedToSaveAtMs = nowMs;
   }
 
   public void saved(long nowMs) {

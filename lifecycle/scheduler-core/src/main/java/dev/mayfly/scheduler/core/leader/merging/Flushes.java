@@ -35,13 +35,13 @@ final class Flushes {
             each ->
                 each.headway.speed() > 0
                     && Math.min(left, ownSecondsLeft(each)) > LEAST_GAP_SECONDS / 3)
-        .sorted(Comparator.comparingLong(LiveAttempt::savedAtMs))
+        .sorted(Comparator.comparingLong(LiveAttempt::savedOrAskedAtMs))
         .limit(most)
         .forEach(each -> executors.holder(each.lease).requestCheckpoint(List.of()));
   }
 
   private double unsavedSeconds(LiveAttempt attempt) {
-    return (double) context.since(attempt.savedAtMs()) / 1000;
+    return (double) context.since(attempt.savedOrAskedAtMs()) / 1000;
   }
 
   private double ownSecondsLeft(LiveAttempt attempt) {
