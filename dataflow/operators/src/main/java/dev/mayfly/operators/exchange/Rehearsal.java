@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Puts rows through a writer's loops and drops the result. A scan that aggregates runs those loops
+ * Puts rows through a writer's and a reader's loops, and drops the result. A scan that aggregates runs those loops
  * only at its end, when the whole job waits for them to be compiled. While it reads, its core has
  * time to spare.
  */
@@ -18,10 +18,12 @@ final class Rehearsal {
   private final Partitioner partitioner;
   private final Blocks codec = new Blocks();
   private final Compactor compactor;
+  private final Batch decoded;
 
   Rehearsal(ExchangeWriter.Spec spec) {
     partitioner = new Partitioner(spec.types(), spec.keys(), BUCKETS);
     compactor = new Compactor(spec, Batch.BYTES);
+    decoded = new Batch(spec.types());
   }
 
   void run(Batch batch) throws IOException {
@@ -29,7 +31,9 @@ final class Rehearsal {
         batch,
         0,
         (bucket, rows) -> {
-          var _ = compactor.compact(List.of(codec.encode(rows, bucket)), bucket);
+          for (byte[] block : compactor.compact(List.of(codec.encode(rows, bucket)), bucket)) {
+            codec.decode(block, decoded);
+          }
         });
   }
 }
