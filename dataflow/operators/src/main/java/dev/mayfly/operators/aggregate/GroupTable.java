@@ -94,7 +94,8 @@ final class GroupTable {
       growTo(Math.max(capacity, mostGroups));
     }
     return wanted <= mostGroups
-        && (double) (fixed * capacity + (long) Long.BYTES * keys.slots()) + varying <= (double) memory;
+        && (double) (fixed * capacity + (long) Long.BYTES * keys.slots()) + varying
+            <= (double) memory;
   }
 
   /** The most groups that fit with their slots, whose number is a power of two. */

@@ -1,15 +1,15 @@
 package dev.mayfly.operators.exchange;
 
-import dev.mayfly.operators.state.KeyNumbering;
-import dev.mayfly.operators.hash.Spread;
-import org.jspecify.annotations.Nullable;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.hash.Hasher;
+import dev.mayfly.operators.hash.Spread;
 import dev.mayfly.operators.state.Blocks;
+import dev.mayfly.operators.state.KeyNumbering;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a bucket's blocks smaller by sorting their rows on a key. Numbers are then stored as short

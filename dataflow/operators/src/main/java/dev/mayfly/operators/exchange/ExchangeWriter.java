@@ -138,7 +138,7 @@ public final class ExchangeWriter implements Sink {
       rows += Blocks.rows(block);
     }
     Compactor compactor =
-        spec.sortKeys().length > 0 && bytes >= LEAST_COMPACTED_BYTES
+        spec.sortKeys().length > 0 && bytes >= Math.min(LEAST_COMPACTED_BYTES, setup.memory() / 16)
             ? new Compactor(spec, setup.memory() / 4)
             : null;
     ObjectWriter out = setup.context().createSegment(extension);

@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Puts rows through a writer's and a reader's loops, and drops the result. A scan that aggregates runs those loops
- * only at its end, when the whole job waits for them to be compiled. While it reads, its core has
- * time to spare.
+ * Puts rows through a writer's and a reader's loops, and drops the result. A scan that aggregates
+ * runs those loops only at its end, when the whole job waits for them to be compiled. While it
+ * reads, its core has time to spare.
  */
 final class Rehearsal {
   /** Few, so that a batch makes blocks of the usual size. */

@@ -3,9 +3,9 @@ package dev.mayfly.operators.hash;
 import dev.mayfly.api.data.Batch;
 
 /**
- * Deals keys to 256 lanes, of which an exchange's buckets are ranges or parts. Keys that differ only
- * in the lowest byte of their first number all get different lanes. So a bucket's rows need not
- * store that byte, where a plain hash would leave their numbers 256 times as far apart.
+ * Deals keys to 256 lanes, of which an exchange's buckets are ranges or parts. Keys that differ
+ * only in the lowest byte of their first number all get different lanes. So a bucket's rows need
+ * not store that byte, where a plain hash would leave their numbers 256 times as far apart.
  */
 public final class Spread {
   /** What {@link #firstNumber} says of keys that are all text. */

@@ -9,7 +9,9 @@ final class BitStream {
   /** The widest of the numbers in a {@link #writeSeries series}. */
   static final int SERIES_BITS = 40;
 
-  /** A larger quotient is written by its length, so that an outlier costs twice its bits at most. */
+  /**
+   * A larger quotient is written by its length, so that an outlier costs twice its bits at most.
+   */
   private static final int MOST_UNARY = 8;
 
   /** The running mean forgets one part in two to this power with each number. */
@@ -67,8 +69,8 @@ final class BitStream {
   }
 
   /**
-   * Writes numbers in Rice's code, whose width follows their recent mean. So it suits those that are
-   * small in one stretch and large in another.
+   * Writes numbers in Rice's code, whose width follows their recent mean. So it suits those that
+   * are small in one stretch and large in another.
    */
   void writeSeries(long[] values, int count) {
     long least = Long.MAX_VALUE;

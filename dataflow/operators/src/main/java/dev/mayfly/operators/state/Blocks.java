@@ -1,6 +1,5 @@
 package dev.mayfly.operators.state;
 
-import org.jspecify.annotations.Nullable;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
@@ -13,6 +12,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one stored form of rows. A block is its length, a checksum of the rest, the columns, a tag
@@ -93,7 +93,7 @@ public final class Blocks {
             ((nulls == null ? 0 : HAS_NULLS)
                 | (highs == null ? 0 : HAS_HIGHS)
                 | (coded ? IS_CODED : 0)
- | (later ? COMES_LATER : 0));
+                | (later ? COMES_LATER : 0));
     if (coded) {
       reserve(Integer.BYTES);
       ByteBuffer.wrap(scratch).putInt(at, fewTexts.entries.size());

@@ -7,8 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Makes one number of a row's numeric keys, as digits make one, and without the byte that its bucket
- * implies. Once rows are sorted by it, the steps between them are as short as the keys are dense.
+ * Makes one number of a row's numeric keys, as digits make one, and without the byte that its
+ * bucket implies. Once rows are sorted by it, the steps between them are as short as the keys are
+ * dense.
  */
 public final class KeyNumbering {
   /**
@@ -169,7 +170,8 @@ public final class KeyNumbering {
     List<Digit> digits = new ArrayList<>();
     for (long count = in.readNumber(); count > 0; count--) {
       digits.add(
-          new Digit((int) in.readNumber(), (int) in.readNumber(), in.readNumber(), in.readNumber()));
+          new Digit(
+              (int) in.readNumber(), (int) in.readNumber(), in.readNumber(), in.readNumber()));
     }
     int[] laneKeys = new int[(int) in.readNumber()];
     for (int index = 0; index < laneKeys.length; index++) {

@@ -10,8 +10,8 @@ import java.util.Arrays;
  *
  * <p>The keys are steps from row to row. The column with the smallest values is taken for the
  * groups' counts. Each other one is packed apart for groups of one row, of two, of a few and of
- * many, and as its distance from a multiple of the count if that is shorter. A wrong guess about the
- * counts costs only a few bytes.
+ * many, and as its distance from a multiple of the count if that is shorter. A wrong guess about
+ * the counts costs only a few bytes.
  */
 final class SortedGroups {
   /** The rows need to be sorted by only so many of their numbers' highest bits. */

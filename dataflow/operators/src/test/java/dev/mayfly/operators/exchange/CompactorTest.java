@@ -1,24 +1,24 @@
 package dev.mayfly.operators.exchange;
 
-import dev.mayfly.operators.hash.Partitioner;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.TreeMap;
-import java.util.Map;
-import java.math.BigDecimal;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.operators.hash.Partitioner;
 import dev.mayfly.operators.state.Blocks;
+import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CompactorTest {
@@ -117,7 +117,9 @@ class CompactorTest {
         case "VARCHAR" -> Long.toString(value);
         case "DOUBLE" -> (double) value;
         case "BIGINT" -> (Object) value;
-        default -> BigDecimal.valueOf(value).multiply(BigDecimal.valueOf(random.nextInt(500) == 0 ? 999 : 1));
+        default ->
+            BigDecimal.valueOf(value)
+                .multiply(BigDecimal.valueOf(random.nextInt(500) == 0 ? 999 : 1));
       };
     };
   }
@@ -138,7 +140,9 @@ class CompactorTest {
             groups,
             0,
             (bucket, rows) ->
-                dealt.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(codec.encode(rows, bucket)));
+                dealt
+                    .computeIfAbsent(bucket, _ -> new ArrayList<>())
+                    .add(codec.encode(rows, bucket)));
     Compactor compactor = new Compactor(spec, 64 << 20);
     List<byte[]> blocks = new ArrayList<>();
     dealt.forEach((bucket, own) -> blocks.addAll(compactor.compact(own, bucket)));

@@ -262,6 +262,26 @@ class MergeTest {
   }
 
   @Test
+  void aPauseForASaveThatWasAskedForIsNoReasonToGiveUp() {
+    job = rig.submit(ANA, stage(WIDTH).setMinSplit(1), merging(false), stage(1, 0));
+    ScriptedWorker saver = rig.dial(WIDTH, 1).getFirst();
+    for (int second = 0; second < 80 && !saver.got(ToWorker.MessageCase.SAVE_NOW); second++) {
+      rig.passSeconds(1);
+    }
+    assertThat(saver.got(ToWorker.MessageCase.SAVE_NOW)).isTrue();
+
+    saver.stuck = true;
+    rig.passSeconds(3);
+    assertThat(saver.working).as("while all its work is unsaved").isTrue();
+    saver.commit(Commit.Kind.PERIODIC, saver.position);
+    saver.stuck = false;
+    rig.passSeconds(3);
+
+    assertThat(saver.working).as("once it has saved").isTrue();
+    assertThat(rig.status(job).counts().lost()).isZero();
+  }
+
+  @Test
   void noFlushIsAskedForWhileAFullStoreHasMergesToFeed() {
     startAMerge();
     rig.fillStore();

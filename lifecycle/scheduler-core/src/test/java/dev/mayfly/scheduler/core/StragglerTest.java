@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core;
 
-import dev.mayfly.proto.MergeSpec;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.stage;
@@ -53,29 +52,6 @@ class StragglerTest {
     four.workers.forEach(worker -> worker.dial(true));
     four.workers.forEach(ScriptedWorker::finish);
     assertThat(four.status(job).state()).isEqualTo(JobState.SUCCEEDED);
-  }
-
-  @Test
-  void aPauseForASaveThatWasAskedForIsNoReasonToGiveUp() {
-    StageSpec.Builder merges =
-        StageSpec.newBuilder().setMerges(MergeSpec.newBuilder().setMostParts(1));
-    String job = rig.submit(ANA, stage(10).setMinSplit(1), merges, stage(1, 0));
-    List<ScriptedWorker> workers = rig.dial(10, 1);
-    ScriptedWorker saver = workers.getFirst();
-    for (int second = 0; second < 80 && !saver.got(ToWorker.MessageCase.SAVE_NOW); second++) {
-      rig.passSeconds(1);
-    }
-    assertThat(saver.got(ToWorker.MessageCase.SAVE_NOW)).isTrue();
-
-    saver.stuck = true;
-    rig.passSeconds(3);
-    assertThat(saver.working).as("while all its work is unsaved").isTrue();
-    saver.commit(Commit.Kind.PERIODIC, saver.position);
-    saver.stuck = false;
-    rig.passSeconds(3);
-
-    assertThat(saver.working).as("once it has saved").isTrue();
-    assertThat(rig.status(job).counts().lost()).isZero();
   }
 
   @Test

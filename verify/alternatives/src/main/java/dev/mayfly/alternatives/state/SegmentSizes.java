@@ -23,8 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Prints what the groups of some seconds of the main job's scan take in a segment, and what it costs
- * to merge twenty such. The task's memory follows the heap, so run it with a worker's options.
+ * Prints what the groups of some seconds of the main job's scan take in a segment, and what it
+ * costs to merge twenty such. The task's memory follows the heap, so run it with a worker's
+ * options.
  */
 public final class SegmentSizes {
   private static final long ROWS_PER_SECOND = 1_035_000;
@@ -83,7 +84,8 @@ public final class SegmentSizes {
     long heap = Runtime.getRuntime().maxMemory();
     try (Sandbox sandbox = new Sandbox(store, getClass().getClassLoader(), scratch, heap);
         TaskAttempt attempt =
-            new TaskAttempt(sandbox, grant.setIntermediate(true).build(), "worker", WriteTurns.AT_ONCE)) {
+            new TaskAttempt(
+                sandbox, grant.setIntermediate(true).build(), "worker", WriteTurns.AT_ONCE)) {
       attempt.restore();
       for (boolean more = true; more; ) {
         more = attempt.step();
@@ -99,6 +101,7 @@ public final class SegmentSizes {
   }
 
   private static double processorSeconds() {
-    return (double) ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+    return (double) ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis()
+        / 1e3;
   }
 }

@@ -1,10 +1,10 @@
 package dev.mayfly.alternatives.state;
 
-import dev.mayfly.operators.aggregate.Grouping;
-import dev.mayfly.api.plan.Expr;
-import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Source;
 import java.util.Collections;

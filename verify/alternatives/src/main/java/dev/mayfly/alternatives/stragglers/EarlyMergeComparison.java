@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
 /**
  * Runs the nightly job's scan on the product's scheduler, and prints when its readers could have
  * read it. {@code -Dunmerged=true} turns early merges off, {@code -Dstores} chooses among the
- * troubles, {@code -Doutages} among the outages, and {@code -Dtrace=true} prints each run's course. {@code -Dmemory=1024} takes small workers, and {@link NightlyKeys} has more options.
+ * troubles, {@code -Doutages} among the outages, and {@code -Dtrace=true} prints each run's course.
+ * {@code -Dmemory=1024} takes small workers, and {@link NightlyKeys} has more options.
  */
 public final class EarlyMergeComparison {
   /** Bytes and requests are for each slot. */
@@ -53,7 +54,8 @@ public final class EarlyMergeComparison {
 
   private static void compare(
       int slots, Trouble store, Outage outage, JobShape.Input input, int seeds) {
-    JobShape shape = new JobShape(slots, new JobShape.Work(slots, 171 * NightlyKeys.DAYS / 7, input, 0));
+    JobShape shape =
+        new JobShape(slots, new JobShape.Work(slots, 171 * NightlyKeys.DAYS / 7, input, 0));
     List<Run> runs =
         LongStream.rangeClosed(1, seeds)
             .parallel()
@@ -84,7 +86,9 @@ public final class EarlyMergeComparison {
     double bytes = (double) left.getSum() / slots;
     double reading =
         Math.max(
-            bytes / Math.min(store.storeBytesPerSecond(), 1000 * ModelledAttempt.MERGED_BYTES_PER_MS), (double) left.getCount() / 4400);
+            bytes
+                / Math.min(store.storeBytesPerSecond(), 1000 * ModelledAttempt.MERGED_BYTES_PER_MS),
+            (double) left.getCount() / 4400);
     return new Run(
         scanned,
         scanned

@@ -40,7 +40,9 @@ final class ModelledAttempt {
   private final long token;
   private final JobShape.Work work;
 
-  /** The segments that a merge reads. Their checksums stand for the milliseconds of scan in them. */
+  /**
+   * The segments that a merge reads. Their checksums stand for the milliseconds of scan in them.
+   */
   private final List<ObjectRef> inputs;
 
   private final Deque<Saved> unsent = new ArrayDeque<>();

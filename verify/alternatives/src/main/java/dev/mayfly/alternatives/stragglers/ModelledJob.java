@@ -61,7 +61,9 @@ final class ModelledJob {
     store = new ModelledStore(agenda, trouble, shape.slots);
     core =
         new SchedulerCore(
-            Settings.DEFAULTS.withSlots(shape.slots).withFunctions(List.of("worker=" + ModelledWorker.MEMORY_MB + "MB")),
+            Settings.DEFAULTS
+                .withSlots(shape.slots)
+                .withFunctions(List.of("worker=" + ModelledWorker.MEMORY_MB + "MB")),
             policy,
             "model",
             random.split(),

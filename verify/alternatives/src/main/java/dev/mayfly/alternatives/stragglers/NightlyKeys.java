@@ -26,7 +26,11 @@ final class NightlyKeys {
     }
     double along =
         Math.log(seconds / SECONDS[above - 1]) / Math.log(SECONDS[above] / SECONDS[above - 1]);
-    return 1e6 * DAYS / 7 * MILLIONS[above - 1] * Math.pow(MILLIONS[above] / MILLIONS[above - 1], along);
+    return 1e6
+        * DAYS
+        / 7
+        * MILLIONS[above - 1]
+        * Math.pow(MILLIONS[above] / MILLIONS[above - 1], along);
   }
 
   /** A note of the real size, for a segment with this share of the buckets. */

@@ -67,7 +67,8 @@ final class Batches {
     }
     merges.open().forEach(merge -> countWritten(merge.inputs()));
     countWritten(merges.free());
-    leastSegments = Math.clamp(Math.min(slots, merges.source().taskCount()), (int) LEAST_GAIN, LEAST_SEGMENTS);
+    leastSegments =
+        Math.clamp(Math.min(slots, merges.source().taskCount()), (int) LEAST_GAIN, LEAST_SEGMENTS);
     MergeSpec spec = merges.stage().spec().getMerges();
     shrinks = spec.getShrinks() && (shrank || done == 0);
     // Code that fails on one batch will probably fail on the next.
@@ -146,7 +147,9 @@ final class Batches {
       batch.add(segment);
     }
     double least = LEAST_GAIN * (double) outputBytes;
-    double wanted = Math.clamp(Math.min(readable / 5, sure), least, (double) PATIENT_GAIN * (double) outputBytes);
+    double wanted =
+        Math.clamp(
+            Math.min(readable / 5, sure), least, (double) PATIENT_GAIN * (double) outputBytes);
     boolean worthIt =
         shrinks
             ? (tooMany || readable >= least) && (room < 0 || (double) bytesOf(batch) >= wanted)

@@ -1,11 +1,11 @@
 package dev.mayfly.scheduler.core.leader.merging;
 
-import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PlanMerge;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
