@@ -61,7 +61,7 @@ public final class Simulation {
             settings.workerLifetime(), conditions.quota(), conditions.reportsEnds());
     platform = new Platform(world, bucket, oracle.attempts(), this::connect, profile);
     around = new Surroundings(world, settings, bucket, oracle, platform);
-    cluster = new Cluster(around);
+    cluster = new Cluster(around, settings.slots() % 3 == 0);
   }
 
   private boolean connect(String address, Connection connection) {

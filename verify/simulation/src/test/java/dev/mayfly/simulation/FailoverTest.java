@@ -85,7 +85,7 @@ class FailoverTest {
       Settings settings = Settings.DEFAULTS;
       var profile = new Platform.Profile(settings.workerLifetime(), settings.slots(), true);
       Platform platform = new Platform(world, bucket, oracle.attempts(), this::connect, profile);
-      cluster = new Cluster(new Surroundings(world, settings, bucket, oracle, platform));
+      cluster = new Cluster(new Surroundings(world, settings, bucket, oracle, platform), false);
       pass(10_000);
     }
 

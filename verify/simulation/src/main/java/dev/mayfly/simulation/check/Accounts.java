@@ -53,6 +53,9 @@ final class Accounts {
     }
     JobAccount job = new JobAccount(reservation.getJob(), plan);
     jobs.put(job.id, job);
+    if (reservation.hasJudgedVersion()) {
+      job.judgedVersion = reservation.getJudgedVersion();
+    }
     job.resumes = jobs.get(reservation.getResumes());
     if (plan.removes()) {
       job.versionsRead.add(reservation.getReadVersion());

@@ -26,6 +26,10 @@ final class JobAccount {
 
   JobState state = JobState.RESERVED;
   long deadlineMs;
+  int level;
+
+  /** A rerun may replace no version above the one that the leader saw when it allowed it. */
+  long judgedVersion = Long.MAX_VALUE;
 
   /** Whether it has failed, and can still be resumed. */
   boolean keepsWork;

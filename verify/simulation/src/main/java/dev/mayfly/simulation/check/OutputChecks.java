@@ -96,6 +96,7 @@ public final class OutputChecks implements Bucket.Watcher {
         job.plan.replace()
             && (job.plan.byAdministrator() || there.getOwner().equals(job.plan.analyst()));
     return (there.getVersion() > 0 && !mayReplace)
+        || there.getVersion() > job.judgedVersion
         || job.versionsRead.stream().anyMatch(read -> read != there.getVersion());
   }
 

@@ -59,6 +59,7 @@ record ResumeChecks(World world, Accounts accounts, Bucket bucket) {
   }
 
   void started(JobAccount job, LogRecord record, State state) {
+    job.level = Objects.requireNonNull(state.job(job.id)).planFormat();
     JobAccount failed = job.resumes;
     if (failed == null) {
       return;
@@ -67,6 +68,11 @@ record ResumeChecks(World world, Accounts accounts, Bucket bucket) {
     failed.heir = job;
     world.reachIf(failed.resumes != null, Branch.HEIR_RESUMED);
     inherit(job, 0, state);
+    if (job.level != failed.level) {
+      Invariant.REUSE_IS_EXACT.require(
+          headsOf(job).isEmpty(), () -> "job " + job.id + " inherited the work of another release");
+      return;
+    }
     Invariant.REUSE_IS_EXACT.require(
         !job.plan.spec().getStagesList().equals(failed.plan.spec().getStagesList())
             || headsOf(job).equals(headsOf(failed)),

@@ -21,10 +21,14 @@ public final class Cluster {
   private final World world;
   private final List<Member> members;
 
-  public Cluster(Surroundings around) {
+  public Cluster(Surroundings around, boolean upgrades) {
     world = around.world();
     Group group = new Group(world);
-    members = IntStream.range(0, Group.SIZE).mapToObj(id -> new Member(around, group, id)).toList();
+    Upgrade upgrade = new Upgrade(world, upgrades);
+    members =
+        IntStream.range(0, Group.SIZE)
+            .mapToObj(id -> new Member(around, upgrade, group, id))
+            .toList();
   }
 
   public List<Member> members() {

@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.scheduler;
 
+import dev.mayfly.proto.Dismiss;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.HeartbeatAck;
 import dev.mayfly.proto.Hello;
@@ -12,6 +13,7 @@ import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.FunctionSpec;
+import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Connection;
 import dev.mayfly.simulation.world.World;
 import java.time.Instant;
@@ -93,7 +95,16 @@ final class LeaderDriver {
     Tickets.Ticket ticket = TICKETS.verify(hello.getTicket()).orElseThrow();
     String worker = WorkerIds.of(hello.getSecret().toByteArray());
     boolean expired = scheduler.now().isAfter(ticket.expires());
-    handle(new Event.Dialled(lastNumber, worker, ticket.invocation(), expired, hello));
+    Hello stated = scheduler.upgrade.stated(hello, worker, ticket.invocation());
+    if (scheduler.release.supports(stated.getProtocolVersion())) {
+      handle(new Event.Dialled(lastNumber, worker, ticket.invocation(), expired, stated));
+    } else {
+      world.reach(Branch.NEW_WORKER_MET_AN_OLD_LEADER);
+      send(
+          lastNumber,
+          ToWorker.newBuilder().setDismiss(Dismiss.newBuilder().setRefused(true)).build());
+      close(lastNumber);
+    }
   }
 
   void closed(Connection connection) {
@@ -165,9 +176,10 @@ final class LeaderDriver {
   private void invoke(long invocation, String function) {
     FunctionSpec spec =
         around.settings().functionSpecs().stream()
-            .filter(each -> each.name().equals(function))
+            .filter(each -> each.name().equals(function.split(":", 2)[0]))
             .findFirst()
             .orElseThrow();
+    scheduler.upgrade.invoked(invocation, function, scheduler.release);
     Instant expires = scheduler.now().plus(around.settings().dialTimeout());
     List<String> addresses = new ArrayList<>(Cluster.ADDRESSES);
     Collections.rotate(addresses, -scheduler.id);

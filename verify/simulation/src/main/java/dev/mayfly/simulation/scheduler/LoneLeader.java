@@ -36,7 +36,7 @@ final class LoneLeader {
         new SchedulerCore(
             around.settings(),
             new Remedies(),
-            Scheduler.RELEASE,
+            Upgrade.NEW,
             cluster,
             world.newRandom(),
             this::perform);

@@ -22,9 +22,12 @@ final class Meddler {
 
   private Meddler() {}
 
-  static Optional<LogRecord.Builder> draw(World world, State state) {
+  static Optional<LogRecord.Builder> draw(World world, State state, Upgrade upgrade) {
     if (state.level() < Release.CURRENT.level()
-        && state.lastToken() >= (long) GRANTS_PER_LEVEL * state.level()) {
+        && world.nowMs() > upgrade.endsAtMs
+        && state.lastToken() >= (long) GRANTS_PER_LEVEL * state.level()
+        && (state.jobsBelow(state.level() + 1).isEmpty()
+            || (world.isStormy() && world.chance(0.02)))) {
       return Optional.of(
           LogRecord.newBuilder()
               .setRaiseLevel(RaiseLevel.newBuilder().setLevel(state.level() + 1)));

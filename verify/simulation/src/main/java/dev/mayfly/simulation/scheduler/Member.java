@@ -7,6 +7,7 @@ import dev.mayfly.simulation.log.Group;
 public final class Member {
   final int id;
   private final Surroundings around;
+  private final Upgrade upgrade;
   private final Group group;
   private Disk disk = new Disk();
   private Disk backup = new Disk();
@@ -16,15 +17,25 @@ public final class Member {
   /** It has lost data, and has not got it back yet. */
   private boolean forgetful;
 
-  Member(Surroundings around, Group group, int id) {
+  Member(Surroundings around, Upgrade upgrade, Group group, int id) {
     this.around = around;
     this.group = group;
     this.id = id;
+    this.upgrade = upgrade;
     process = launch();
+    if (!upgrade.isOver()) {
+      around.world().after(upgrade.endsAtMs, this::leaveTheOldRelease);
+    }
+  }
+
+  private void leaveTheOldRelease() {
+    if (!process.release.equals(Upgrade.NEW)) {
+      crash(around.world().between(100, 1000));
+    }
   }
 
   private Scheduler launch() {
-    return new Scheduler(around, group, id, disk, () -> clockErrorMs);
+    return new Scheduler(around, upgrade, group, id, disk, () -> clockErrorMs);
   }
 
   Scheduler process() {

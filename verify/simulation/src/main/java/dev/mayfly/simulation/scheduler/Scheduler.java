@@ -37,11 +37,8 @@ final class Scheduler implements StateMachine {
   /** Comparing whole states after every entry would double the time of a run. */
   private static final int ENTRIES_PER_COMPARISON = 16;
 
-  /**
-   * It knows lower levels than any real release, so that the level can rise to that of its jobs.
-   */
-  static final Release RELEASE = new Release("simulated", 1, Release.CURRENT.level());
-
+  final Upgrade upgrade;
+  final Release release;
   final Node node;
   final Replica replica;
   final int id;
@@ -54,9 +51,17 @@ final class Scheduler implements StateMachine {
   private @Nullable LeaderDriver driver;
   private Consumer<Effect.Applied> onApplied = _ -> {};
 
-  Scheduler(Surroundings around, Group group, int id, Disk disk, LongSupplier clockErrorMs) {
+  Scheduler(
+      Surroundings around,
+      Upgrade upgrade,
+      Group group,
+      int id,
+      Disk disk,
+      LongSupplier clockErrorMs) {
     this.around = around;
     this.id = id;
+    this.upgrade = upgrade;
+    release = upgrade.draw();
     this.clockErrorMs = clockErrorMs;
     world = around.world();
     oracle = around.oracle();
@@ -65,7 +70,7 @@ final class Scheduler implements StateMachine {
         new SchedulerCore(
             around.settings(),
             new Remedies(),
-            RELEASE,
+            release,
             Cluster.ID,
             world.newRandom(),
             this::perform);
@@ -88,7 +93,7 @@ final class Scheduler implements StateMachine {
   void handle(Event event) {
     core.handle(event, now());
     if (event instanceof Event.Tick) {
-      Meddler.draw(world, core.state())
+      Meddler.draw(world, core.state(), upgrade)
           .map(record -> new Effect.Propose(record.setAtMs(now().toEpochMilli()).build()))
           .ifPresent(this::perform);
     }
@@ -116,6 +121,7 @@ final class Scheduler implements StateMachine {
           outcomes.add(applied.outcome());
           if (news) {
             oracle.decided(applied, entry.term(), core.state());
+            upgrade.check(applied);
           }
         };
     if (entry.body().getRecordsCount() > 0) {
@@ -197,7 +203,7 @@ final class Scheduler implements StateMachine {
 
   void request(LongFunction<Event> request, Consumer<Effect> reply) {
     if (driver != null) {
-      driver.request(request, reply);
+      driver.request(number -> upgrade.fromSomeClient(request.apply(number), release), reply);
     }
   }
 

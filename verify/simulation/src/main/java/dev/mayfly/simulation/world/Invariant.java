@@ -21,6 +21,7 @@ public enum Invariant {
   /** A resumed job inherits a task only if it has the same code and input, and then it does. */
   REUSE_IS_EXACT,
   OWN_CODE_RUNS_ALONE,
+  A_JOB_STAYS_ON_ITS_RELEASE,
   MEMBERS_AGREE,
   NOTHING_NEEDED_IS_DELETED,
   KEYS_ARE_WRITTEN_ONCE,
