@@ -46,6 +46,7 @@ final class Compiler {
   private final FirstRows firstRows;
   private final RangeSort rangeSort;
   private final PercentileStages percentiles;
+private final WindowStages windows;
 
   Compiler(
       Function<Plan.Scan, Scans.Reading> scans,
@@ -55,6 +56,7 @@ final class Compiler {
       FirstRows firstRows,
       RangeSort rangeSort) {
     this.rangeSort = rangeSort;
+this.windows = new WindowStages(rangeSort.stages(), exchanges, sizes, rangeSort.costs(), rangeSort);
     this.percentiles = new PercentileStages(exchanges, rangeSort.costs());
     this.firstRows = firstRows;
     this.scans = scans;
@@ -276,7 +278,8 @@ final class Compiler {
 
   private Flow fold(Plan.Fold fold) {
     requireSerializable(fold.folder());
-    return sortedByKeys(fold.input(), fold.keys(), fold.order(), Optional.empty())
+    Flow rows = compile(fold.input(), Consumer.SENDS.preferring(fold.keys()));
+return windows.sortedByKeys(rows, fold.keys(), fold.order(), sizes.bytes(fold.input()))
         .then(
             new Fold.Spec(fold.folder(), fold.keys(), fold.input().schema(), fold.schema()),
             fold.schema().types())
@@ -285,42 +288,7 @@ final class Compiler {
   }
 
   private Flow window(Plan.Window window, Optional<Operator.Spec> thinning) {
-    List<SortKey> order = Stream.concat(window.order().stream(), window.ties().stream()).toList();
-    Flow flow = sortedByKeys(window.input(), window.keys(), order, thinning);
-    return flow.then(
-            new Window.Spec(flow.types(), window.keys(), window.order(), window.calls()),
-            window.schema().types())
-        .named("window");
-  }
-
-  /** Brings the rows of each key to one task, where they follow one another in an order. */
-  private Flow sortedByKeys(
-      Plan input, List<Integer> keys, List<SortKey> within, Optional<Operator.Spec> thinning) {
-    List<Expr> columns = Plans.identity(input.schema().types());
-    Flow flow = thin(compile(input, Consumer.SENDS.preferring(keys)), thinning);
-    if (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keys)) {
-      List<Integer> hashed =
-          flow.addColumns(keys.stream().map(columns::get).map(Plans::asKey).toList());
-      flow =
-          exchanges
-              .shuffle(
-                  flow,
-                  new Exchanges.Shuffle(hashed, sizes.bytes(input), null),
-                  Measured::heapBytes)
-              .project(columns);
-      thin(flow, thinning);
-    }
-    List<SortKey> order =
-        Stream.concat(keys.stream().map(key -> new SortKey(key, false, false)), within.stream())
-            .toList();
-    return flow.then(new Sort.Spec(flow.types(), order, 0, Plan.Sort.NO_LIMIT), flow.types())
-        .unsplittable();
-  }
-
-  private static Flow thin(Flow flow, Optional<Operator.Spec> thinning) {
-    thinning.ifPresent(spec -> flow.then(spec, flow.types()).named("first of each key"));
-    return flow;
-  }
+return windows.window(compile(window.input(), Consumer.SENDS.preferring(window.keys())), window, thinning); }
 
   private static void requireSerializable(Serializable function) {
     try {

@@ -1,5 +1,7 @@
 package dev.mayfly.operators.planner;
 
+import java.util.function.Supplier;
+
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.aggregate.Grouping;
@@ -189,7 +191,11 @@ final class Exchanges {
    * @param table a join's right side, if the rows only stream past it and need not stay partitioned
    */
   Flow readMeasured(Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
-    int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
+    return readersOf(sent, heldBytes, table).get(); }
+
+/** The same, for several flows that divide the rows among their tasks alike. */
+Supplier<Flow> readersOf(Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
+int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
     Function<Measured, Levels.Readers> readers =
         size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size), table);
     Sent last = narrow(sent, readers);
@@ -199,7 +205,7 @@ final class Exchanges {
               Measured size = stages.measure(last);
               return reading(last, levels.direct(load(last), readers.apply(size)));
             });
-    return listed(last, reading, "read")
+    return () -> listed(last, reading, "read")
         .partitionBy(reading.groups() == 1 ? sent.shuffle().keys() : List.of());
   }
 

@@ -1,5 +1,8 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.plan.SortKey;
+import java.util.function.Supplier;
+
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
@@ -30,14 +33,16 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
 
   /** An estimate says too little of the number of groups to be worth a round of planning. */
   boolean isWorthMeasuring(Plan.Sort sort, Flow rows) {
-    if (!sort.keepsAll() || !orders(sort, result)) {
-      return false;
-    }
-    long estimate = sizes.bytes(sort);
+    return sort.keepsAll() && orders(sort, result) && mayBeLong(sort, rows);
+}
+
+/** Whether to measure the rows of a step that would otherwise take them all in one task. */
+boolean mayBeLong(Plan step, Flow rows) {
+long estimate = sizes.bytes(step);
     return exchanges.measures(
         (rows.width() > 1 && !exchanges.isCheap(rows, new Shuffle(List.of(), estimate, null)))
             || (isLong(estimate, 0)
-                && Plans.steps(sort).stream().noneMatch(Plan.Aggregate.class::isInstance)));
+                && Plans.steps(step).stream().noneMatch(Plan.Aggregate.class::isInstance)));
   }
 
   private static boolean orders(Plan.Sort sort, Plan plan) {
@@ -50,6 +55,11 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
 
   /** Ends a flow, and starts one whose tasks need only sort their own rows. */
   Flow divide(Plan.Sort sort, Flow rows) {
+return divide(sort.keys(), true, sizes.bytes(sort), rows, false).get();
+}
+
+/** The same for any order. If it {@code readsTwice}, both flows that it supplies have the same rows in the same tasks. */
+Supplier<Flow> divide(List<SortKey> keys, boolean partsTies, long estimate, Flow rows, boolean readsTwice) {
     List<Type> types = rows.types();
     List<Expr> columns = Plans.identity(types);
     List<Type> routed = Plans.concat(types, List.of(Type.BIGINT));
@@ -57,30 +67,37 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
     Sent kept =
         exchanges.send(
             rows.then(new Sampling(), routed),
-            new Shuffle(route, sizes.bytes(sort), null),
+            new Shuffle(route, estimate, null),
             Sampling.BUCKETS);
     long bytes = stages.decide(() -> bytesToDivide(stages.measure(kept)));
     if (bytes == 0) {
-      return exchanges.readMeasured(kept.forOneTask(), Measured::heapBytes, null).project(columns);
+      return readers(kept.forOneTask(), columns);
     }
     Sent sample =
         exchanges.sendAnywhere(
             exchanges
                 .readBuckets(kept, stages.decide(() -> sampleOf(stages.measure(kept))), 1)
                 .project(columns)
-                .then(new Sort.Spec(types, sort.keys(), 0, Plan.Sort.NO_LIMIT), types)
+                .then(new Sort.Spec(types, keys, 0, Plan.Sort.NO_LIMIT), types)
                 .named("sort a sample")
                 .unsplittable(),
             0);
     stages.keepMeasuring(kept.stages());
     Flow dealt = exchanges.readBuckets(kept, Buckets.ALL, sizes.sharers(bytes)).project(columns);
     dealt
-        .then(new Ranges(types, sort.keys(), Exchanges.inletAsItIs(sample, dealt, true)), routed)
+        .then(new Ranges(types, keys, partsTies, Exchanges.inletAsItIs(sample, dealt, true)), routed)
         .named("deal into ranges");
-    return exchanges
-        .shuffle(dealt, new Shuffle(route, bytes, null), Measured::heapBytes)
-        .project(columns);
-  }
+    Shuffle byRange = new Shuffle(route, bytes, null);
+if (!readsTwice) {
+  return () -> exchanges.shuffle(dealt, byRange, Measured::heapBytes).project(columns);
+}
+return readers(exchanges.sendByKeys(dealt, byRange, false), columns);
+}
+
+private Supplier<Flow> readers(Sent rows, List<Expr> columns) {
+  Supplier<Flow> readers = exchanges.readersOf(rows, Measured::heapBytes, null);
+  return () -> readers.get().project(columns);
+}
 
   /** Their size in memory, or zero if one task had better sort them. */
   private long bytesToDivide(Measured rows) {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * work is a sort of plain longs. Rows that tie go on to the next bits, and at last to {@link
  * RowOrder}.
  */
-final class BatchSort {
+public final class BatchSort {
   /** Up to this many rows are quicker to compare one by one. */
   private static final int FEW = 12;
 
@@ -45,7 +45,7 @@ final class BatchSort {
   }
 
   /** The numbers of the rows, in the order of {@link RowOrder}. */
-  static int[] sort(Batch batch, List<SortKey> keys) {
+  public static int[] sort(Batch batch, List<SortKey> keys) {
     BatchSort sort = new BatchSort(batch, keys);
     sort.byKey(0, batch.size(), 0);
     return sort.rows;

@@ -127,10 +127,10 @@ public final class Contenders implements Operator {
     }
     chosen.clear(batch.size());
     for (int row = 0; row < batch.size(); row++) {
-      leaders.add(keys[row], score(values, row));
+      leaders.add(keys[row], RowOrder.score(spec.order(), values, row));
     }
     for (int row = 0; row < batch.size(); row++) {
-      long score = score(values, row);
+      long score = RowOrder.score(spec.order(), values, row);
       if (!leaders.shutOut(keys[row], score)) {
         chosen.add(row);
         heldKeys[count] = keys[row];
@@ -141,14 +141,7 @@ public final class Contenders implements Operator {
     taken += batch.size();
   }
 
-  /** A row that has a lesser score than another comes before it. */
-  private long score(Vector values, int row) {
-    if (values.isNull(row)) {
-      return spec.order().nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
-    }
-    long value = Comparing.score(values, row);
-    return spec.order().descending() ? ~value : value;
-  }
+  
 
   private void dropBeaten() {
     chosen.clear(held.size());

@@ -1,46 +1,63 @@
 package dev.mayfly.operators.sort;
 
+import java.util.Arrays;
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Type;
-import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.exchange.Buckets;
-import dev.mayfly.operators.exchange.Inlet;
-import dev.mayfly.operators.exchange.Routing;
-import dev.mayfly.operators.pipeline.Operator;
-import dev.mayfly.operators.pipeline.Setup;
 import java.io.IOException;
+import dev.mayfly.operators.exchange.Inlet;
 import java.util.List;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.exchange.Routing;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.api.data.Type;
 
 /**
  * Routes rows by their rank among a sample, so that no row of a bucket sorts after one of a later
  * bucket. That holds for any sample, since all tasks read the same committed one.
  *
+ * @param partsTies whether rows that are equal in the keys may go to different buckets
  * @param sample whole rows, which one task wrote in order
  */
-public record Ranges(List<Type> types, List<SortKey> keys, Inlet sample) implements Operator.Spec {
+public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, Inlet sample) implements Operator.Spec {
   @Override
   public Operator open(Operator input, Setup setup) throws IOException {
     Batch bounds = sample.readAll(setup, types);
     RowOrder order = new RowOrder(keys);
-    return new Routing(
-        input,
-        Buckets.MOST,
-        (batch, row) ->
-            (int) (rank(order, bounds, batch, row) * Buckets.MOST / (bounds.size() + 1)));
+    long[] scores = new long[bounds.size()];
+    Arrays.setAll(scores, row -> score(bounds, row));
+    return new Routing(input, Buckets.MOST, (batch, row) -> (int) (rank(order, bounds, scores, batch, row) * Buckets.MOST / (bounds.size() + 1)));
   }
 
-  /** How many of the bounds come before a row. */
-  private static long rank(RowOrder order, Batch bounds, Batch batch, int row) {
-    int from = 0;
-    int to = bounds.size();
+  private long score(Batch batch, int row) {
+    return keys.isEmpty() ? 0 : RowOrder.score(keys.getFirst(), batch.column(keys.getFirst().column()), row);
+  }
+
+  /** How many of the bounds come before a row. Their scores tell that for most. */
+  private long rank(RowOrder order, Batch bounds, long[] scores, Batch batch, int row) {
+    long score = score(batch, row);
+    int from = countBelow(scores, score);
+    int to = from;
+    if (from < scores.length && scores[from] == score) {
+      to = score == Long.MAX_VALUE ? scores.length : countBelow(scores, score + 1);
+    }
     while (from < to) {
       int middle = (from + to) >>> 1;
-      if (order.compare(bounds, middle, batch, row) < 0) {
+      if ((partsTies ? order.compare(bounds, middle, batch, row) : order.compareKeys(bounds, middle, batch, row)) < 0) {
         from = middle + 1;
       } else {
         to = middle;
       }
     }
     return from;
+  }
+
+  /** A binary search that needs no branch on the values. */
+  private static int countBelow(long[] sorted, long value) {
+    int count = 0;
+    for (int left = sorted.length; left > 0; left >>= 1) {
+      count += sorted[count + (left >> 1)] < value ? left - (left >> 1) : 0;
+    }
+    return count;
   }
 }

@@ -14,7 +14,7 @@ public final class RowOrder {
     this.keys = keys.toArray(new SortKey[0]);
   }
 
-  int compare(Batch left, int leftRow, Batch right, int rightRow) {
+  int compareKeys(Batch left, int leftRow, Batch right, int rightRow) {
     for (SortKey key : keys) {
       int order =
           compare(key, left.column(key.column()), leftRow, right.column(key.column()), rightRow);
@@ -22,8 +22,9 @@ public final class RowOrder {
         return order;
       }
     }
-    int order = 0;
-    for (int column = 0; order == 0 && column < left.width(); column++) {
+    return 0; }
+
+int compare(Batch left, int leftRow, Batch right, int rightRow) { int order = compareKeys(left, leftRow, right, rightRow); for (int column = 0; order == 0 && column < left.width(); column++) {
       Vector first = left.column(column);
       Vector second = right.column(column);
       order = Boolean.compare(first.isNull(leftRow), second.isNull(rightRow));
@@ -32,7 +33,14 @@ public final class RowOrder {
     return order;
   }
 
-  /** Compares two values in the direction of one key. */
+  /** A value that has a lesser score than another comes before it. */
+static long score(SortKey key, Vector values, int row) {
+  if (values.isNull(row)) { return key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE; }
+  long score = Comparing.score(values, row);
+  return key.descending() ? ~score : score;
+}
+
+/** Compares two values in the direction of one key. */
   public static int compare(SortKey key, Vector left, int leftRow, Vector right, int rightRow) {
     int order = Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
     if (order != 0) {

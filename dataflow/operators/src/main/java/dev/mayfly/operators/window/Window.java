@@ -27,7 +27,7 @@ public final class Window implements Operator {
       implements Operator.Spec {
     @Override
     public Operator open(Operator input, Setup setup) throws IOException {
-      return new Window(this, input, setup);
+      return new Window(this, input, setup, null);
     }
 
     @Override
@@ -38,14 +38,17 @@ public final class Window implements Operator {
 
   private final Spec spec;
   private final Operator input;
-  private final Tape tape;
+  /** Null if the task has whole partitions. */
+private final @Nullable Neighbours neighbours;
+
+private final Tape tape;
   private final Partition partition;
   private final List<Computation> computations = new ArrayList<>();
   private final Batch output;
   private final Batch textResults;
   private boolean inputEnded;
 
-  private Window(Spec spec, Operator input, Setup setup) throws IOException {
+  Window(Spec spec, Operator input, Setup setup, @Nullable Neighbours neighbours) throws IOException { this.neighbours = neighbours;
     this.spec = spec;
     this.input = input;
     this.tape =
@@ -66,7 +69,8 @@ public final class Window implements Operator {
   }
 
   private Computation open(WindowCall call, Setup setup) throws IOException {
-    return switch (call) {
+    if (neighbours != null && neighbours.asTotal(call) instanceof WindowCall.Aggregate total) { return neighbours.total(total, frame(total.frame(), setup), partition, setup); }
+return switch (call) {
       case WindowCall.Size size -> new Positions.Size(frame(size.frame(), setup));
       case WindowCall.DenseRank _ -> new Positions.DenseRank(partition, spec.order(), setup);
       case WindowCall.Pick pick ->
@@ -122,9 +126,7 @@ public final class Window implements Operator {
     int most = fitting(rows, first, Math.min(wanted, rows.size() - first));
     int count = 0;
     for (; count < most && hasRoom() && partition.isReady(inputEnded) && advance(); count++) {
-      for (int call = 0; call < computations.size(); call++) {
-        computations.get(call).write(output.column(rows.width() + call));
-      }
+      writeResults(rows.width());
       partition.nextRow();
     }
     for (int column = 0; column < rows.width(); column++) {
@@ -134,7 +136,19 @@ public final class Window implements Operator {
     return output;
   }
 
-  /** Halves a number of rows until their text makes one batch. */
+  /** A borrowed row has only part of its frame, whose sum might overflow where the whole would not. */
+private void writeResults(int firstColumn) throws IOException {
+  boolean own = neighbours == null || Neighbours.isOwn(partition.current());
+  for (int call = 0; call < computations.size(); call++) {
+    if (own) {
+      computations.get(call).write(output.column(firstColumn + call));
+    } else {
+      output.column(firstColumn + call).appendNull();
+    }
+  }
+}
+
+/** Halves a number of rows until their text makes one batch. */
   private static int fitting(Batch rows, int first, int count) {
     long bytes = 0;
     for (int column = 0; column < rows.width(); column++) {

@@ -205,10 +205,12 @@ public final class WindowFunctions {
     if (in.size() < 3) {
       return value;
     }
-    Expr missing =
+    long offset = back ? -distance : distance;
+Frame only = new Frame(new Rows(offset), new Rows(offset + 1));
+Expr missing =
         ignoreNulls
             ? new Expr.IsNull(value)
-            : Scalars.apply("=", windows.add(layout, new WindowCall.Size(side)), ZERO);
+            : Scalars.apply("=", windows.add(layout, new WindowCall.Size(only)), ZERO);
     return Scalars.apply("if", missing, in.getLast(), value);
   }
 
