@@ -25,6 +25,16 @@ public interface RowFilter extends Serializable {
     return mayKeep(columns);
   }
 
+  /** Whether a condition reads this column. */
+  default boolean reads(String column) {
+    return false;
+  }
+
+  /** Whether every row that is kept has one of a few constants in this column. */
+  default boolean seeks(String column) {
+    return false;
+  }
+
   /** The filter of a job that has none. */
   record KeepsAll() implements RowFilter {
     @Override

@@ -20,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The plans for percentiles, for the first rows of each key and for hot windows, against DuckDB and under seeded
- * faults.
+ * The plans for percentiles, for the first rows of each key and for hot windows, against DuckDB and
+ * under seeded faults.
  */
 final class ShapesTest {
   private static final int QUERIES = Integer.getInteger("mayfly.shapeQueries", 15);
@@ -32,27 +32,33 @@ final class ShapesTest {
   private static final List<String> NUMBERS =
       List.of("k", "n", "f", "far", "k % 2", "CAST(n AS INTEGER) - 9000");
 
-  private static final List<String> CALLS_OF_PEERS = """
-    rank() OVER w
-    cume_dist() OVER w
-    sum(k) OVER w
-    max(s) OVER w
-    sum(CASE n WHEN 77 THEN CAST('inf' AS DOUBLE) WHEN 9000 THEN CAST('-inf' AS DOUBLE) ELSE k END) OVER w
-    avg(k) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
-    """.lines().toList();
-private static final List<String> CALLS_OF_ROWS = """
-    row_number() OVER w
-    ntile(7) OVER w
-    lag(s) OVER w
-    lag(n, 90, -1) OVER w
-    lead(far, 3, 0) OVER w
-    count(f) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
-    sum(n) OVER (w ROWS BETWEEN 5 PRECEDING AND 2 FOLLOWING)
-    min(s) OVER (w ROWS BETWEEN 1 FOLLOWING AND 4 FOLLOWING)
-    nth_value(n, 2) OVER (w ROWS BETWEEN 9 PRECEDING AND 3 PRECEDING)
-    """.lines().toList();
+  private static final List<String> CALLS_OF_PEERS =
+      """
+      rank() OVER w
+      cume_dist() OVER w
+      sum(k) OVER w
+      max(s) OVER w
+      sum(CASE n WHEN 77 THEN CAST('inf' AS DOUBLE) WHEN 9000 THEN CAST('-inf' AS DOUBLE) ELSE k END) OVER w
+      avg(k) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
+      """
+          .lines()
+          .toList();
+  private static final List<String> CALLS_OF_ROWS =
+      """
+      row_number() OVER w
+      ntile(7) OVER w
+      lag(s) OVER w
+      lag(n, 90, -1) OVER w
+      lead(far, 3, 0) OVER w
+      count(f) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+      sum(n) OVER (w ROWS BETWEEN 5 PRECEDING AND 2 FOLLOWING)
+      min(s) OVER (w ROWS BETWEEN 1 FOLLOWING AND 4 FOLLOWING)
+      nth_value(n, 2) OVER (w ROWS BETWEEN 9 PRECEDING AND 3 PRECEDING)
+      """
+          .lines()
+          .toList();
 
-private static Engines roomy;
+  private static Engines roomy;
   private static Engines cramped;
 
   private int resumes;
@@ -198,37 +204,52 @@ private static Engines roomy;
   }
 
   @Test
-void tasksShareAWindowThatHasAHotKeyOrNone() throws Exception {
-  for (int seed = 0; seed < QUERIES; seed++) {
-    Random random = new Random(Hasher.mix(seed));
-    boolean tied = random.nextInt(3) == 0;
-    List<String> calls = Stream.generate(() -> pick(random, tied || random.nextBoolean() ? CALLS_OF_PEERS : CALLS_OF_ROWS)).limit(3).toList();
-    String query = "SELECT n, %s FROM t WINDOW w AS (%s ORDER BY %s %s NULLS %s %s)".formatted(
-        String.join(", ", calls),
-        pick(random, List.of("", "PARTITION BY CASE WHEN abs(k) > 150 THEN k ELSE 0 END", "PARTITION BY k > 200, s IS NULL")),
-        pick(random, List.of("f", "s", "far", "n % 50")),
-        pick(random, List.of("ASC", "DESC")),
-        pick(random, List.of("FIRST", "LAST")),
-        tied ? "" : ", n");
-    assertThat(check(query, seed, Costs.AS_IF_LARGE).stages()).as(query).anyMatch(stage -> stage.contains("window of a range"));
+  void tasksShareAWindowThatHasAHotKeyOrNone() throws Exception {
+    for (int seed = 0; seed < QUERIES; seed++) {
+      Random random = new Random(Hasher.mix(seed));
+      boolean tied = random.nextInt(3) == 0;
+      List<String> calls =
+          Stream.generate(
+                  () -> pick(random, tied || random.nextBoolean() ? CALLS_OF_PEERS : CALLS_OF_ROWS))
+              .limit(3)
+              .toList();
+      String query =
+          "SELECT n, %s FROM t WINDOW w AS (%s ORDER BY %s %s NULLS %s %s)"
+              .formatted(
+                  String.join(", ", calls),
+                  pick(
+                      random,
+                      List.of(
+                          "",
+                          "PARTITION BY CASE WHEN abs(k) > 150 THEN k ELSE 0 END",
+                          "PARTITION BY k > 200, s IS NULL")),
+                  pick(random, List.of("f", "s", "far", "n % 50")),
+                  pick(random, List.of("ASC", "DESC")),
+                  pick(random, List.of("FIRST", "LAST")),
+                  tied ? "" : ", n");
+      assertThat(check(query, seed, Costs.AS_IF_LARGE).stages())
+          .as(query)
+          .anyMatch(stage -> stage.contains("window of a range"));
+    }
+    assertThat(resumes).isPositive();
+    assertThat(splits).isPositive();
   }
-  assertThat(resumes).isPositive();
-  assertThat(splits).isPositive();
-}
 
-@ParameterizedTest
-@ValueSource(strings = {
-  "lag(k) OVER (PARTITION BY n % 5000 ORDER BY n)",
-  "dense_rank() OVER (ORDER BY s)",
-  "first_value(s) OVER (PARTITION BY k ORDER BY n)",
-  "sum(k) OVER (ORDER BY n ROWS BETWEEN UNBOUNDED PRECEDING AND 3 PRECEDING)",
-  "count(*) OVER (ORDER BY n RANGE 5 PRECEDING)"
-})
-void evenKeysAndCallsThatReachTooFarKeepWholePartitions(String call) throws Exception {
-  assertThat(check("SELECT n, " + call + " FROM t", 0, Costs.AS_IF_LARGE).stages()).noneMatch(stage -> stage.contains("range"));
-}
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lag(k) OVER (PARTITION BY n % 5000 ORDER BY n)",
+        "dense_rank() OVER (ORDER BY s)",
+        "first_value(s) OVER (PARTITION BY k ORDER BY n)",
+        "sum(k) OVER (ORDER BY n ROWS BETWEEN UNBOUNDED PRECEDING AND 3 PRECEDING)",
+        "count(*) OVER (ORDER BY n RANGE 5 PRECEDING)"
+      })
+  void evenKeysAndCallsThatReachTooFarKeepWholePartitions(String call) throws Exception {
+    assertThat(check("SELECT n, " + call + " FROM t", 0, Costs.AS_IF_LARGE).stages())
+        .noneMatch(stage -> stage.contains("range"));
+  }
 
-private static String percentile(Random random) {
+  private static String percentile(Random random) {
     return "percentile_%s(%s) WITHIN GROUP (ORDER BY %s %s)"
         .formatted(
             pick(random, List.of("cont", "disc")),
@@ -238,10 +259,11 @@ private static String percentile(Random random) {
   }
 
   private JobOutput check(String query, int seed) throws Exception {
-    return check(query, seed, isAsIfLarge(seed) ? Costs.AS_IF_LARGE : Costs.CLOUD); }
+    return check(query, seed, isAsIfLarge(seed) ? Costs.AS_IF_LARGE : Costs.CLOUD);
+  }
 
-private JobOutput check(String query, int seed, Costs costs) throws Exception {
-Engines engines = seed % 2 == 0 ? roomy : cramped;
+  private JobOutput check(String query, int seed, Costs costs) throws Exception {
+    Engines engines = seed % 2 == 0 ? roomy : cramped;
     JobOutput output =
         engines.assertAnswer(query, engines.duck.query(query), false, TUNING, costs, seed);
     resumes += output.faults().resumes();

@@ -43,7 +43,12 @@ public final class Sieve {
   }
 
   private final List<Entry> entries = new ArrayList<>();
+  private final Hits hits = new Hits();
   private int batches;
+
+  public Hits hits() {
+    return hits;
+  }
 
   public void add(List<String> columns, RowTest test) {
     entries.add(new Entry(columns, test));

@@ -123,13 +123,9 @@ final class Chunks {
   /** Cuts a group that is too large for the window into rounds that each take from every column. */
   private List<List<InputStream>> cut(int index, List<Pages> group, List<Piece> pieces)
       throws IOException {
+    check(group);
     long bytes = 0;
     for (Pages chunk : group) {
-      if (chunk.head().start() < 0
-          || chunk.body().length() < 0
-          || chunk.body().end() > file.size()) {
-        throw new IOException("a column chunk lies outside the file");
-      }
       bytes += chunk.bytes();
     }
     long rounds = Math.ceilDiv(bytes * ROUNDS_PER_WINDOW + 1, queue.window());
@@ -149,6 +145,16 @@ final class Chunks {
       }
     }
     return chunks;
+  }
+
+  void check(List<Pages> group) throws IOException {
+    for (Pages chunk : group) {
+      if (chunk.head().start() < 0
+          || chunk.body().length() < 0
+          || chunk.body().end() > file.size()) {
+        throw new IOException("a column chunk lies outside the file");
+      }
+    }
   }
 
   private InputStream inTail(Range piece) {

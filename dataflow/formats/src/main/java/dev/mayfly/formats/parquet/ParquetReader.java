@@ -28,6 +28,7 @@ import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -57,6 +58,12 @@ public final class ParquetReader implements RowReader {
 
   /** The stored columns that those read. */
   private final List<ColumnReader> leaves = new ArrayList<>();
+
+  /** The columns that are fetched only for the groups that need them. */
+  private final BitSet late = new BitSet();
+
+  /** Those of them that no row of this group has needed yet. */
+  private final BitSet asleep = new BitSet();
 
   private final Sieve sieve;
   private final Chunks chunks;
@@ -215,8 +222,17 @@ public final class ParquetReader implements RowReader {
     startRow = cursor == FileRange.UNKNOWN ? rows.rowAt(range.from()) : cursor;
     chooseGroups(footer, rows.rowAt(range.to()));
     reportUnits(footer);
-    streams = chunks.open(groups.stream().map(Group::pages).toList());
+    streams = open(groups.stream().map(Group::pages).toList());
     positions = rows;
+  }
+
+  private List<List<InputStream>> open(List<List<Pages>> pages) throws IOException {
+    if (!chunks.isSmall() && !sieve.hits().areFrequent()) {
+      late.or(LateColumns.choose(columns, format, pages));
+    }
+    return late.isEmpty()
+        ? chunks.open(pages)
+        : new LateColumns(chunks, sieve.hits(), LateColumns.leavesOf(late, columns), pages).open();
   }
 
   private void chooseGroups(Footer footer, long endRow) throws IOException {
@@ -357,12 +373,13 @@ public final class ParquetReader implements RowReader {
         column.startGroup();
       }
     }
+    asleep.or(late);
     return next;
   }
 
   private void readRows(Group current, Batch batch, int maxRows) throws IOException {
     if (survivors == null) {
-      survivors = new Survivors(columns, format.neededNames(), sieve, this::placeAmongAll);
+      survivors = new Survivors(columns, format.neededNames(), sieve, asleep, this::placeAmongAll);
     }
     batchStart = cursor;
     long first = current.firstRow();

@@ -9,6 +9,7 @@ import dev.mayfly.formats.file.Sieve;
 import dev.mayfly.formats.value.BadValueException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Fills batches from one file's columns. Each test's columns are decoded for the rows that passed
  * the tests before it, and the other columns for the rows that passed them all.
  *
- * <p>Decoded or not, all columns move through their pages side by side. So bytes are wanted in the
- * order in which they were queued, and a checkpoint needs nothing from here.
+ * <p>Decoded or not, all columns that are awake move through their pages side by side. So bytes are
+ * wanted in the order in which they were queued, and a checkpoint needs nothing from here.
  */
 final class Survivors {
   private static final class Step {
@@ -45,6 +46,8 @@ final class Survivors {
 
   private final List<@Nullable FieldReader> columns;
   private final IntFunction<String> place;
+  private final BitSet asleep;
+  private final boolean canGoBack;
   private final Sieve sieve;
   private final Map<Sieve.Entry, Step> steps = new HashMap<>();
 
@@ -64,32 +67,37 @@ final class Survivors {
    * Leaves out the tests of columns that it does not read, such as those that folders give.
    *
    * @param columns null for one that the file lacks
+   * @param asleep the columns that stay at their group's start. It clears this once a row needs
+   *     one.
    * @param place names a row, given its place among those that a batch covers
    */
   Survivors(
       List<@Nullable FieldReader> columns,
       List<String> names,
       Sieve sieve,
+      BitSet asleep,
       IntFunction<String> place) {
+    this.asleep = asleep;
     this.columns = columns;
     this.place = place;
     this.sieve = sieve;
     this.filled = new boolean[columns.size()];
     this.waits = new boolean[columns.size()];
-    boolean canGoBack = true;
+    boolean allFlat = true;
     for (Sieve.Entry entry : sieve.entries()) {
       if (names.containsAll(entry.columns())) {
         int[] tested = new int[entry.columns().size()];
         for (int index = 0; index < tested.length; index++) {
           tested[index] = names.indexOf(entry.columns().get(index));
           FieldReader column = columns.get(tested[index]);
-          canGoBack &=
+          allFlat &=
               column == null || column instanceof ColumnReader || column instanceof UnstoredReader;
         }
         steps.put(entry, new Step(tested, entry.test()));
       }
     }
-    Arrays.fill(waits, canGoBack && !steps.isEmpty());
+    canGoBack = allFlat && !steps.isEmpty();
+    Arrays.fill(waits, canGoBack);
   }
 
   /** The rows of the last batch, among those that it covered. */
@@ -102,6 +110,9 @@ final class Survivors {
    * which may be none, or more than it decoded.
    */
   int read(long first, long end, int most, Batch batch) throws IOException {
+    if (!canGoBack) {
+      asleep.clear();
+    }
     chosen = Chosen.all(reach(first, (int) Math.min(most, end - first)));
     hopeless = 0;
     Arrays.fill(filled, false);
@@ -118,7 +129,7 @@ final class Survivors {
     int count = most;
     for (int index = 0; index < filled.length; index++) {
       FieldReader column = columns.get(index);
-      if (column != null) {
+      if (column != null && !asleep.get(index)) {
         if (!column.skipTo(first)) {
           return 0;
         }
@@ -181,6 +192,10 @@ final class Survivors {
   }
 
   private boolean fillRest(long first, Batch batch) throws IOException {
+    // This comes before any nested column is read, since that could not go back.
+    if (chosen.count() > 0 && !asleep.isEmpty()) {
+      return wake();
+    }
     for (int column = 0; column < filled.length; column++) {
       if (!fill(column, first, batch)) {
         return false;
@@ -197,6 +212,9 @@ final class Survivors {
     FieldReader column = columns.get(index);
     Vector out = batch.column(index);
     int count = chosen.count();
+    if (asleep.get(index)) {
+      return count == 0 || wake();
+    }
     if (count > 0 && column instanceof ColumnReader flat && flat.available() < count) {
       waits[index] = false;
       return false;
@@ -217,6 +235,12 @@ final class Survivors {
       throw new BadInputException(place.apply(row) + ": " + e.getMessage());
     }
     return true;
+  }
+
+  /** Returns false, so that the batch is undone while those columns catch up. */
+  private boolean wake() {
+    asleep.clear();
+    return false;
   }
 
   /** Undoes a batch, so that the next step can take a shorter one. */

@@ -34,18 +34,24 @@ public final class MovingAggregate {
   private long count;
 
   /** Starts with no values, or with what {@link #save} wrote. */
-  public MovingAggregate(Aggregation aggregation, Setup setup) throws IOException { this(aggregation, setup, true); }
+  public MovingAggregate(Aggregation aggregation, Setup setup) throws IOException {
+    this(aggregation, setup, true);
+  }
 
-/** One from which no value is taken back, and whose state is therefore all that it knows. */
-public static MovingAggregate growing(Aggregation aggregation, Setup setup) throws IOException { return new MovingAggregate(aggregation, setup, false); }
+  /** One from which no value is taken back, and whose state is therefore all that it knows. */
+  public static MovingAggregate growing(Aggregation aggregation, Setup setup) throws IOException {
+    return new MovingAggregate(aggregation, setup, false);
+  }
 
-private MovingAggregate(Aggregation aggregation, Setup setup, boolean shrinks) throws IOException {
+  private MovingAggregate(Aggregation aggregation, Setup setup, boolean shrinks)
+      throws IOException {
     this.aggregation = aggregation;
     this.accumulator = Accumulator.of(aggregation);
     this.single = new Vector(aggregation.argument().type());
     this.result = new Vector(aggregation.type());
     this.sumsDoubles =
-        shrinks && single.type().isFloating()
+        shrinks
+            && single.type().isFloating()
             && accumulator instanceof Reversible
             && !aggregation.function().counts();
     accumulator.grow(1);
@@ -60,7 +66,7 @@ private MovingAggregate(Aggregation aggregation, Setup setup, boolean shrinks) t
   }
 
   public void save(StateWriter out) throws IOException {
-    
+
     Batch state = new Batch(accumulator.stateTypes());
     writeState(state, 0);
     state.setSize(1);
@@ -72,19 +78,19 @@ private MovingAggregate(Aggregation aggregation, Setup setup, boolean shrinks) t
   }
 
   /** Appends its partial state, from a column on. */
-public void writeState(Batch states, int column) {
-  Selection only = new Selection();
-  only.selectRange(0, 1);
-  accumulator.writeStates(only, states, column);
-}
+  public void writeState(Batch states, int column) {
+    Selection only = new Selection();
+    only.selectRange(0, 1);
+    accumulator.writeStates(only, states, column);
+  }
 
-/** Adds each row's partial state to one that is {@link #growing}. */
-public void merge(Batch states, int column) {
-  accumulator.merge(new int[states.size()], states.size(), states, column);
-  result.clear();
-}
+  /** Adds each row's partial state to one that is {@link #growing}. */
+  public void merge(Batch states, int column) {
+    accumulator.merge(new int[states.size()], states.size(), states, column);
+    result.clear();
+  }
 
-public void clear() {
+  public void clear() {
     accumulator.reset(0);
     Arrays.fill(notFinite, 0);
     count = 0;

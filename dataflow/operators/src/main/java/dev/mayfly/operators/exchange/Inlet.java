@@ -29,19 +29,23 @@ public record Inlet(int from, int to, boolean diverted, boolean broadcast) imple
   /** All of the task's rows, which must be known to be few. */
   public Batch readAll(Setup setup, List<Type> types) throws IOException {
     Batch all = new Batch(types);
-read(setup, types, rows -> all.appendRange(rows, 0, rows.size()));
-return all;
-}
+    read(setup, types, rows -> all.appendRange(rows, 0, rows.size()));
+    return all;
+  }
 
-/** The same, a reused batch at a time. */
-public void read(Setup setup, List<Type> types, Consumer<Batch> reader) throws IOException {
-Blocks codec = new Blocks();
+  /** The same, a reused batch at a time. */
+  public void read(Setup setup, List<Type> types, Consumer<Batch> reader) throws IOException {
+    Blocks codec = new Blocks();
     Batch rows = new Batch(types);
     try (Fetcher fetcher = fetch(setup, Fetcher.Cursor.START)) {
       while (!fetcher.isDone()) {
         byte[] block = fetcher.poll();
         if (block != null) {
-          codec.decode(block, rows); reader.accept(rows); } } }
+          codec.decode(block, rows);
+          reader.accept(rows);
+        }
+      }
+    }
   }
 
   /** About the most rows that it may fetch. */

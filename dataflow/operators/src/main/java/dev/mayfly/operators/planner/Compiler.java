@@ -23,7 +23,6 @@ import dev.mayfly.operators.sort.Sort;
 import dev.mayfly.operators.state.Blocks;
 import dev.mayfly.operators.table.Head;
 import dev.mayfly.operators.table.ValuesSource;
-import dev.mayfly.operators.window.Window;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -46,7 +45,7 @@ final class Compiler {
   private final FirstRows firstRows;
   private final RangeSort rangeSort;
   private final PercentileStages percentiles;
-private final WindowStages windows;
+  private final WindowStages windows;
 
   Compiler(
       Function<Plan.Scan, Scans.Reading> scans,
@@ -56,7 +55,8 @@ private final WindowStages windows;
       FirstRows firstRows,
       RangeSort rangeSort) {
     this.rangeSort = rangeSort;
-this.windows = new WindowStages(rangeSort.stages(), exchanges, sizes, rangeSort.costs(), rangeSort);
+    this.windows =
+        new WindowStages(rangeSort.stages(), exchanges, sizes, rangeSort.costs(), rangeSort);
     this.percentiles = new PercentileStages(exchanges, rangeSort.costs());
     this.firstRows = firstRows;
     this.scans = scans;
@@ -279,7 +279,8 @@ this.windows = new WindowStages(rangeSort.stages(), exchanges, sizes, rangeSort.
   private Flow fold(Plan.Fold fold) {
     requireSerializable(fold.folder());
     Flow rows = compile(fold.input(), Consumer.SENDS.preferring(fold.keys()));
-return windows.sortedByKeys(rows, fold.keys(), fold.order(), sizes.bytes(fold.input()))
+    return windows
+        .sortedByKeys(rows, fold.keys(), fold.order(), sizes.bytes(fold.input()))
         .then(
             new Fold.Spec(fold.folder(), fold.keys(), fold.input().schema(), fold.schema()),
             fold.schema().types())
@@ -288,7 +289,9 @@ return windows.sortedByKeys(rows, fold.keys(), fold.order(), sizes.bytes(fold.in
   }
 
   private Flow window(Plan.Window window, Optional<Operator.Spec> thinning) {
-return windows.window(compile(window.input(), Consumer.SENDS.preferring(window.keys())), window, thinning); }
+    return windows.window(
+        compile(window.input(), Consumer.SENDS.preferring(window.keys())), window, thinning);
+  }
 
   private static void requireSerializable(Serializable function) {
     try {

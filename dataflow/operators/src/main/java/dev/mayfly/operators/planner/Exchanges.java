@@ -1,7 +1,5 @@
 package dev.mayfly.operators.planner;
 
-import java.util.function.Supplier;
-
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.aggregate.Grouping;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -191,11 +190,13 @@ final class Exchanges {
    * @param table a join's right side, if the rows only stream past it and need not stay partitioned
    */
   Flow readMeasured(Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
-    return readersOf(sent, heldBytes, table).get(); }
+    return readersOf(sent, heldBytes, table).get();
+  }
 
-/** The same, for several flows that divide the rows among their tasks alike. */
-Supplier<Flow> readersOf(Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
-int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
+  /** The same, for several flows that divide the rows among their tasks alike. */
+  Supplier<Flow> readersOf(
+      Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
+    int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
     Function<Measured, Levels.Readers> readers =
         size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size), table);
     Sent last = narrow(sent, readers);
@@ -205,8 +206,9 @@ int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
               Measured size = stages.measure(last);
               return reading(last, levels.direct(load(last), readers.apply(size)));
             });
-    return () -> listed(last, reading, "read")
-        .partitionBy(reading.groups() == 1 ? sent.shuffle().keys() : List.of());
+    return () ->
+        listed(last, reading, "read")
+            .partitionBy(reading.groups() == 1 ? sent.shuffle().keys() : List.of());
   }
 
   /** Starts a flow of up to this many tasks, which share some buckets of a measured exchange. */

@@ -83,29 +83,32 @@ final class Measured {
   }
 
   /** The part of all the work that is in one bucket, at most. */
-double hottestPart(int buckets, Costs costs) {
-  long[] weights = weights(buckets, costs);
-  return (double) Arrays.stream(weights).max().orElseThrow() / (double) Math.max(1, Arrays.stream(weights).sum());
-}
-
-private long[] weights(int buckets, Costs costs) {
-  long[] weights = new long[buckets];
-  for (Contents segment : segments) {
-    Buckets span = segment.span();
-    for (int bucket = span.from(); bucket < span.to(); bucket++) {
-      int length = segment.offsetOf(bucket + 1) - segment.offsetOf(bucket);
-      weights[bucket] += costs.weight(length, segment.rowsOf(bucket));
-    }
+  double hottestPart(int buckets, Costs costs) {
+    long[] weights = weights(buckets, costs);
+    return (double) Arrays.stream(weights).max().orElseThrow()
+        / (double) Math.max(1, Arrays.stream(weights).sum());
   }
-  return weights;
-}
 
-/** Divides all buckets into ranges of about equal work. A hot bucket makes them fewer. */
+  private long[] weights(int buckets, Costs costs) {
+    long[] weights = new long[buckets];
+    for (Contents segment : segments) {
+      Buckets span = segment.span();
+      for (int bucket = span.from(); bucket < span.to(); bucket++) {
+        int length = segment.offsetOf(bucket + 1) - segment.offsetOf(bucket);
+        weights[bucket] += costs.weight(length, segment.rowsOf(bucket));
+      }
+    }
+    return weights;
+  }
+
+  /** Divides all buckets into ranges of about equal work. A hot bucket makes them fewer. */
   List<Buckets> ranges(int buckets, int wanted, Costs costs) {
     long[] weights = weights(buckets, costs);
-long[] before = new long[buckets + 1];
-for (int bucket = 0; bucket < buckets; bucket++) { before[bucket + 1] = before[bucket] + weights[bucket]; }
-List<Integer> cuts = cuts(before, wanted);
+    long[] before = new long[buckets + 1];
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      before[bucket + 1] = before[bucket] + weights[bucket];
+    }
+    List<Integer> cuts = cuts(before, wanted);
     List<Buckets> ranges = new ArrayList<>();
     for (int index = 1; index < cuts.size(); index++) {
       ranges.add(new Buckets(cuts.get(index - 1), cuts.get(index), buckets));

@@ -1,11 +1,9 @@
 package dev.mayfly.operators.planner;
 
-import dev.mayfly.api.plan.SortKey;
-import java.util.function.Supplier;
-
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.planner.Exchanges.Sent;
 import dev.mayfly.operators.planner.Exchanges.Shuffle;
@@ -13,6 +11,7 @@ import dev.mayfly.operators.sort.Ranges;
 import dev.mayfly.operators.sort.Sampling;
 import dev.mayfly.operators.sort.Sort;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Shares a sort among tasks, so that each gets one range of the rows and the ranges are in the
@@ -34,11 +33,11 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
   /** An estimate says too little of the number of groups to be worth a round of planning. */
   boolean isWorthMeasuring(Plan.Sort sort, Flow rows) {
     return sort.keepsAll() && orders(sort, result) && mayBeLong(sort, rows);
-}
+  }
 
-/** Whether to measure the rows of a step that would otherwise take them all in one task. */
-boolean mayBeLong(Plan step, Flow rows) {
-long estimate = sizes.bytes(step);
+  /** Whether to measure the rows of a step that would otherwise take them all in one task. */
+  boolean mayBeLong(Plan step, Flow rows) {
+    long estimate = sizes.bytes(step);
     return exchanges.measures(
         (rows.width() > 1 && !exchanges.isCheap(rows, new Shuffle(List.of(), estimate, null)))
             || (isLong(estimate, 0)
@@ -55,11 +54,15 @@ long estimate = sizes.bytes(step);
 
   /** Ends a flow, and starts one whose tasks need only sort their own rows. */
   Flow divide(Plan.Sort sort, Flow rows) {
-return divide(sort.keys(), true, sizes.bytes(sort), rows, false).get();
-}
+    return divide(sort.keys(), true, sizes.bytes(sort), rows, false).get();
+  }
 
-/** The same for any order. If it {@code readsTwice}, both flows that it supplies have the same rows in the same tasks. */
-Supplier<Flow> divide(List<SortKey> keys, boolean partsTies, long estimate, Flow rows, boolean readsTwice) {
+  /**
+   * The same for any order. If it {@code readsTwice}, both flows that it supplies have the same
+   * rows in the same tasks.
+   */
+  Supplier<Flow> divide(
+      List<SortKey> keys, boolean partsTies, long estimate, Flow rows, boolean readsTwice) {
     List<Type> types = rows.types();
     List<Expr> columns = Plans.identity(types);
     List<Type> routed = Plans.concat(types, List.of(Type.BIGINT));
@@ -85,19 +88,20 @@ Supplier<Flow> divide(List<SortKey> keys, boolean partsTies, long estimate, Flow
     stages.keepMeasuring(kept.stages());
     Flow dealt = exchanges.readBuckets(kept, Buckets.ALL, sizes.sharers(bytes)).project(columns);
     dealt
-        .then(new Ranges(types, keys, partsTies, Exchanges.inletAsItIs(sample, dealt, true)), routed)
+        .then(
+            new Ranges(types, keys, partsTies, Exchanges.inletAsItIs(sample, dealt, true)), routed)
         .named("deal into ranges");
     Shuffle byRange = new Shuffle(route, bytes, null);
-if (!readsTwice) {
-  return () -> exchanges.shuffle(dealt, byRange, Measured::heapBytes).project(columns);
-}
-return readers(exchanges.sendByKeys(dealt, byRange, false), columns);
-}
+    if (!readsTwice) {
+      return () -> exchanges.shuffle(dealt, byRange, Measured::heapBytes).project(columns);
+    }
+    return readers(exchanges.sendByKeys(dealt, byRange, false), columns);
+  }
 
-private Supplier<Flow> readers(Sent rows, List<Expr> columns) {
-  Supplier<Flow> readers = exchanges.readersOf(rows, Measured::heapBytes, null);
-  return () -> readers.get().project(columns);
-}
+  private Supplier<Flow> readers(Sent rows, List<Expr> columns) {
+    Supplier<Flow> readers = exchanges.readersOf(rows, Measured::heapBytes, null);
+    return () -> readers.get().project(columns);
+  }
 
   /** Their size in memory, or zero if one task had better sort them. */
   private long bytesToDivide(Measured rows) {

@@ -1,31 +1,32 @@
 package dev.mayfly.operators.planner;
 
-import dev.mayfly.operators.exchange.Buckets;
-import dev.mayfly.operators.window.Division;
-import dev.mayfly.api.plan.Expr;
-import dev.mayfly.operators.row.Filter;
-import java.util.List;
-import dev.mayfly.operators.window.Neighbours;
-import dev.mayfly.operators.pipeline.Operator;
-import java.util.Optional;
-import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.window.RangeEnds;
-import dev.mayfly.operators.window.Reach;
-import dev.mayfly.operators.sort.Sort;
-import dev.mayfly.api.plan.SortKey;
-import java.util.function.Supplier;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.operators.window.Window;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.plan.WindowCall;
-
+import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.planner.Exchanges.Sent;
 import dev.mayfly.operators.planner.Exchanges.Shuffle;
+import dev.mayfly.operators.row.Filter;
+import dev.mayfly.operators.sort.Sort;
+import dev.mayfly.operators.window.Division;
+import dev.mayfly.operators.window.Neighbours;
+import dev.mayfly.operators.window.RangeEnds;
+import dev.mayfly.operators.window.Reach;
+import dev.mayfly.operators.window.Window;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Plans the steps that take the rows of each key in an order. A key is usually one task's. If a
- * window has no keys or a hot one, tasks share its rows by ranges instead, where its calls allow that.
+ * window has no keys or a hot one, tasks share its rows by ranges instead, where its calls allow
+ * that.
  */
-record WindowStages(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs, RangeSort rangeSort) {
+record WindowStages(
+    Stages stages, Exchanges exchanges, Sizes sizes, Costs costs, RangeSort rangeSort) {
   /** Sharing by ranges takes about this many more stages, planning included. */
   private static final int STAGES = 7;
 
@@ -42,7 +43,10 @@ record WindowStages(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs
     List<SortKey> sorting = sorting(window.keys(), Plans.concat(window.order(), window.ties()));
     Window.Spec spec = new Window.Spec(rows.types(), window.keys(), window.order(), window.calls());
     Optional<Reach> reach = Reach.of(window.calls(), Division.mark(rows.types()));
-    if (thinning.isEmpty() && reach.isPresent() && !isGrouped(rows, window.keys()) && isWorthMeasuring(rows, window)) {
+    if (thinning.isEmpty()
+        && reach.isPresent()
+        && !isGrouped(rows, window.keys())
+        && isWorthMeasuring(rows, window)) {
       return dividedIfLong(rows, new Division(spec, sorting, reach.get()), sizes.bytes(window));
     }
     Flow flow = thin(rows, thinning);
@@ -55,7 +59,8 @@ record WindowStages(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs
   private boolean isWorthMeasuring(Flow rows, Plan.Window window) {
     return window.keys().isEmpty()
         ? rangeSort.mayBeLong(window, rows)
-        : exchanges.measures(!exchanges.isCheap(rows, new Shuffle(window.keys(), sizes.bytes(window), null)));
+        : exchanges.measures(
+            !exchanges.isCheap(rows, new Shuffle(window.keys(), sizes.bytes(window), null)));
   }
 
   private Flow dividedIfLong(Flow rows, Division division, long bytes) {
@@ -65,7 +70,10 @@ record WindowStages(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs
       Sent sent = exchanges.sendByKeys(rows, shuffle(rows, window.keys(), bytes), false);
       List<Expr> columns = Plans.identity(window.types());
       if (!stages.decide(() -> hasAHotKey(sent))) {
-        return whole(exchanges.readMeasured(sent, Measured::heapBytes, null).project(columns), division.sorting(), window);
+        return whole(
+            exchanges.readMeasured(sent, Measured::heapBytes, null).project(columns),
+            division.sorting(),
+            window);
       }
       flow = exchanges.readBuckets(sent, Buckets.ALL, sizes.slots()).project(columns);
     }
@@ -102,7 +110,9 @@ record WindowStages(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs
   }
 
   private static Flow whole(Flow partitions, List<SortKey> sorting, Window.Spec window) {
-    return sort(partitions, sorting).then(window, withCalls(window.types(), window)).named("window");
+    return sort(partitions, sorting)
+        .then(window, withCalls(window.types(), window))
+        .named("window");
   }
 
   private static List<Type> withCalls(List<Type> types, Window.Spec window) {
@@ -115,13 +125,16 @@ record WindowStages(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs
 
   private Flow byKeys(Flow rows, List<Integer> keys, long bytes) {
     List<Expr> columns = Plans.identity(rows.types());
-    return isGrouped(rows, keys) ? rows : exchanges.shuffle(rows, shuffle(rows, keys, bytes), Measured::heapBytes).project(columns);
+    return isGrouped(rows, keys)
+        ? rows
+        : exchanges.shuffle(rows, shuffle(rows, keys, bytes), Measured::heapBytes).project(columns);
   }
 
   /** Adds to the rows any form of their keys that hashing needs. */
   private static Shuffle shuffle(Flow rows, List<Integer> keys, long bytes) {
     List<Expr> columns = Plans.identity(rows.types());
-    return new Shuffle(rows.addColumns(keys.stream().map(columns::get).map(Plans::asKey).toList()), bytes, null);
+    return new Shuffle(
+        rows.addColumns(keys.stream().map(columns::get).map(Plans::asKey).toList()), bytes, null);
   }
 
   private static List<SortKey> sorting(List<Integer> keys, List<SortKey> within) {
@@ -129,7 +142,8 @@ record WindowStages(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs
   }
 
   private static Flow sort(Flow flow, List<SortKey> order) {
-    return flow.then(new Sort.Spec(flow.types(), order, 0, Plan.Sort.NO_LIMIT), flow.types()).unsplittable();
+    return flow.then(new Sort.Spec(flow.types(), order, 0, Plan.Sort.NO_LIMIT), flow.types())
+        .unsplittable();
   }
 
   private static Flow thin(Flow flow, Optional<Operator.Spec> thinning) {

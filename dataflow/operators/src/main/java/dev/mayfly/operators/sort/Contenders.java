@@ -4,7 +4,6 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.SortKey;
-import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
@@ -140,8 +139,6 @@ public final class Contenders implements Operator {
     held.appendRows(batch, chosen.rows(), 0, chosen.size());
     taken += batch.size();
   }
-
-  
 
   private void dropBeaten() {
     chosen.clear(held.size());

@@ -1,16 +1,16 @@
 package dev.mayfly.operators.sort;
 
-import java.util.Arrays;
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.operators.exchange.Buckets;
-import java.io.IOException;
-import dev.mayfly.operators.exchange.Inlet;
-import java.util.List;
-import dev.mayfly.operators.pipeline.Operator;
-import dev.mayfly.operators.exchange.Routing;
-import dev.mayfly.operators.pipeline.Setup;
-import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.exchange.Inlet;
+import dev.mayfly.operators.exchange.Routing;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Routes rows by their rank among a sample, so that no row of a bucket sorts after one of a later
@@ -19,18 +19,25 @@ import dev.mayfly.api.data.Type;
  * @param partsTies whether rows that are equal in the keys may go to different buckets
  * @param sample whole rows, which one task wrote in order
  */
-public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, Inlet sample) implements Operator.Spec {
+public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, Inlet sample)
+    implements Operator.Spec {
   @Override
   public Operator open(Operator input, Setup setup) throws IOException {
     Batch bounds = sample.readAll(setup, types);
     RowOrder order = new RowOrder(keys);
     long[] scores = new long[bounds.size()];
     Arrays.setAll(scores, row -> score(bounds, row));
-    return new Routing(input, Buckets.MOST, (batch, row) -> (int) (rank(order, bounds, scores, batch, row) * Buckets.MOST / (bounds.size() + 1)));
+    return new Routing(
+        input,
+        Buckets.MOST,
+        (batch, row) ->
+            (int) (rank(order, bounds, scores, batch, row) * Buckets.MOST / (bounds.size() + 1)));
   }
 
   private long score(Batch batch, int row) {
-    return keys.isEmpty() ? 0 : RowOrder.score(keys.getFirst(), batch.column(keys.getFirst().column()), row);
+    return keys.isEmpty()
+        ? 0
+        : RowOrder.score(keys.getFirst(), batch.column(keys.getFirst().column()), row);
   }
 
   /** How many of the bounds come before a row. Their scores tell that for most. */
@@ -43,7 +50,10 @@ public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, In
     }
     while (from < to) {
       int middle = (from + to) >>> 1;
-      if ((partsTies ? order.compare(bounds, middle, batch, row) : order.compareKeys(bounds, middle, batch, row)) < 0) {
+      if ((partsTies
+              ? order.compare(bounds, middle, batch, row)
+              : order.compareKeys(bounds, middle, batch, row))
+          < 0) {
         from = middle + 1;
       } else {
         to = middle;

@@ -22,9 +22,12 @@ public final class RowOrder {
         return order;
       }
     }
-    return 0; }
+    return 0;
+  }
 
-int compare(Batch left, int leftRow, Batch right, int rightRow) { int order = compareKeys(left, leftRow, right, rightRow); for (int column = 0; order == 0 && column < left.width(); column++) {
+  int compare(Batch left, int leftRow, Batch right, int rightRow) {
+    int order = compareKeys(left, leftRow, right, rightRow);
+    for (int column = 0; order == 0 && column < left.width(); column++) {
       Vector first = left.column(column);
       Vector second = right.column(column);
       order = Boolean.compare(first.isNull(leftRow), second.isNull(rightRow));
@@ -34,13 +37,15 @@ int compare(Batch left, int leftRow, Batch right, int rightRow) { int order = co
   }
 
   /** A value that has a lesser score than another comes before it. */
-static long score(SortKey key, Vector values, int row) {
-  if (values.isNull(row)) { return key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE; }
-  long score = Comparing.score(values, row);
-  return key.descending() ? ~score : score;
-}
+  static long score(SortKey key, Vector values, int row) {
+    if (values.isNull(row)) {
+      return key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    long score = Comparing.score(values, row);
+    return key.descending() ? ~score : score;
+  }
 
-/** Compares two values in the direction of one key. */
+  /** Compares two values in the direction of one key. */
   public static int compare(SortKey key, Vector left, int leftRow, Vector right, int rightRow) {
     int order = Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
     if (order != 0) {

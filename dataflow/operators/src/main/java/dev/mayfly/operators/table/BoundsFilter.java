@@ -29,6 +29,32 @@ public record BoundsFilter(Schema table, List<Expr> conditions) implements RowFi
     return true;
   }
 
+  @Override
+  public boolean reads(String column) {
+    return Exprs.columns(conditions).stream().anyMatch(index -> table.name(index).equals(column));
+  }
+
+  @Override
+  public boolean seeks(String column) {
+    return conditions.stream().anyMatch(condition -> seeks(column, condition));
+  }
+
+  private boolean seeks(String column, Expr condition) {
+    if (condition instanceof Expr.Logic logic && logic.connective() == Expr.Connective.OR) {
+      return logic.operands().stream().allMatch(each -> seeks(column, each));
+    }
+    return condition instanceof Expr.Compare compare
+        && compare.comparison() == Expr.Comparison.EQUAL
+        && (pins(column, compare.left(), compare.right())
+            || pins(column, compare.right(), compare.left()));
+  }
+
+  private boolean pins(String column, Expr side, Expr other) {
+    return side instanceof Expr.Column own
+        && table.name(own.index()).equals(column)
+        && Exprs.columns(List.of(other)).isEmpty();
+  }
+
   private boolean mayBe(boolean wanted, Expr condition, Function<String, Bounds> columns) {
     if (condition instanceof Expr.Not not) {
       return mayBe(!wanted, not.operand(), columns);

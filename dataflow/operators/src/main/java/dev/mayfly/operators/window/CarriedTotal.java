@@ -1,13 +1,12 @@
 package dev.mayfly.operators.window;
 
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
-import java.io.IOException;
 import dev.mayfly.operators.aggregate.MovingAggregate;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
-import dev.mayfly.api.data.Vector;
-
+import java.io.IOException;
 import java.util.function.Consumer;
 
 /** An aggregate from a partition's start, of a range's own rows and of other ranges' totals. */
@@ -18,7 +17,13 @@ final class CarriedTotal extends Sliding {
   /** Whether the aggregate has the other ranges' totals of this partition. */
   private boolean hasOthers;
 
-  CarriedTotal(Aggregation aggregation, Frame frame, Partition partition, Setup setup, Consumer<MovingAggregate> addOthers) throws IOException {
+  CarriedTotal(
+      Aggregation aggregation,
+      Frame frame,
+      Partition partition,
+      Setup setup,
+      Consumer<MovingAggregate> addOthers)
+      throws IOException {
     super(frame, ((Expr.Column) aggregation.argument()).index(), partition, setup);
     this.aggregate = MovingAggregate.growing(aggregation, setup);
     this.addOthers = addOthers;

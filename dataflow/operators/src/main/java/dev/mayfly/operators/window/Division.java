@@ -1,19 +1,19 @@
 package dev.mayfly.operators.window;
 
-import java.util.ArrayList;
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.operators.sort.BatchSort;
-import dev.mayfly.api.plan.Expr;
-import dev.mayfly.operators.aggregate.Grouping;
-import java.io.IOException;
-import java.util.List;
-import dev.mayfly.operators.sort.RowOrder;
-import java.io.Serializable;
-import dev.mayfly.operators.pipeline.Setup;
-import dev.mayfly.operators.exchange.Share;
-import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.plan.WindowCall;
+import dev.mayfly.operators.aggregate.Grouping;
+import dev.mayfly.operators.exchange.Share;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.sort.BatchSort;
+import dev.mayfly.operators.sort.RowOrder;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A window whose sorted rows are divided into ranges, one for each task. The tasks first tell one
@@ -22,8 +22,11 @@ import dev.mayfly.api.plan.WindowCall;
  *
  * @param sorting the keys, the window's order and its ties
  */
-public record Division(Window.Spec window, List<SortKey> sorting, Reach reach) implements Serializable {
-  /** A column after the rows' own, which is false in the rows that are borrowed from other ranges. */
+public record Division(Window.Spec window, List<SortKey> sorting, Reach reach)
+    implements Serializable {
+  /**
+   * A column after the rows' own, which is false in the rows that are borrowed from other ranges.
+   */
   public static Expr.Column mark(List<Type> types) {
     return new Expr.Column(types.size(), Type.BOOLEAN);
   }
@@ -40,16 +43,22 @@ public record Division(Window.Spec window, List<SortKey> sorting, Reach reach) i
     return types;
   }
 
-  int rangeColumn() { return window.types().size(); }
+  int rangeColumn() {
+    return window.types().size();
+  }
 
-  int totalsColumn() { return rangeColumn() + 1; }
+  int totalsColumn() {
+    return rangeColumn() + 1;
+  }
 
   int stateColumn(int total) {
     return totalsColumn() + 1 + stateTypes(reach.totals().subList(0, total)).size();
   }
 
   private static List<Type> stateTypes(List<WindowCall.Aggregate> totals) {
-    return new Grouping(List.of(), totals.stream().map(WindowCall.Aggregate::aggregation).toList(), true).stateTypes();
+    return new Grouping(
+            List.of(), totals.stream().map(WindowCall.Aggregate::aggregation).toList(), true)
+        .stateTypes();
   }
 
   /** Compares the partitions of two rows or notes. */
@@ -57,7 +66,9 @@ public record Division(Window.Spec window, List<SortKey> sorting, Reach reach) i
     int order = 0;
     for (int at = 0; order == 0 && at < window.keys().size(); at++) {
       SortKey key = sorting.get(at);
-      order = RowOrder.compare(key, left.column(key.column()), leftRow, right.column(key.column()), rightRow);
+      order =
+          RowOrder.compare(
+              key, left.column(key.column()), leftRow, right.column(key.column()), rightRow);
     }
     return order;
   }

@@ -1,23 +1,24 @@
 package dev.mayfly.operators.window;
 
-import java.util.Arrays;
 import dev.mayfly.api.data.Batch;
-import java.io.IOException;
-import dev.mayfly.operators.exchange.Inlet;
-import java.util.List;
-import dev.mayfly.operators.aggregate.MovingAggregate;
-import org.jspecify.annotations.Nullable;
-import dev.mayfly.operators.pipeline.Operator;
-import dev.mayfly.operators.pipeline.Setup;
-import dev.mayfly.operators.state.StateWriter;
-import java.util.stream.Stream;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.WindowCall;
+import dev.mayfly.operators.aggregate.MovingAggregate;
+import dev.mayfly.operators.exchange.Inlet;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the nearest rows of other ranges before and after a range's sorted rows, and adds the {@link
- * Division#mark}. It also knows those ranges' totals of the partitions that may reach into this one.
+ * Division#mark}. It also knows those ranges' totals of the partitions that may reach into this
+ * one.
  */
 public final class Neighbours implements Operator {
   /** What the planner ships. */
@@ -35,11 +36,17 @@ public final class Neighbours implements Operator {
       Neighbours neighbours = (Neighbours) input;
       Window.Spec whole = neighbours.division.window();
       List<Type> marked = Stream.concat(whole.types().stream(), Stream.of(Type.BOOLEAN)).toList();
-      return new Window(new Window.Spec(marked, whole.keys(), whole.order(), whole.calls()), input, setup, neighbours);
+      return new Window(
+          new Window.Spec(marked, whole.keys(), whole.order(), whole.calls()),
+          input,
+          setup,
+          neighbours);
     }
 
     @Override
-    public boolean needsMemory() { return true; }
+    public boolean needsMemory() {
+      return true;
+    }
   }
 
   /** The ranges before this one, or those after it. */
@@ -51,7 +58,9 @@ public final class Neighbours implements Operator {
 
     private Batch rows = new Batch(division.window().types());
 
-    Side(int direction) { this.direction = direction; }
+    Side(int direction) {
+      this.direction = direction;
+    }
 
     void take(Batch notes, int range) {
       for (int row = 0; row < notes.size(); row++) {
@@ -65,11 +74,17 @@ public final class Neighbours implements Operator {
         }
       }
       Reach reach = division.reach();
-      rows = direction < 0 ? division.ends(rows, 0, reach.before()) : division.ends(rows, reach.after(), 0);
+      rows =
+          direction < 0
+              ? division.ends(rows, 0, reach.before())
+              : division.ends(rows, reach.after(), 0);
     }
 
     private void takeTotals(Batch notes, int row) {
-      int distance = totals.size() == 0 ? 0 : direction * Integer.signum(division.compareKeys(notes, row, totals, 0));
+      int distance =
+          totals.size() == 0
+              ? 0
+              : direction * Integer.signum(division.compareKeys(notes, row, totals, 0));
       if (distance < 0) {
         totals.clear();
       }
@@ -101,10 +116,14 @@ public final class Neighbours implements Operator {
     this.after = new Side(1);
     this.sidesYielded = Computation.savedNumber(setup);
     int range = Division.rangeOf(setup);
-    spec.notes().read(setup, division.noteTypes(), notes -> {
-      before.take(notes, range);
-      after.take(notes, range);
-    });
+    spec.notes()
+        .read(
+            setup,
+            division.noteTypes(),
+            notes -> {
+              before.take(notes, range);
+              after.take(notes, range);
+            });
   }
 
   @Override
@@ -128,21 +147,32 @@ public final class Neighbours implements Operator {
   }
 
   /** Whether one of the rows that it yielded is of the range itself. */
-static boolean isOwn(Tape.Cursor row) { return row.column(row.batch().width() - 1).getLong(row.row()) != 0; }
+  static boolean isOwn(Tape.Cursor row) {
+    return row.column(row.batch().width() - 1).getLong(row.row()) != 0;
+  }
 
-/** The call as an aggregate that needs other ranges' totals, or null if it is none. */
+  /** The call as an aggregate that needs other ranges' totals, or null if it is none. */
   WindowCall.@Nullable Aggregate asTotal(WindowCall call) {
     return Reach.asTotal(call, Division.mark(division.window().types()));
   }
 
   /** Computes such an aggregate. */
-  Computation total(WindowCall.Aggregate call, Frame frame, Partition partition, Setup setup) throws IOException {
+  Computation total(WindowCall.Aggregate call, Frame frame, Partition partition, Setup setup)
+      throws IOException {
     int column = division.stateColumn(division.reach().totals().indexOf(call));
     boolean whole = call.frame().equals(WindowCall.Frame.WHOLE);
-    return new CarriedTotal(call.aggregation(), frame, partition, setup, aggregate -> {
-  before.addTo(aggregate, column, partition.current());
-  if (whole) { after.addTo(aggregate, column, partition.current()); }
-}); }
+    return new CarriedTotal(
+        call.aggregation(),
+        frame,
+        partition,
+        setup,
+        aggregate -> {
+          before.addTo(aggregate, column, partition.current());
+          if (whole) {
+            after.addTo(aggregate, column, partition.current());
+          }
+        });
+  }
 
   @Override
   public String place(int row) {

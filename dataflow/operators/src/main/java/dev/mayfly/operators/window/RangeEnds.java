@@ -1,19 +1,18 @@
 package dev.mayfly.operators.window;
 
+import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
-
-import java.util.ArrayList;
-import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.plan.Expr;
-import java.io.IOException;
-import java.util.List;
+import dev.mayfly.api.plan.WindowCall;
 import dev.mayfly.operators.aggregate.MovingAggregate;
-import org.jspecify.annotations.Nullable;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
-import dev.mayfly.api.plan.WindowCall;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a range's rows in any order, and yields the notes that other ranges need of them. */
 public final class RangeEnds implements Operator {
@@ -50,15 +49,23 @@ public final class RangeEnds implements Operator {
     }
 
     void add(Batch batch, int row) {
-      int order = sample.size() == 0 ? 1 : direction * Integer.signum(division.compareKeys(batch, row, sample, 0));
+      int order =
+          sample.size() == 0
+              ? 1
+              : direction * Integer.signum(division.compareKeys(batch, row, sample, 0));
       if (order > 0) {
         sample.clear();
         sample.appendRange(batch, row, row + 1);
         totals.forEach(MovingAggregate::clear);
       }
       for (int at = 0; order >= 0 && at < totals.size(); at++) {
-        Expr.Column value = (Expr.Column) division.reach().totals().get(at).aggregation().argument();
-        if (value.index() < batch.width()) { totals.get(at).add(batch.column(value.index()), row); } else { totals.get(at).add(mark, 0); }
+        Expr.Column value =
+            (Expr.Column) division.reach().totals().get(at).aggregation().argument();
+        if (value.index() < batch.width()) {
+          totals.get(at).add(batch.column(value.index()), row);
+        } else {
+          totals.get(at).add(mark, 0);
+        }
       }
     }
 
@@ -81,17 +88,18 @@ public final class RangeEnds implements Operator {
   private final int range;
   private final Outermost first;
   private final Outermost last;
-  /** Stands for the {@link Division#mark} of any row. */
-private final Vector mark = new Vector(Type.BOOLEAN);
 
-private Batch ends;
+  /** Stands for the {@link Division#mark} of any row. */
+  private final Vector mark = new Vector(Type.BOOLEAN);
+
+  private Batch ends;
   private boolean noted;
 
   private RangeEnds(Division division, Operator input, Setup setup) throws IOException {
     this.division = division;
     this.input = input;
     this.mark.appendLong(1);
-this.range = Division.rangeOf(setup);
+    this.range = Division.rangeOf(setup);
     this.first = new Outermost(-1, setup);
     this.last = new Outermost(1, setup);
     this.ends = setup.rows(division.window().types());

@@ -1,13 +1,13 @@
 package dev.mayfly.operators.window;
 
 import dev.mayfly.api.plan.Aggregation;
-import java.util.ArrayList;
 import dev.mayfly.api.plan.Expr;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.io.Serializable;
 import dev.mayfly.api.plan.WindowCall;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a window's calls need of the rows beyond a range, if tasks share its partitions by ranges.
@@ -16,7 +16,8 @@ import dev.mayfly.api.plan.WindowCall;
  * @param after the same for later rows
  * @param totals the aggregates whose frames start with the partition
  */
-public record Reach(int before, int after, List<WindowCall.Aggregate> totals) implements Serializable {
+public record Reach(int before, int after, List<WindowCall.Aggregate> totals)
+    implements Serializable {
   /** Each task reads this many rows from both ends of every range, at most. */
   private static final int MOST_ROWS = 100;
 
@@ -33,25 +34,32 @@ public record Reach(int before, int after, List<WindowCall.Aggregate> totals) im
       WindowCall.Aggregate total = asTotal(call, mark);
       if (total != null) {
         totals.add(total);
-      } else if (rowsRead(call) instanceof WindowCall.Frame(WindowCall.Rows start, WindowCall.Rows end)) {
+      } else if (rowsRead(call)
+          instanceof WindowCall.Frame(WindowCall.Rows start, WindowCall.Rows end)) {
         before = Math.max(before, -start.offset());
         after = Math.max(after, end.offset() - 1);
       } else {
         return Optional.empty();
       }
     }
-    return Math.max(before, after) > MOST_ROWS ? Optional.empty() : Optional.of(new Reach((int) before, (int) after, totals));
+    return Math.max(before, after) > MOST_ROWS
+        ? Optional.empty()
+        : Optional.of(new Reach((int) before, (int) after, totals));
   }
 
   /** The call as an aggregate that has all rows of each other range or none, or else null. */
   static WindowCall.@Nullable Aggregate asTotal(WindowCall call, Expr.Column mark) {
-    WindowCall counted = call instanceof WindowCall.Size(WindowCall.Frame frame)
-        ? new WindowCall.Aggregate(frame, Aggregation.of(Aggregation.Function.COUNT, mark)) : call;
+    WindowCall counted =
+        call instanceof WindowCall.Size(WindowCall.Frame frame)
+            ? new WindowCall.Aggregate(frame, Aggregation.of(Aggregation.Function.COUNT, mark))
+            : call;
     return counted instanceof WindowCall.Aggregate total
-        && total.frame().start().equals(WindowCall.Edge.FIRST)
-        && (total.frame().end() instanceof WindowCall.Peers
-            || List.of(new WindowCall.Rows(0), new WindowCall.Rows(1), WindowCall.Edge.LAST).contains(total.frame().end()))
-        ? total : null;
+            && total.frame().start().equals(WindowCall.Edge.FIRST)
+            && (total.frame().end() instanceof WindowCall.Peers
+                || List.of(new WindowCall.Rows(0), new WindowCall.Rows(1), WindowCall.Edge.LAST)
+                    .contains(total.frame().end()))
+        ? total
+        : null;
   }
 
   private static WindowCall.@Nullable Frame rowsRead(WindowCall call) {
@@ -67,10 +75,16 @@ public record Reach(int before, int after, List<WindowCall.Aggregate> totals) im
   /** A lag and a lead have frames without end, but look only at the near one. */
   private static WindowCall.Frame rowsRead(WindowCall.Pick pick) {
     WindowCall.Frame frame = pick.frame();
-    if (pick.position() == -1 && frame.end() instanceof WindowCall.Rows(long end) && end <= 1 && frame.start().equals(WindowCall.Edge.FIRST)) {
+    if (pick.position() == -1
+        && frame.end() instanceof WindowCall.Rows(long end)
+        && end <= 1
+        && frame.start().equals(WindowCall.Edge.FIRST)) {
       return new WindowCall.Frame(new WindowCall.Rows(end - 1), frame.end());
     }
-    if (pick.position() == 0 && frame.start() instanceof WindowCall.Rows(long start) && start >= 0 && frame.end().equals(WindowCall.Edge.LAST)) {
+    if (pick.position() == 0
+        && frame.start() instanceof WindowCall.Rows(long start)
+        && start >= 0
+        && frame.end().equals(WindowCall.Edge.LAST)) {
       return new WindowCall.Frame(frame.start(), new WindowCall.Rows(start + 1));
     }
     return frame;

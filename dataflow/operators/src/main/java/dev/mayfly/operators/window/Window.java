@@ -38,17 +38,20 @@ public final class Window implements Operator {
 
   private final Spec spec;
   private final Operator input;
-  /** Null if the task has whole partitions. */
-private final @Nullable Neighbours neighbours;
 
-private final Tape tape;
+  /** Null if the task has whole partitions. */
+  private final @Nullable Neighbours neighbours;
+
+  private final Tape tape;
   private final Partition partition;
   private final List<Computation> computations = new ArrayList<>();
   private final Batch output;
   private final Batch textResults;
   private boolean inputEnded;
 
-  Window(Spec spec, Operator input, Setup setup, @Nullable Neighbours neighbours) throws IOException { this.neighbours = neighbours;
+  Window(Spec spec, Operator input, Setup setup, @Nullable Neighbours neighbours)
+      throws IOException {
+    this.neighbours = neighbours;
     this.spec = spec;
     this.input = input;
     this.tape =
@@ -69,8 +72,10 @@ private final Tape tape;
   }
 
   private Computation open(WindowCall call, Setup setup) throws IOException {
-    if (neighbours != null && neighbours.asTotal(call) instanceof WindowCall.Aggregate total) { return neighbours.total(total, frame(total.frame(), setup), partition, setup); }
-return switch (call) {
+    if (neighbours != null && neighbours.asTotal(call) instanceof WindowCall.Aggregate total) {
+      return neighbours.total(total, frame(total.frame(), setup), partition, setup);
+    }
+    return switch (call) {
       case WindowCall.Size size -> new Positions.Size(frame(size.frame(), setup));
       case WindowCall.DenseRank _ -> new Positions.DenseRank(partition, spec.order(), setup);
       case WindowCall.Pick pick ->
@@ -136,19 +141,21 @@ return switch (call) {
     return output;
   }
 
-  /** A borrowed row has only part of its frame, whose sum might overflow where the whole would not. */
-private void writeResults(int firstColumn) throws IOException {
-  boolean own = neighbours == null || Neighbours.isOwn(partition.current());
-  for (int call = 0; call < computations.size(); call++) {
-    if (own) {
-      computations.get(call).write(output.column(firstColumn + call));
-    } else {
-      output.column(firstColumn + call).appendNull();
+  /**
+   * A borrowed row has only part of its frame, whose sum might overflow where the whole would not.
+   */
+  private void writeResults(int firstColumn) throws IOException {
+    boolean own = neighbours == null || Neighbours.isOwn(partition.current());
+    for (int call = 0; call < computations.size(); call++) {
+      if (own) {
+        computations.get(call).write(output.column(firstColumn + call));
+      } else {
+        output.column(firstColumn + call).appendNull();
+      }
     }
   }
-}
 
-/** Halves a number of rows until their text makes one batch. */
+  /** Halves a number of rows until their text makes one batch. */
   private static int fitting(Batch rows, int first, int count) {
     long bytes = 0;
     for (int column = 0; column < rows.width(); column++) {

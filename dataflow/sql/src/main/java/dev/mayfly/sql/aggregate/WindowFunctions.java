@@ -206,8 +206,8 @@ public final class WindowFunctions {
       return value;
     }
     long offset = back ? -distance : distance;
-Frame only = new Frame(new Rows(offset), new Rows(offset + 1));
-Expr missing =
+    Frame only = new Frame(new Rows(offset), new Rows(offset + 1));
+    Expr missing =
         ignoreNulls
             ? new Expr.IsNull(value)
             : Scalars.apply("=", windows.add(layout, new WindowCall.Size(only)), ZERO);
