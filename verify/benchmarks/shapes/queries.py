@@ -66,6 +66,8 @@ HELD_BACK = {
 # What a sort of everything is measured against.
 YARDSTICKS = {"copy": "SELECT * FROM clicks"}
 
+WARM_UP = "SELECT device, max(ts), max(latency) FROM clicks GROUP BY device"
+
 ALL = TUNED | HELD_BACK | YARDSTICKS
 
 # The columns that must also come in the same order.

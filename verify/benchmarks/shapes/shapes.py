@@ -25,6 +25,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--rows", type=int, default=50_000_000)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--warmups", type=int, default=2)
+    parser.add_argument(
+        "--first-jobs",
+        type=int,
+        default=25,
+        help="untimed scans, during which a new cluster's store and schedulers compile their code",
+    )
     parser.add_argument("--shapes", nargs="+", choices=queries.ALL, default=list(queries.ALL))
     parser.add_argument(
         "--mayfly", type=Path, default=Path(__file__).resolve().parents[3] / "mayfly"
@@ -93,10 +99,14 @@ def main() -> None:
         mayfly.command("up", "--workers", cores, *options.up.split())
         stack.callback(mayfly.command, "down")
         for table in clicks.TABLES:
-            if any(f"FROM {table}" in queries.ALL[name] for name in options.shapes):
+            if table == "clicks" or any(
+                f"FROM {table}" in queries.ALL[name] for name in options.shapes
+            ):
                 clicks.generate(work / "tables", table, options.rows)
                 for engine in engines:
                     engine.load(work / "tables" / table)
+        for _ in range(options.first_jobs):
+            mayfly.run(queries.WARM_UP, None)
         report(engines, work, options)
 
 

@@ -72,7 +72,8 @@ public final class Window implements Operator {
   }
 
   private Computation open(WindowCall call, Setup setup) throws IOException {
-    if (neighbours != null && neighbours.asTotal(call) instanceof WindowCall.Aggregate total) {
+    WindowCall.Aggregate total = neighbours == null ? null : neighbours.asTotal(call);
+    if (neighbours != null && total != null) {
       return neighbours.total(total, frame(total.frame(), setup), partition, setup);
     }
     return switch (call) {
