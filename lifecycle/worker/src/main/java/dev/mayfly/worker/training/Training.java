@@ -75,6 +75,7 @@ public final class Training {
             job.planWithFunction(),
             job.planCopy()));
     training.serve(null, List.of(job.planInRounds()));
+    training.serve(null, job.planReports());
     // S3's certificates are RSA, and a cluster's own are EC.
     for (String algorithm : List.of("RSA", "EC")) {
       try (TrainingKeys keys = new TrainingKeys(algorithm)) {

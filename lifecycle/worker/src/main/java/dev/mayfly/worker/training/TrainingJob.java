@@ -1,5 +1,6 @@
 package dev.mayfly.worker.training;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Schema;
@@ -39,7 +40,9 @@ final class TrainingJob implements Catalog {
   private static final Schema CLICK =
       Schema.parse("account BIGINT, seen TIMESTAMP, url VARCHAR, spent DOUBLE");
   private static final Schema VIEW =
-      Schema.parse("account BIGINT, bytes BIGINT, url VARCHAR, app VARCHAR");
+      Schema.parse(
+          "account BIGINT, bytes BIGINT, url VARCHAR, app VARCHAR, day DATE, items INTEGER,"
+              + " fee DECIMAL(12,2)");
   private static final Schema BILL =
       Schema.parse("id BIGINT, tier VARCHAR, price DECIMAL(12,2), since DATE");
 
@@ -76,7 +79,10 @@ final class TrainingJob implements Catalog {
                 Term.column("account"),
                 bytes.as("bytes"),
                 bytes.cast(Type.VARCHAR).as("url"),
-                Term.column("url").as("app"))
+                Term.column("url").as("app"),
+                Term.column("seen").cast(Type.DATE).as("day"),
+                bytes.modulo(50L).cast(Type.INTEGER).as("items"),
+                Term.column("spent").cast(Type.decimal(12, 2)).as("fee"))
             .write("parquet");
     return Planner.plan(views, this);
   }
@@ -94,6 +100,16 @@ final class TrainingJob implements Catalog {
             .first(10, Order.descending("bytes"))
             .write("csv");
     return Planner.plan(best, this, Costs.AS_IF_LARGE);
+  }
+
+  /** The other everyday operators, on the same Parquet. */
+  List<TaskGraph> planReports() throws IOException {
+    List<TaskGraph> graphs = new ArrayList<>();
+    for (Dataflow report :
+        new TrainingReports(Dataflow.read(COPY, VIEW), Dataflow.read("bills.csv", BILL)).all()) {
+      graphs.add(Planner.plan(report.write("parquet").tuned(new Tuning(2 << 20, 2)), this));
+    }
+    return graphs;
   }
 
   TaskGraph plan(Plan.JoinStrategy strategy) throws IOException {
