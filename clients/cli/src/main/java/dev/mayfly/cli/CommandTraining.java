@@ -1,5 +1,9 @@
 package dev.mayfly.cli;
 
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.cli.text.Terminal;
@@ -35,6 +39,7 @@ final class CommandTraining {
 
   private static final String QUERY_FILE = "query.sql";
 
+  private static final String TABLE_STATEMENT = "CREATE TABLE s.t AS SELECT 1 AS k, 'a' AS v";
   private static final String NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>";
 
   private CommandTraining() {}
@@ -78,7 +83,8 @@ final class CommandTraining {
             folder.resolve(QUERY_FILE).toString(),
             "--output=output",
             "--replace",
-            "--json"));
+            "--json"),
+        List.of("sql", TABLE_STATEMENT));
   }
 
   private static List<String> probe() throws IOException {
@@ -116,6 +122,12 @@ final class CommandTraining {
         .getBytes(StandardCharsets.UTF_8);
   }
 
+  private static CatalogListing oneSchema() {
+    var name = new EntryName("s", "");
+    return new CatalogListing(
+        1, List.of(new CatalogEntry("id", name, EntryKind.SCHEMA, "ana", 1, null, List.of(), List.of())));
+  }
+
   private static void answer(HttpExchange exchange) throws IOException {
     exchange.getRequestBody().readAllBytes();
     String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
@@ -132,6 +144,7 @@ final class CommandTraining {
           case "POST /v1/jobs" -> json.writeValueAsBytes(Samples.job(JobState.RESERVED));
           case "GET /v1/cluster" -> json.writeValueAsBytes(Samples.cluster());
           case "GET /v1/vouch", "POST /v1/vouch" -> json.writeValueAsBytes(new Vouched(true, ""));
+          case "POST /v1/catalog/read" -> json.writeValueAsBytes(oneSchema());
           case "POST /v1/puts" ->
               json.writeValueAsBytes(new PutStatus("put", List.of(), false, List.of()));
           default ->

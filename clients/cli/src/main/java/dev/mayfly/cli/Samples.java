@@ -17,7 +17,7 @@ final class Samples {
   private Samples() {}
 
   static JobStatus job(JobState state) {
-    JobStatus.Cost cost = JobStatus.Cost.of(0, 0, 0, 0, 0);
+    JobStatus.Cost cost = JobStatus.Cost.of(1234, 2468, 1, 7, 3);
     return new JobStatus(
         "job",
         "name",

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 /** A training run that fails half way leaves the rest of a command out of its cache, unnoticed. */
 final class CommandTrainingTest {
   @Test
-  void theQueryIsSubmitted() throws Exception {
-    assertThat(CommandTraining.run(true)).contains("job job is accepted").doesNotContain("mayfly:");
+  void everyStatementIsSubmitted() throws Exception {
+    assertThat(CommandTraining.run(true)).containsPattern("(job job is accepted.*\\R){3}").doesNotContain("mayfly:");
   }
 }
