@@ -1,9 +1,5 @@
 package dev.mayfly.cli;
 
-import dev.mayfly.scheduler.api.catalog.EntryKind;
-import dev.mayfly.scheduler.api.catalog.EntryName;
-import dev.mayfly.scheduler.api.catalog.CatalogEntry;
-import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.cli.text.Terminal;
@@ -13,6 +9,10 @@ import dev.mayfly.cluster.Secrets;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.Vouched;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CatalogListing;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.storage.StoreKind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -79,11 +79,7 @@ final class CommandTraining {
     return List.of(
         List.of("sql", folder.resolve(QUERY_FILE).toString(), "--output=output"),
         List.of(
-            "sql",
-            folder.resolve(QUERY_FILE).toString(),
-            "--output=output",
-            "--replace",
-            "--json"),
+            "sql", folder.resolve(QUERY_FILE).toString(), "--output=output", "--replace", "--json"),
         List.of("sql", TABLE_STATEMENT));
   }
 
@@ -125,7 +121,9 @@ final class CommandTraining {
   private static CatalogListing oneSchema() {
     var name = new EntryName("s", "");
     return new CatalogListing(
-        1, List.of(new CatalogEntry("id", name, EntryKind.SCHEMA, "ana", 1, null, List.of(), List.of())));
+        1,
+        List.of(
+            new CatalogEntry("id", name, EntryKind.SCHEMA, "ana", 1, null, List.of(), List.of())));
   }
 
   private static void answer(HttpExchange exchange) throws IOException {

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.Test;
 final class CommandTrainingTest {
   @Test
   void everyStatementIsSubmitted() throws Exception {
-    assertThat(CommandTraining.run(true)).containsPattern("(job job is accepted.*\\R){3}").doesNotContain("mayfly:");
+    assertThat(CommandTraining.run(true))
+        .containsPattern("(job job is accepted.*\\R){3}")
+        .doesNotContain("mayfly:");
   }
 }

@@ -23,6 +23,7 @@ import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SealedResult;
 import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.Vouched;
@@ -139,6 +140,13 @@ public final class SchedulerApi implements LeaderChecks {
   /** The recipe of one of this user's jobs that can be resumed. */
   public SubmitRequest.Part recipe(String job) throws IOException {
     return get(path(job) + "/recipe", SubmitRequest.Part.class);
+  }
+
+  /** Answers as soon as a gateway's query is sealed or has ended, or after the wait. */
+  public SealedResult seal(String job, Duration wait) throws IOException {
+    return leader
+        .call(Request.poll(path(job) + "/seal?wait=" + wait.toMillis(), wait))
+        .as(SealedResult.class);
   }
 
   /** Cancels a job, unless it is sealed or has ended. A failed job gives up its kept work. */

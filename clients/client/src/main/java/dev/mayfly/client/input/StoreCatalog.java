@@ -384,6 +384,7 @@ public final class StoreCatalog implements Catalog {
   public static InputStream readPinned(ObjectStore store, InputFile file, long offset, long length)
       throws IOException {
     try {
+      var _ = BucketKey.expectReads(store, file.key(), file.size(), file.etag());
       return BucketKey.read(store, file.key(), offset, length, file.etag());
     } catch (NoSuchObjectException | ObjectChangedException e) {
       throw new BadInputException(file.key() + " changed while the job was being planned", e);

@@ -1,6 +1,6 @@
 package dev.mayfly.gateway.flow;
 
-import dev.mayfly.client.Parallel;
+import dev.mayfly.manifest.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a result's next page while its client reads the last. It only saves time: a page that was
@@ -29,25 +30,37 @@ public final class PagesAhead {
 
   ResultPages.Page read(String user, Cursor.Reading at) throws IOException, InterruptedException {
     FutureTask<ResultPages.Page> begun = ahead.remove(at);
-    ResultPages.Page page = begun == null ? pages.read(user, at) : take(begun);
-    if (page.next() != null && room.tryAcquire()) {
-      begin(user, page.next());
+    ResultPages.Page made = begun == null ? null : take(begun);
+    ResultPages.Page page = made == null ? pages.read(user, at, null) : made;
+    if (page.next() != null) {
+      begin(user, page.next(), null);
     }
     return page;
   }
 
-  private ResultPages.Page take(FutureTask<ResultPages.Page> begun)
-      throws IOException, InterruptedException {
+  /**
+   * Begins the first page of a result that is sealed. Only its job's success leads to that page.
+   */
+  void expect(String user, String statement, Manifest sealed) {
+    begin(user, new Cursor.Reading(statement, sealed.key().toString(), 0, 0), sealed);
+  }
+
+  /** Returns null after a failure, whose cause may have passed. */
+  private ResultPages.@Nullable Page take(FutureTask<ResultPages.Page> begun)
+      throws InterruptedException {
     room.release();
     try {
       return begun.get();
     } catch (ExecutionException e) {
-      throw Parallel.rethrown(e);
+      return null;
     }
   }
 
-  private void begin(String user, Cursor.Reading at) {
-    var page = new FutureTask<>(() -> pages.read(user, at));
+  private void begin(String user, Cursor.Reading at, @Nullable Manifest known) {
+    if (!room.tryAcquire()) {
+      return;
+    }
+    var page = new FutureTask<>(() -> pages.read(user, at, known));
     if (ahead.putIfAbsent(at, page) != null) {
       room.release();
       return;

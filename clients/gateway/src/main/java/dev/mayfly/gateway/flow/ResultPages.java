@@ -46,21 +46,24 @@ public final class ResultPages {
     this.store = store;
   }
 
-  /** One user gets two turns at a time. */
-  Page read(String user, Cursor.Reading at) throws IOException, InterruptedException {
+  /** One user gets two turns at a time. The manifest is read unless it is known. */
+  Page read(String user, Cursor.Reading at, @Nullable Manifest known)
+      throws IOException, InterruptedException {
     Semaphore share = shares.computeIfAbsent(user, _ -> new Semaphore(2, true));
     share.acquire();
     try {
-      return read(at);
+      return readInTurn(at, known);
     } finally {
       share.release();
     }
   }
 
-  private Page read(Cursor.Reading at) throws IOException, InterruptedException {
+  private Page readInTurn(Cursor.Reading at, @Nullable Manifest known)
+      throws IOException, InterruptedException {
     turns.acquire();
     try {
-      return read(Manifest.parse(at.manifest(), store.get(at.manifest())), at);
+      return read(
+          known != null ? known : Manifest.parse(at.manifest(), store.get(at.manifest())), at);
     } catch (NoSuchObjectException e) {
       throw ErrorName.ABANDONED_QUERY.because(
           "The query's rows have expired or been lost; run it again");

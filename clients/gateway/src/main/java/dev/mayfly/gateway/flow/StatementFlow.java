@@ -13,11 +13,13 @@ import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.gateway.protocol.QueryResults;
 import dev.mayfly.gateway.protocol.StatementError;
 import dev.mayfly.gateway.protocol.StatementException;
+import dev.mayfly.manifest.Manifest;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -132,7 +134,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
 
   private Optional<Cursor> follow(User user, Cursor.Running cursor, QueryResults results)
       throws IOException, InterruptedException {
-    JobStatus job = status(user, cursor.job());
+    JobStatus job = status(user, cursor);
     CommitStatus commit = job.commit();
     CommitStatus.Outcome outcome = commit == null ? null : commit.outcome();
     results.progress(job);
@@ -158,9 +160,20 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     return Optional.empty();
   }
 
-  private static JobStatus status(User user, String job) throws IOException {
+  /** A query's first page is made while its job is being published. */
+  private JobStatus status(User user, Cursor.Running cursor) throws IOException {
     try {
-      return user.api().status(job, POLL);
+      if (cursor.updateType() == null) {
+        String sealed = user.api().seal(cursor.job(), POLL).manifest();
+        if (sealed == null) {
+          return user.api().status(cursor.job());
+        }
+        pages.expect(
+            user.name(),
+            cursor.id(),
+            Manifest.parse("the seal", sealed.getBytes(StandardCharsets.UTF_8)));
+      }
+      return user.api().status(cursor.job(), POLL);
     } catch (RefusedException e) {
       if (e.refusal().reason() == Refusal.Reason.NOT_FOUND) {
         throw SubmitKeys.forgotten();

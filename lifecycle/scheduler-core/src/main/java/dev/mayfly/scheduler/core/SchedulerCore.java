@@ -219,6 +219,11 @@ public final class SchedulerCore {
     return leader != null && leader.hasLooked();
   }
 
+  /** When the listing began on which {@link #loss} rests, or the epoch if there is none. */
+  public Instant lookedAt() {
+    return Instant.ofEpochMilli(leader == null ? 0 : leader.lookedAtMs());
+  }
+
   public Optional<JobStatus> job(String id) {
     return Optional.ofNullable(state.job(id)).map(this::report);
   }

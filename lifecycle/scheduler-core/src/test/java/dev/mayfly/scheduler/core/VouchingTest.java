@@ -7,12 +7,14 @@ import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Failure;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -218,6 +220,33 @@ class VouchingTest {
     rig.passSeconds(2);
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(rig.manifests).hasSize(1);
+  }
+
+  @Test
+  void aGatewaysQueryGetsAMarkerForItsSubmitOnlyIfItRunsLong() {
+    int before = rig.markers.size();
+    rig.plan(ANA, idOf(rig.reserve(ANA, GatewayKeys.RESULTS + "quick")), stage(1));
+    rig.dial().finish();
+    rig.pass(Duration.ofMillis(400));
+    assertThat(rig.markers).hasSize(before + 2);
+
+    byte[] unaware = rig.core.snapshot();
+    rig.plan(ANA, idOf(rig.reserve(ANA, GatewayKeys.RESULTS + "slow")), stage(1));
+    rig.pass(Duration.ofMillis(400));
+    rig.restartFrom(unaware);
+    assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("log is older");
+  }
+
+  @Test
+  void aSlowListingIsOnlyAsRecentAsItsStart() {
+    rig.passSeconds(1);
+    Instant asked = rig.now;
+    rig.storageIsSilent = true;
+    assertThat(ask(Kind.LOOK)).isNull();
+    rig.passSeconds(1);
+    assertThat(rig.core.lookedAt()).isBefore(asked);
+    rig.answerLate();
+    assertThat(rig.core.lookedAt()).isEqualTo(asked);
   }
 
   @Test

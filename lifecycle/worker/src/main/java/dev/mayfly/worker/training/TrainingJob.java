@@ -1,6 +1,5 @@
 package dev.mayfly.worker.training;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Schema;
@@ -24,6 +23,7 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 

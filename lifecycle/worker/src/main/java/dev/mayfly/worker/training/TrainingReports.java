@@ -38,7 +38,8 @@ record TrainingReports(Dataflow views, Dataflow bills) {
   private Dataflow bestAccounts() {
     return views
         .filter(call("like", column("url"), "%1%2%").not())
-        .semiJoin(bills.filter(call("in", column("tier"), "tier1", "tier2")), On.pair("account", "id"))
+        .semiJoin(
+            bills.filter(call("in", column("tier"), "tier1", "tier2")), On.pair("account", "id"))
         .groupBy(column("account"), call("substr", column("url"), 1L, 2L).as("start"))
         .aggregate(Measure.sum(column("fee")).as("fees"), Measure.min(column("day")).as("first"))
         .first(20, Order.descending("fees"));
@@ -48,7 +49,9 @@ record TrainingReports(Dataflow views, Dataflow bills) {
     Dataflow large = views.filter(column("bytes").greaterThan(4_000_000L));
     return bills
         .antiJoin(large, On.pair("id", "account"))
-        .leftJoin(views, On.pair("id", "account").and(column("fee").lessThan(column("price"))).partitioned())
+        .leftJoin(
+            views,
+            On.pair("id", "account").and(column("fee").lessThan(column("price"))).partitioned())
         .groupBy("id")
         .aggregate(Measure.count(column("bytes")).as("views"));
   }

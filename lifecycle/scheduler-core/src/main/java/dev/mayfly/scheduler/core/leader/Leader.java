@@ -337,6 +337,11 @@ public final class Leader {
     return vouching.trusted() || vouching.loss() != null;
   }
 
+  /** When its latest comparison of the two began, in Unix milliseconds, or zero. */
+  public long lookedAtMs() {
+    return vouching.lookedAtMs();
+  }
+
   public List<WorkerStatus> workers() {
     return executors.all().stream().map(ExecutorProxy::status).toList();
   }

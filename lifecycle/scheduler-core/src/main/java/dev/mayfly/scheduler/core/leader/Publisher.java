@@ -211,7 +211,8 @@ public final class Publisher {
         });
   }
 
-  private static Effect.WriteManifest manifestOf(Job job) {
+  /** What the seal of a job that is publishing a result has fixed. */
+  public static Effect.WriteManifest manifestOf(Job job) {
     Seal seal = job.seal();
     return new Effect.WriteManifest(
         seal.getManifestFormat(),

@@ -7,6 +7,7 @@ import dev.mayfly.proto.RaiseLimits;
 import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
@@ -212,7 +213,13 @@ final class Requests {
     }
     if (!record.hasReserve() && verdict.outcome() == Outcome.DONE) {
       // The answer does not wait for this marker, which shows later if the log loses the request.
-      vouching.mark(() -> {});
+      // A gateway's query changes nothing, and its check would wait behind that marker.
+      Job job = record.hasSubmit() ? context.state.job(record.getSubmit().getJob()) : null;
+      if (job != null && job.output().startsWith(GatewayKeys.RESULTS)) {
+        vouching.markSoon();
+      } else {
+        vouching.mark(() -> {});
+      }
     }
     Client client = waiting.remove(record.getRequest());
     if (client == null) {

@@ -192,7 +192,8 @@ public final class ChoreRunner implements AutoCloseable {
     return times;
   }
 
-  private static Manifest manifestOf(Effect.WriteManifest sealed) {
+  /** The manifest that a seal has fixed. */
+  public static Manifest manifestOf(Effect.WriteManifest sealed) {
     return new Manifest(
         sealed.format(),
         sealed.path(),

@@ -4,6 +4,7 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.manifest.NotAManifestException;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
@@ -34,7 +35,8 @@ public final class StoredOutputs {
   private static final Duration BRIEF_PROBE = Duration.ofSeconds(2);
 
   /** Every store takes such a path, at any length that an output path may have. */
-  private static final Pattern PLAIN = Pattern.compile("[\\w=/-]+");
+  private static final Pattern PLAIN =
+      Pattern.compile("(" + Pattern.quote(GatewayKeys.RESULTS) + ")?[\\w=/-]+");
 
   private final ObjectStore store;
   private final Manifests manifests;

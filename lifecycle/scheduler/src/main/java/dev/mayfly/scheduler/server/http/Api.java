@@ -116,6 +116,10 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("GET /v1/totals", 0, onLeader(jobs::totals)),
             new Route("GET " + JOB + "/attempts", 0, evenBeforeALook(ifSeen(jobs::attempts))),
             new Route("GET " + JOB + "/source", 0, evenBeforeALook(ifSeen(jobs::source))),
+            new Route(
+                "GET " + JOB + "/seal",
+                0,
+                evenIfStale(ifSeen(new SealRoutes(services.driver())::sealed))),
             new Route("GET /v1/workers", 0, evenBeforeALook(_ -> jobs.workers())),
             new Route(
                 "GET /v1/cluster", 0, evenBeforeALook(call -> call.access().shown(jobs.cluster()))),

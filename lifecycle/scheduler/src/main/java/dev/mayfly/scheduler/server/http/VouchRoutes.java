@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class VouchRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(VouchRoutes.class);
 
-  /** Requests share a look this recent, so that polling costs storage a few listings a second. */
+  /** Any listing this recent serves a request, so that polling costs storage a few a second. */
   private static final Duration FRESH = Duration.ofMillis(250);
 
   /** Storage that does not answer is not stale, and people need a job's status most of all then. */
@@ -62,10 +63,16 @@ final class VouchRoutes {
    * whether this leader has looked at all.
    */
   boolean requireNoKnownLoss() {
-    Look look = recentLook();
-    var _ = await(look.ended().copy(), Duration.between(driver.now(), look.began().plus(PATIENCE)));
-    record Standing(Optional<String> loss, boolean hasLooked) {}
-    Standing now = await(driver.query(core -> new Standing(core.loss(), core.hasLooked())));
+    record Standing(Optional<String> loss, boolean hasLooked, Instant lookedAt) {}
+    Function<SchedulerCore, Standing> standing =
+        core -> new Standing(core.loss(), core.hasLooked(), core.lookedAt());
+    Standing now = await(driver.query(standing));
+    if (driver.now().isAfter(now.lookedAt().plus(FRESH))) {
+      Look look = recentLook();
+      var _ =
+          await(look.ended().copy(), Duration.between(driver.now(), look.began().plus(PATIENCE)));
+      now = await(driver.query(standing));
+    }
     if (now.loss().isPresent()) {
       throw new RefusedException(Refusal.Reason.STALE, now.loss().get());
     }

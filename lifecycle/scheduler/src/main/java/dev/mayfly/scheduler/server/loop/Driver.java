@@ -7,6 +7,7 @@ import dev.mayfly.replication.AppendOutcome;
 import dev.mayfly.replication.LogListener;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
@@ -77,6 +78,7 @@ public final class Driver implements AutoCloseable {
   private final AtomicLong lastRequest = new AtomicLong();
   private final OperatorLog operatorLog = new OperatorLog();
   private final List<String> startedJobs = new ArrayList<>();
+  private final List<String> sealedJobs = new ArrayList<>();
   private final List<String> endedJobs = new ArrayList<>();
   private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
   private @Nullable Leading leading;
@@ -253,6 +255,18 @@ public final class Driver implements AutoCloseable {
     return end;
   }
 
+  /** As {@link #endOf}, but completes already when the job's output is sealed. */
+  public CompletableFuture<JobStatus> sealOf(String job) {
+    CompletableFuture<JobStatus> seal = endOf(job);
+    asLeader(
+        seal,
+        current ->
+            core.job(job)
+                .filter(status -> status.state() == JobState.PUBLISHING || status.state().ended())
+                .ifPresentOrElse(seal::complete, () -> current.waiters().awaitSeal(job, seal)));
+    return seal;
+  }
+
   private void asLeader(CompletableFuture<?> answer, Consumer<Leading> step) {
     loop.post(
         () -> {
@@ -368,6 +382,9 @@ public final class Driver implements AutoCloseable {
         if (audit != null) {
           audit.add(applied);
         }
+        if (applied.record().hasSeal() && applied.outcome() == Outcome.DONE) {
+          sealedJobs.add(applied.record().getSeal().getJob());
+        }
         if (applied.record().hasSubmit() && applied.outcome() == Outcome.DONE) {
           String job = applied.record().getSubmit().getJob();
           startedJobs.add(job);
@@ -421,6 +438,7 @@ public final class Driver implements AutoCloseable {
       }
       current.links().flush();
       startedJobs.forEach(job -> core.job(job).ifPresent(operatorLog::started));
+      sealedJobs.forEach(job -> core.job(job).ifPresent(current.waiters()::sealed));
       for (String job : endedJobs) {
         core.job(job)
             .ifPresent(
@@ -431,6 +449,7 @@ public final class Driver implements AutoCloseable {
       }
     }
     startedJobs.clear();
+    sealedJobs.clear();
     endedJobs.clear();
   }
 

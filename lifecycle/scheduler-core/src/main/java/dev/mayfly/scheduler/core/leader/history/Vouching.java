@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class Vouching {
 
   /** A MinIO node that dies can leave one key locked for 100 s, while any other can be written. */
   private static final long STUCK_MARKER_MS = 10_000;
+
+  /** A short query has asked for a marker of its own by then. */
+  private static final long SOON_MS = 250;
 
   /** Old markers are deleted this many at a time. */
   private static final int STALE_MARKERS = 16;
@@ -67,6 +71,9 @@ public final class Vouching {
 
   /** The marker after a stuck one is awaited for good, so a slow store is not outrun for ever. */
   private boolean mayPassOver = true;
+
+  /** Since when a marker has been owed for which nobody waits. */
+  private @Nullable Long owedSinceMs;
 
   private boolean tidying;
   private long listings;
@@ -130,6 +137,11 @@ public final class Vouching {
     advance();
   }
 
+  /** Has a marker begun within a moment, unless another begins sooner. */
+  public void markSoon() {
+    owedSinceMs = Objects.requireNonNullElse(owedSinceMs, context.nowMs());
+  }
+
   /**
    * Like {@link #mark}, with work that begins as soon as the marker is written, and passes on its
    * result. That counts only while {@link #unbroken} holds, since the marker may be on a wrong
@@ -168,6 +180,10 @@ public final class Vouching {
   }
 
   public void tick() {
+    if (owedSinceMs != null && context.since(owedSinceMs) >= SOON_MS) {
+      owedSinceMs = null;
+      mark(() -> {});
+    }
     Write stuck = writing;
     if (stuck != null && mayPassOver && context.since(stuck.sinceMs()) >= STUCK_MARKER_MS) {
       // It stays intended and is never confirmed, as if an earlier leader had left it.
@@ -203,6 +219,7 @@ public final class Vouching {
     }
     if (trusted() && !marking && !awaitingMarker.isEmpty()) {
       marking = true;
+      owedSinceMs = null;
       writeMarker(take(awaitingMarker));
     }
     if (trusted()) {
