@@ -9,13 +9,16 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.NoSuchObjectException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -93,6 +96,43 @@ class ResultPagesTest {
   }
 
   @Test
+  void aPageThatFailedBeforeItsJobSucceededIsMadeAgain() throws Exception {
+    addFile(IntStream.of(3));
+    var sealed =
+        new Manifest(
+            1,
+            "path",
+            1,
+            "job",
+            "ana",
+            0,
+            "jsonl",
+            List.of(new Manifest.Column("0:s", "VARCHAR")),
+            files);
+    var missed = new CompletableFuture<String>();
+    var onAnOldDiskAtFirst =
+        new ForwardingStore(store) {
+          @Override
+          public InputStream read(String key, long offset, long length, String etag)
+              throws IOException {
+            if (missed.complete(key)) {
+              throw new NoSuchObjectException(key);
+            }
+            return store.read(key, offset, length, etag);
+          }
+        };
+    var pages = new PagesAhead(new ResultPages(onAnOldDiskAtFirst));
+
+    pages.expect("ana", "id", sealed);
+    assertThat(missed.get(1, TimeUnit.MINUTES)).isEqualTo("file-0");
+    String manifest = sealed.key().toString();
+    store.put(manifest, sealed.toBytes());
+
+    ResultPages.Page page = pages.read("ana", new Cursor.Reading("id", manifest, 0, 0));
+    assertThat(Json.MAPPER.readTree(page.content().rows()).at("/0/0").asString()).isEqualTo("0xxx");
+  }
+
+  @Test
   void aResultMayHaveNoFiles() throws Exception {
     assertThat(readAll()).isEmpty();
   }
@@ -133,13 +173,15 @@ class ResultPagesTest {
       for (int count = 0; count < 20; count++) {
         Thread reader =
             Thread.startVirtualThread(
-                new FutureTask<>(() -> pages.read("ana", new Cursor.Reading("id", "slow", 0, 0))));
+                new FutureTask<>(
+                    () -> pages.read("ana", new Cursor.Reading("id", "slow", 0, 0), null)));
         while (reader.getState() != Thread.State.WAITING) {
           Thread.sleep(1);
         }
       }
 
-      assertThat(pages.read("bo", new Cursor.Reading("id", "manifest", 0, 0)).next()).isNull();
+      assertThat(pages.read("bo", new Cursor.Reading("id", "manifest", 0, 0), null).next())
+          .isNull();
     } finally {
       storageAnswers.complete(null);
     }
