@@ -1,5 +1,10 @@
 package dev.mayfly.benchmarks.scheduler;
 
+import dev.mayfly.benchmarks.harness.Reconnection;
+import java.time.Instant;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.benchmarks.harness.Endings;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.mayfly.benchmarks.harness.Machine;
 import dev.mayfly.benchmarks.harness.Options;
@@ -33,24 +38,17 @@ final class Capacity {
     try (var cluster = new SimulatedCluster(options, ClusterSpec.builder().workers(workers))) {
       report.figure(
           "seconds to invoke and grant to every simulated worker", cluster.gather(workers));
+      reportSecondAttempts(cluster, "at the start", report);
       Scrape before = Scrape.of(cluster.bed.profile());
       List<Double> rates = new ArrayList<>();
       long grants = 0;
-      int connected = workers;
       for (int run = 0; run < RUNS; run++) {
         SimulatedCluster.Timed job = cluster.run(tasks);
         rates.add(Math.rint(tasks / job.seconds()));
         grants += job.status().counts().grants();
-        connected = Math.min(connected, cluster.bed.client().api().cluster().workers());
         Report.progress("%d tasks on %d simulated workers: %.2f s", tasks, workers, job.seconds());
       }
       Scrape load = Scrape.of(cluster.bed.profile()).since(before);
-      report.atLeast(
-          workers < GOAL
-              ? "simulated workers connected (sized to this machine; the aim is 30,000)"
-              : "simulated workers connected",
-          workers,
-          connected);
       report.atLeast("durable commits a second, worst run", 20_000, Collections.min(rates));
       report.figure("durable commits a second, from submit to manifest", rates);
       report.figure("tasks a job", tasks);
@@ -62,6 +60,42 @@ final class Capacity {
           "records a log entry",
           load.sum("mayfly_log_records_total") / load.sum("mayfly_log_append_seconds_count"));
       report.figure("leader's live heap afterwards, MiB", cluster.liveBytes() >> 20);
+failOver(cluster, workers, report);
+      reportSecondAttempts(cluster, "after the leader's death", report);
+    }
+  }
+
+  /** Kills the leader while every worker holds a lease, and times their return. */
+  private static void failOver(SimulatedCluster cluster, int workers, Report report) throws IOException, InterruptedException {
+    cluster.tally.hold(_ -> true);
+    String job = cluster.submit(workers);
+    cluster.tally.awaitHeld(workers);
+    String leader = cluster.bed.local().leader();
+    Instant struck = Instant.now();
+    cluster.bed.local().kill(leader);
+    report.atMost("seconds from the leader's death until all are back", 3, new Reconnection(cluster.bed.client().api(), struck).secondsUntilBack(_ -> true));
+    // They run the job's own code, so they are dismissed when it ends.
+      report.atLeast(
+          workers < GOAL
+              ? "simulated workers connected (sized to this machine; the aim is 30,000)"
+              : "simulated workers connected",
+          workers,
+          cluster.bed.client().api().cluster().workers());
+    cluster.tally.release();
+    cluster.finish(job, workers);
+  }
+
+  /** Every worker is healthy, so each task of the latest job should have had one attempt. */
+  private static void reportSecondAttempts(SimulatedCluster cluster, String when, Report report)
+      throws IOException {
+    SchedulerApi api = cluster.bed.client().api();
+    List<Attempt> needless =
+        api.attempts(api.jobs().getFirst().id()).stream()
+            .filter(attempt -> !"FINISHED".equals(attempt.ending()))
+            .toList();
+    report.atMost("second attempts " + when, 0, needless.size());
+    if (!needless.isEmpty()) {
+      Report.progress("Second attempts, by ending: %s", Endings.count(needless));
     }
   }
 }

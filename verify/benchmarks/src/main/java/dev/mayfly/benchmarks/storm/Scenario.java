@@ -11,7 +11,9 @@ enum Scenario {
   /** Every control connection is reset once half of the workers have dialled in. */
   CUT,
   /** The leader is killed once half of the workers have dialled in. */
-  KILL;
+  KILL,
+  /** See {@link Losses}. */
+  LOSSES;
 
   boolean hasOutage() {
     return this == CUT || this == KILL;

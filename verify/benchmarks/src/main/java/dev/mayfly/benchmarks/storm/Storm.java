@@ -1,5 +1,6 @@
 package dev.mayfly.benchmarks.storm;
 
+import dev.mayfly.benchmarks.harness.Endings;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Scrape;
 import dev.mayfly.benchmarks.harness.Testbed;
@@ -53,7 +54,8 @@ final class Storm {
       report.atMost(name("seconds until all are back"), 5, outage.strike(scenario, job.tasks()));
     }
     // Later heartbeats meet a quiet scheduler, and would flatter the percentile.
-    Scrape storm = awaitAllRunning().since(before);
+    job.awaitAllRunning();
+ Scrape storm = Scrape.of(bed.profile()).since(before);
     JobStatus status = job.awaitExactAnswer(bed);
     Arrivals arrivals = arrivals(startMs);
     Report.progress("%s: tasks ran at %s", scenario, arrivals);
@@ -89,19 +91,7 @@ final class Storm {
         1000 * storm.sum(HEARTBEATS + "_sum") / Math.max(1, storm.sum(HEARTBEATS + "_count")));
     report.figure(
         name("invocations"), (long) storm.sum("mayfly_invocations_total{result=\"sent\""));
-    outage.repair(scenario);
-  }
-
-  /** Returns the metrics once no task waits or fetches, and those waits have been reported. */
-  private Scrape awaitAllRunning() throws IOException, InterruptedException {
-    SchedulerApi api = bed.client().api();
-    do {
-      Thread.sleep(Duration.ofSeconds(1));
-    } while (api.cluster().queuedTasks() > 0
-        || api.workers().stream().filter(worker -> worker.phase().equals("FETCHING")).count()
-            > job.tasks() / 20);
-    Thread.sleep(Duration.ofSeconds(1));
-    return Scrape.of(bed.profile());
+    outage.repair();
   }
 
   private Arrivals arrivals(long startMs) throws IOException {
@@ -134,10 +124,7 @@ final class Storm {
     if (counts.grants() > job.tasks()) {
       report.figure(
           name("leases by ending"),
-          bed.client().api().attempts(job.id()).stream()
-              .collect(
-                  Collectors.groupingBy(
-                      attempt -> String.valueOf(attempt.ending()), Collectors.counting())));
+Endings.count(bed.client().api().attempts(job.id())));
     }
   }
 

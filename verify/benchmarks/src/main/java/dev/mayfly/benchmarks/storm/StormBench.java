@@ -1,5 +1,6 @@
 package dev.mayfly.benchmarks.storm;
 
+import java.time.Duration;
 import dev.mayfly.benchmarks.harness.Machine;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
@@ -54,9 +55,13 @@ public final class StormBench implements Callable<Integer> {
       split = ",",
       paramLabel = "NAME",
       description =
-          "Default: all of ${COMPLETION-CANDIDATES}. On other machines, kill runs only if it is"
-              + " named, and waits for you to kill the leader.")
+          "Any of ${COMPLETION-CANDIDATES}. Default: all but losses, which takes two of five"
+              + " schedulers and a tenth of the hosts. On other machines, kill too runs only if it"
+              + " is named, and both wait for you to cause the fault.")
   private @Nullable List<Scenario> scenarios;
+
+  @Option(names = "--task-seconds", description = "A task's length under losses. Default: ${DEFAULT-VALUE}.")
+  private int taskSeconds = 60;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -66,6 +71,9 @@ public final class StormBench implements Callable<Integer> {
             .workers(
                 workers > 0 ? workers : Machine.holds(1000, WORKERS_PER_CORE, BYTES_PER_WORKER))
             .javaOptions(Role.SCHEDULER, "-Xmx1g");
+    if (scenarios != null && scenarios.contains(Scenario.LOSSES)) {
+      spec.schedulers(5).hosts(Losses.HOSTS).roomForLostWorkers();
+    }
     if (startsAtOnce != null) {
       spec.hostOption("starts-at-once", startsAtOnce.toString());
       report.figure("processes starting up at once", startsAtOnce);
@@ -93,7 +101,7 @@ public final class StormBench implements Callable<Integer> {
   private void run(Testbed bed, @Nullable HostProgram program, int tasks, Report report)
       throws IOException, InterruptedException {
     List<Scenario> usual =
-        Stream.of(Scenario.values()).filter(one -> one != Scenario.KILL || bed.isLocal()).toList();
+        Stream.of(Scenario.values()).filter(one -> one != Scenario.LOSSES).filter(one -> one != Scenario.KILL || bed.isLocal()).toList();
     boolean warmedUp = false;
     for (Scenario scenario : Objects.requireNonNullElse(scenarios, usual)) {
       bed.platform()
@@ -106,7 +114,7 @@ public final class StormBench implements Callable<Integer> {
                   "startRate",
                   0,
                   "relay",
-                  scenario == Scenario.CUT,
+                  scenario == Scenario.CUT || (scenario == Scenario.LOSSES && bed.isLocal()),
                   "slowDownloaders",
                   scenario == Scenario.SLOW ? SLOW_PERCENT : 0,
                   "slowDownloaderMbit",
@@ -115,6 +123,10 @@ public final class StormBench implements Callable<Integer> {
       StormJob job =
           new StormJob(
               bed.client(), tasks, scenario == Scenario.DISTINCT, payloadBytes, options.seed());
+      if (scenario == Scenario.LOSSES) {
+        new Losses(bed, job, report).run(Duration.ofSeconds(taskSeconds));
+        continue;
+      }
       if (!warmedUp) {
         // A platform and a store that have not yet compiled their code would raise the first floor.
         Report.progress("Warming up the platform: %s", Floor.measure(bed, job).arrivals());

@@ -1,5 +1,6 @@
 package dev.mayfly.benchmarks.storm;
 
+import dev.mayfly.client.http.SchedulerApi;
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.benchmarks.harness.Testbed;
@@ -138,6 +139,17 @@ final class StormJob {
         new SubmitRequest.Stage("storm", new SubmitRequest.Part(code, null), List.of(), planned, 0);
     return new SubmitRequest(
         "storm", new SubmitRequest.Part(null, jar), List.of(stage), "csv", List.of());
+  }
+
+  /** Returns once no task waits and few fetch, and those waits have been reported. */
+  void awaitAllRunning() throws IOException, InterruptedException {
+    SchedulerApi api = client.api();
+    do {
+      Thread.sleep(Duration.ofSeconds(1));
+    } while (api.cluster().queuedTasks() > 0
+        || api.workers().stream().filter(worker -> worker.phase().equals("FETCHING")).count()
+            > tasks / 20);
+    Thread.sleep(Duration.ofSeconds(1));
   }
 
   /** Waits for the job, and fails unless every task wrote exactly its line. */
