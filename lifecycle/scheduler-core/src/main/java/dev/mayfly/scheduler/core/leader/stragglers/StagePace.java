@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.core.leader.stragglers;
 
+import dev.mayfly.proto.Heartbeat;
+import java.util.Comparator;
 import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import java.util.ArrayDeque;
@@ -19,9 +21,9 @@ final class StagePace {
   /** Bounds the usual lag, or an attempt with no peers could stand still for ever. */
   private static final long LAG_FOR_EACH_SLOT_MS = 2000;
 
-  private record Sample(Headway.Pace pace, long worstLagMs, long worstSilenceMs, long overheadMs) {
-    Sample(LiveAttempt attempt, Headway.Pace pace) {
-      this(pace, attempt.headway.worstLagMs(), attempt.worstSilenceMs(), attempt.priceMs());
+  private record Sample(Headway.Pace pace, long worstLagMs, long worstSilenceMs, long overheadMs, boolean fetching) {
+    Sample(LiveAttempt attempt, Headway.Pace pace, boolean fetching) {
+      this(pace, attempt.headway.worstLagMs(), attempt.worstSilenceMs(), attempt.priceMs(), fetching);
     }
   }
 
@@ -37,7 +39,7 @@ final class StagePace {
   }
 
   void finished(LiveAttempt attempt, long nowMs) {
-    finished.addLast(new Sample(attempt, attempt.headway.finalPace(nowMs)));
+    finished.addLast(new Sample(attempt, attempt.headway.finalPace(nowMs), false));
     if (finished.size() > REMEMBERED) {
       finished.removeFirst();
     }
@@ -45,7 +47,7 @@ final class StagePace {
 
   void update(List<LiveAttempt> running) {
     List<Sample> all = new ArrayList<>(finished);
-    running.forEach(each -> all.add(new Sample(each, each.headway.pace())));
+    running.forEach(each -> all.add(new Sample(each, each.headway.pace(), each.phase() == Heartbeat.Phase.FETCHING)));
     pace =
         new Headway.Pace(
             quantile(
@@ -54,7 +56,7 @@ final class StagePace {
             quantile(
                 all.stream().mapToDouble(each -> each.pace().progress()).filter(each -> each > 0),
                 0.5));
-    lagMs = (long) quantile(all.stream().mapToDouble(each -> (double) each.worstLagMs()), USUAL);
+    lagMs = usualLagOf(all);
     // Silence is never the task's doing, so it takes a few workers to make it usual.
     silenceMs =
         (long)
@@ -65,6 +67,24 @@ final class StagePace {
                 USUAL);
     overheadMs =
         (long) quantile(all.stream().mapToDouble(each -> (double) each.overheadMs()), USUAL);
+  }
+
+  /**
+   * An attempt that still fetches will lag for at least as long as it has. So its vote goes to those
+   * that have lagged for longer, as in Kaplan and Meier's estimate.
+   */
+  private static long usualLagOf(List<Sample> all) {
+    all.sort(Comparator.comparingLong(Sample::worstLagMs).thenComparing(each -> !each.fetching()));
+    int votesAbove = all.size() - 1 - (int) (USUAL * (all.size() - 1));
+    double votesLeft = all.size();
+    long lag = 0;
+    for (int index = 0; index < all.size() && Math.round(votesLeft) > votesAbove; index++) {
+      lag = all.get(index).worstLagMs();
+      if (!all.get(index).fetching()) {
+        votesLeft -= votesLeft / (all.size() - index);
+      }
+    }
+    return lag;
   }
 
   private static double quantile(DoubleStream values, double share) {
