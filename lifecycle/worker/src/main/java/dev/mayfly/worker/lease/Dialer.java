@@ -27,6 +27,7 @@ final class Dialer {
     /** While it is being dialled, when to give up. Otherwise, when it may be dialled again. */
     Duration due = Duration.ZERO;
 
+    Duration dialledAt = Duration.ZERO;
     Duration backoff = FIRST_BACKOFF;
     String problem = "no answer";
 
@@ -61,7 +62,8 @@ final class Dialer {
       if (member.connection == NONE
           && DurationMath.reached(now, DurationMath.max(member.due, nextDialAt))) {
         member.connection = ++lastConnection;
-        member.due = now.plus(ANSWER_LIMIT);
+        member.dialledAt = now;
+       member.due = now.plus(ANSWER_LIMIT);
         nextDialAt = now.plus(HEAD_START);
         members.remove(member);
         members.addLast(member);
@@ -89,10 +91,18 @@ final class Dialer {
     dialled(connection).ifPresent(member -> fail(member, problem, now));
   }
 
-  /** Tries {@code leader} next. */
-  void prefer(String leader) {
-    if (!leader.isEmpty()) {
-      putFirst(member(leader));
+
+  /**
+   * Tries {@code leader} next. If it is being dialled already, it may only be busy, so the others are asked less and less often.
+   */
+  void prefer(String leader, Duration now) {
+    if (leader.isEmpty()) {
+      return;
+    }
+    Member member = member(leader);
+    putFirst(member);
+    if (member.connection != NONE) {
+      nextDialAt = now.plus(DurationMath.max(HEAD_START, now.minus(member.dialledAt).dividedBy(2)));
     }
   }
 
@@ -115,9 +125,15 @@ final class Dialer {
     nextDialAt = now.plus(DurationMath.scale(HEAD_START, random.nextDouble()));
   }
 
-  /** A paused leader still accepts a dial. If it is well, the others send the worker back. */
-  void tryOthersFirst() {
+  /** A paused leader still accepts a dial. If it is well, the others send the worker back. Workers notice a silence at different times, so they need no pause to spread them. */
+  void tryOthersFirst(Duration now) {
+    nextDialAt = now;
     members.addLast(members.removeFirst());
+  }
+
+  /** The address of the member that was last found to lead. */
+  String leader() {
+    return members.getFirst().address;
   }
 
   /** Says what went wrong with each address. */

@@ -18,6 +18,12 @@ final class LeaderLink {
    */
   private static final double SILENT_PERIODS = 1.5;
 
+  /** A leader that was doubted in vain is busy, and a fleet's redials would keep it so. */
+  private static final double EXTRA_PERIODS = 3;
+
+  /** The heartbeats over which that extra patience runs out. */
+  private static final int FORGOTTEN_AFTER = 30;
+
   private final Dialer dialer;
   private final RandomGenerator random;
   private final Consumer<Action> actions;
@@ -28,6 +34,8 @@ final class LeaderLink {
   private Duration period = Duration.ofSeconds(1);
   private Duration heartbeatAt = DurationMath.NEVER;
   private Duration silentAt = DurationMath.NEVER;
+  private String doubted = "";
+  private double extraPeriods;
   private long sequence;
   private boolean receiving;
 
@@ -71,8 +79,11 @@ final class LeaderLink {
     return dialer.problems();
   }
 
+
   void welcomed(int leader, Welcome welcome, Duration now) {
     dialer.found(leader);
+    extraPeriods = dialer.leader().equals(doubted) ? EXTRA_PERIODS : 0;
+    doubted = "";
     connection = leader;
     leaseTerm = Duration.ofMillis(welcome.getLeaseMs());
     period = Duration.ofMillis(Math.max(1, welcome.getHeartbeatMs()));
@@ -98,7 +109,7 @@ final class LeaderLink {
 
   void redirected(int from, String leader, Duration now) {
     closed(from, leader.isEmpty() ? "knows of no leader" : "says that " + leader + " leads", now);
-    dialer.prefer(leader);
+    dialer.prefer(leader, now);
   }
 
   void closed(int which, String problem, Duration now) {
@@ -130,8 +141,9 @@ final class LeaderLink {
 
   void heartbeat(Heartbeat.Builder heartbeat, Duration now) {
     heartbeatAt = now.plus(period);
+    extraPeriods = Math.max(0, extraPeriods - EXTRA_PERIODS / FORGOTTEN_AFTER);
     // Counted from a question, so that a pause of this process is not taken for the leader's.
-    silentAt = DurationMath.min(silentAt, now.plus(DurationMath.scale(period, SILENT_PERIODS)));
+    silentAt = DurationMath.min(silentAt, now.plus(DurationMath.scale(period, SILENT_PERIODS + extraPeriods)));
     askedAt = DurationMath.min(askedAt, now);
     heartbeat.setRoundTripMicros(roundTrip.toNanos() / 1000).setReceiving(receiving);
     roundTrip = Duration.ZERO;
@@ -141,7 +153,8 @@ final class LeaderLink {
   void tick(Duration now) {
     if (DurationMath.reached(now, silentAt)) {
       closed(connection, "stopped answering heartbeats", now);
-      dialer.tryOthersFirst();
+      doubted = dialer.leader();
+      dialer.tryOthersFirst(now);
     }
     if (!isUp()) {
       dialer.tick(now);

@@ -1,5 +1,7 @@
 package dev.mayfly.benchmarks.scheduler;
 
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.FromWorker;
@@ -49,6 +51,10 @@ final class SimulatedWorker {
   private final Tally tally;
   private final Runnable ended;
   private final LeaseKeeper keeper;
+
+  /** Past 14,000 connections from one address, Linux takes 30 times as long to find a port. */
+  private final InetSocketAddress source;
+
   private final long began = System.nanoTime();
   private final Map<Integer, Channel> connections = new HashMap<>();
   private @Nullable Future<?> timer;
@@ -64,9 +70,11 @@ final class SimulatedWorker {
     Random random = new Random();
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     random.nextBytes(secret);
+    int host = random.nextInt(1000);
+    source = new InetSocketAddress(InetAddress.ofLiteral("127.1.%d.%d".formatted(host / 100, host % 100 + 1)), 0);
     var identity =
         new Identity(
-            invocation, ByteString.copyFrom(secret), "simulated-" + random.nextInt(1000), 2048);
+            invocation, ByteString.copyFrom(secret), "simulated-" + host, 2048);
     keeper = new LeaseKeeper(identity, LIFETIME, random, this::perform);
   }
 
@@ -169,7 +177,7 @@ final class SimulatedWorker {
     int colon = address.lastIndexOf(':');
     ChannelFuture dial =
         new Bootstrap()
-            .group(loop)
+            .group(loop).localAddress(source)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(
