@@ -27,6 +27,7 @@ final class ScriptedWorker {
   boolean working;
   int checksum;
   boolean silent;
+  boolean fetching;
   boolean receiving;
   boolean stuck;
   long starvedMs;
@@ -135,7 +136,7 @@ final class ScriptedWorker {
       }
       heartbeat
           .setToken(token())
-          .setPhase(Heartbeat.Phase.RUNNING)
+          .setPhase(fetching ? Heartbeat.Phase.FETCHING : Heartbeat.Phase.RUNNING)
           .setPosition(position)
           .setProgress(progress)
           .setStopMs(rereads ? 1000 * ++beats : saveMs)

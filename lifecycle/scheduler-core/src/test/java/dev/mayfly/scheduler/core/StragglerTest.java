@@ -434,4 +434,38 @@ class StragglerTest {
     roomy.passSeconds(8);
     assertThat(roomy.invocations).isEmpty();
   }
+
+  private List<ScriptedWorker> dialAndFetch(int workers) {
+    List<ScriptedWorker> dialled = rig.dial(workers, 0);
+    for (ScriptedWorker each : dialled) {
+      each.fetching = true;
+      each.bytesPerBeat = 1;
+    }
+    return dialled;
+  }
+
+  private static void endFetch(ScriptedWorker worker) {
+    worker.fetching = false;
+    worker.positionsPerBeat = 1;
+  }
+
+  @Test
+  void theFirstWorkersOfAStormAreNotSlowForHavingFetchedLongest() {
+    rig.submit(ANA, stage(10));
+    dialAndFetch(2);
+    rig.passSeconds(6);
+    dialAndFetch(8);
+    rig.passSeconds(2);
+    assertThat(askedToYieldOrCut()).isEmpty();
+  }
+
+  @Test
+  void aWorkerThatStillFetchesLongAfterTheOthersIsMoved() {
+    rig.submit(ANA, stage(10));
+    List<ScriptedWorker> workers = dialAndFetch(10);
+    rig.passSeconds(2);
+    workers.stream().skip(1).forEach(StragglerTest::endFetch);
+    rig.passSeconds(5);
+    assertOnlyThisIsMoved(workers.getFirst());
+  }
 }
