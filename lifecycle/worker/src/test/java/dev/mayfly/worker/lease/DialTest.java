@@ -153,4 +153,40 @@ class DialTest {
     assertThat(rig.await(End.class).reason()).isEqualTo(Reason.UNREACHABLE);
     assertThat(rig.now).isEqualTo(ofSeconds(unsaved + waits));
   }
+
+  private static void redirect(Rig rig, String leader) {
+    rig.connection = rig.all(Dial.class).getLast().connection();
+    rig.receive(ToWorker.newBuilder().setRedirect(Redirect.newBuilder().setLeader(leader)));
+  }
+
+  private static Duration patience(Rig rig) {
+    Duration start = rig.now;
+    rig.answersHeartbeats = false;
+    rig.await(Dial.class);
+    rig.answersHeartbeats = true;
+    return rig.now.minus(start);
+  }
+
+  @Test
+  void bearsWithALeaderThatWasOnlyBusyForAWhile() {
+    Rig rig = Rig.working(LIFE, 1);
+    assertThat(patience(rig)).isLessThanOrEqualTo(ofMillis(2500));
+    redirect(rig, "a:1");
+    assertThat(patience(rig.welcome())).isBetween(ofSeconds(4), ofMillis(5500));
+    redirect(rig, "a:1");
+    rig.welcome().pass(ofSeconds(30));
+    assertThat(patience(rig)).isLessThan(ofMillis(2600));
+  }
+
+  @Test
+  void asksTheOthersOnlyNowAndThenWhileTheLeaderHasYetToAnswer() {
+    Rig rig = new Rig(LIFE, 1);
+    for (int answered = 1; rig.now.compareTo(ofMillis(2900)) < 0; rig.pass(ofMillis(1))) {
+      if (answered < rig.all(Dial.class).size()) {
+        answered++;
+        redirect(rig, "a:1");
+      }
+    }
+    assertThat(rig.all(Dial.class)).hasSizeBetween(5, 7);
+  }
 }
