@@ -63,7 +63,7 @@ final class Dialer {
           && DurationMath.reached(now, DurationMath.max(member.due, nextDialAt))) {
         member.connection = ++lastConnection;
         member.dialledAt = now;
-       member.due = now.plus(ANSWER_LIMIT);
+        member.due = now.plus(ANSWER_LIMIT);
         nextDialAt = now.plus(HEAD_START);
         members.remove(member);
         members.addLast(member);
@@ -91,9 +91,9 @@ final class Dialer {
     dialled(connection).ifPresent(member -> fail(member, problem, now));
   }
 
-
   /**
-   * Tries {@code leader} next. If it is being dialled already, it may only be busy, so the others are asked less and less often.
+   * Tries {@code leader} next. If it is being dialled already, it may only be busy, so the others
+   * are asked less and less often.
    */
   void prefer(String leader, Duration now) {
     if (leader.isEmpty()) {
@@ -125,15 +125,13 @@ final class Dialer {
     nextDialAt = now.plus(DurationMath.scale(HEAD_START, random.nextDouble()));
   }
 
-  /** A paused leader still accepts a dial. If it is well, the others send the worker back. Workers notice a silence at different times, so they need no pause to spread them. */
+  /**
+   * A paused leader still accepts a dial. If it is well, the others send the worker back. Workers
+   * notice a silence at different times, so they need no pause to spread them.
+   */
   void tryOthersFirst(Duration now) {
     nextDialAt = now;
     members.addLast(members.removeFirst());
-  }
-
-  /** The address of the member that was last found to lead. */
-  String leader() {
-    return members.getFirst().address;
   }
 
   /** Says what went wrong with each address. */

@@ -18,12 +18,6 @@ final class LeaderLink {
    */
   private static final double SILENT_PERIODS = 1.5;
 
-  /** A leader that was doubted in vain is busy, and a fleet's redials would keep it so. */
-  private static final double EXTRA_PERIODS = 3;
-
-  /** The heartbeats over which that extra patience runs out. */
-  private static final int FORGOTTEN_AFTER = 30;
-
   private final Dialer dialer;
   private final RandomGenerator random;
   private final Consumer<Action> actions;
@@ -34,8 +28,6 @@ final class LeaderLink {
   private Duration period = Duration.ofSeconds(1);
   private Duration heartbeatAt = DurationMath.NEVER;
   private Duration silentAt = DurationMath.NEVER;
-  private String doubted = "";
-  private double extraPeriods;
   private long sequence;
   private boolean receiving;
 
@@ -79,11 +71,8 @@ final class LeaderLink {
     return dialer.problems();
   }
 
-
   void welcomed(int leader, Welcome welcome, Duration now) {
     dialer.found(leader);
-    extraPeriods = dialer.leader().equals(doubted) ? EXTRA_PERIODS : 0;
-    doubted = "";
     connection = leader;
     leaseTerm = Duration.ofMillis(welcome.getLeaseMs());
     period = Duration.ofMillis(Math.max(1, welcome.getHeartbeatMs()));
@@ -141,9 +130,8 @@ final class LeaderLink {
 
   void heartbeat(Heartbeat.Builder heartbeat, Duration now) {
     heartbeatAt = now.plus(period);
-    extraPeriods = Math.max(0, extraPeriods - EXTRA_PERIODS / FORGOTTEN_AFTER);
     // Counted from a question, so that a pause of this process is not taken for the leader's.
-    silentAt = DurationMath.min(silentAt, now.plus(DurationMath.scale(period, SILENT_PERIODS + extraPeriods)));
+    silentAt = DurationMath.min(silentAt, now.plus(DurationMath.scale(period, SILENT_PERIODS)));
     askedAt = DurationMath.min(askedAt, now);
     heartbeat.setRoundTripMicros(roundTrip.toNanos() / 1000).setReceiving(receiving);
     roundTrip = Duration.ZERO;
@@ -153,7 +141,6 @@ final class LeaderLink {
   void tick(Duration now) {
     if (DurationMath.reached(now, silentAt)) {
       closed(connection, "stopped answering heartbeats", now);
-      doubted = dialer.leader();
       dialer.tryOthersFirst(now);
     }
     if (!isUp()) {

@@ -159,25 +159,6 @@ class DialTest {
     rig.receive(ToWorker.newBuilder().setRedirect(Redirect.newBuilder().setLeader(leader)));
   }
 
-  private static Duration patience(Rig rig) {
-    Duration start = rig.now;
-    rig.answersHeartbeats = false;
-    rig.await(Dial.class);
-    rig.answersHeartbeats = true;
-    return rig.now.minus(start);
-  }
-
-  @Test
-  void bearsWithALeaderThatWasOnlyBusyForAWhile() {
-    Rig rig = Rig.working(LIFE, 1);
-    assertThat(patience(rig)).isLessThanOrEqualTo(ofMillis(2500));
-    redirect(rig, "a:1");
-    assertThat(patience(rig.welcome())).isBetween(ofSeconds(4), ofMillis(5500));
-    redirect(rig, "a:1");
-    rig.welcome().pass(ofSeconds(30));
-    assertThat(patience(rig)).isLessThan(ofMillis(2600));
-  }
-
   @Test
   void asksTheOthersOnlyNowAndThenWhileTheLeaderHasYetToAnswer() {
     Rig rig = new Rig(LIFE, 1);

@@ -1,12 +1,12 @@
 package dev.mayfly.benchmarks.harness;
 
 import dev.mayfly.scheduler.api.Attempt;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Tells how leases ended. */
 public final class Endings {

@@ -2,15 +2,15 @@ package dev.mayfly.benchmarks.harness;
 
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.scheduler.api.WorkerStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.function.Predicate;
-import java.io.IOException;
+import java.util.stream.Collectors;
 
 /** When the holders of leases were connected again after an outage, as the leader tells it. */
 public final class Reconnection {

@@ -1,18 +1,18 @@
 package dev.mayfly.benchmarks.scheduler;
 
-import dev.mayfly.benchmarks.harness.Reconnection;
-import java.time.Instant;
-import dev.mayfly.client.http.SchedulerApi;
-import dev.mayfly.scheduler.api.Attempt;
-import dev.mayfly.benchmarks.harness.Endings;
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.mayfly.benchmarks.harness.Endings;
 import dev.mayfly.benchmarks.harness.Machine;
 import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.Reconnection;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Scrape;
+import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.scheduler.api.Attempt;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -60,27 +60,31 @@ final class Capacity {
           "records a log entry",
           load.sum("mayfly_log_records_total") / load.sum("mayfly_log_append_seconds_count"));
       report.figure("leader's live heap afterwards, MiB", cluster.liveBytes() >> 20);
-failOver(cluster, workers, report);
+      failOver(cluster, workers, report);
       reportSecondAttempts(cluster, "after the leader's death", report);
     }
   }
 
   /** Kills the leader while every worker holds a lease, and times their return. */
-  private static void failOver(SimulatedCluster cluster, int workers, Report report) throws IOException, InterruptedException {
+  private static void failOver(SimulatedCluster cluster, int workers, Report report)
+      throws IOException, InterruptedException {
     cluster.tally.hold(_ -> true);
     String job = cluster.submit(workers);
     cluster.tally.awaitHeld(workers);
     String leader = cluster.bed.local().leader();
     Instant struck = Instant.now();
     cluster.bed.local().kill(leader);
-    report.atMost("seconds from the leader's death until all are back", 3, new Reconnection(cluster.bed.client().api(), struck).secondsUntilBack(_ -> true));
+    report.atMost(
+        "seconds from the leader's death until all are back",
+        3,
+        new Reconnection(cluster.bed.client().api(), struck).secondsUntilBack(_ -> true));
     // They run the job's own code, so they are dismissed when it ends.
-      report.atLeast(
-          workers < GOAL
-              ? "simulated workers connected (sized to this machine; the aim is 30,000)"
-              : "simulated workers connected",
-          workers,
-          cluster.bed.client().api().cluster().workers());
+    report.atLeast(
+        workers < GOAL
+            ? "simulated workers connected (sized to this machine; the aim is 30,000)"
+            : "simulated workers connected",
+        workers,
+        cluster.bed.client().api().cluster().workers());
     cluster.tally.release();
     cluster.finish(job, workers);
   }

@@ -1,7 +1,5 @@
 package dev.mayfly.benchmarks.scheduler;
 
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.FromWorker;
@@ -30,6 +28,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -71,10 +71,10 @@ final class SimulatedWorker {
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     random.nextBytes(secret);
     int host = random.nextInt(1000);
-    source = new InetSocketAddress(InetAddress.ofLiteral("127.1.%d.%d".formatted(host / 100, host % 100 + 1)), 0);
-    var identity =
-        new Identity(
-            invocation, ByteString.copyFrom(secret), "simulated-" + host, 2048);
+    source =
+        new InetSocketAddress(
+            InetAddress.ofLiteral("127.1.%d.%d".formatted(host / 100, host % 100 + 1)), 0);
+    var identity = new Identity(invocation, ByteString.copyFrom(secret), "simulated-" + host, 2048);
     keeper = new LeaseKeeper(identity, LIFETIME, random, this::perform);
   }
 
@@ -177,7 +177,8 @@ final class SimulatedWorker {
     int colon = address.lastIndexOf(':');
     ChannelFuture dial =
         new Bootstrap()
-            .group(loop).localAddress(source)
+            .group(loop)
+            .localAddress(source)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(

@@ -8,17 +8,17 @@ import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.platform.admin.HostView;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.ArrayList;
-import java.util.stream.Stream;
 import java.util.stream.Collectors;
-import java.io.IOException;
+import java.util.stream.Stream;
 
 /** Once every task runs, the leader, another scheduler and a tenth of the hosts are lost. */
 final class Losses {
@@ -58,7 +58,8 @@ final class Losses {
     }
     JobStatus status = job.awaitExactAnswer(bed);
     report.figure("hosts, and those lost", List.of(hosts.size(), lost.size()));
-    report.figure("seconds until a new leader answered", reconnection.secondsUntilALeaderAnswered());
+    report.figure(
+        "seconds until a new leader answered", reconnection.secondsUntilALeaderAnswered());
     report.atMost(
         "seconds until the other hosts' workers are back",
         3,
@@ -76,7 +77,8 @@ final class Losses {
     Set<String> lost = new HashSet<>();
     while (lost.size() < all.size() / 10) {
       if (api.status(job.id()).state().ended()) {
-        throw new IOException("the job ended with only %d of %d hosts lost".formatted(lost.size(), all.size()));
+        throw new IOException(
+            "the job ended with only %d of %d hosts lost".formatted(lost.size(), all.size()));
       }
       Thread.sleep(POLL);
       Set<String> present = hosts();
@@ -106,9 +108,12 @@ final class Losses {
         task.stream()
             .filter(attempt -> attempt.startedAt() > struck.toEpochMilli())
             .findFirst()
-            .ifPresent(next -> regrants.add((double) (next.startedAt() - struck.toEpochMilli()) / 1000));
+            .ifPresent(
+                next -> regrants.add((double) (next.startedAt() - struck.toEpochMilli()) / 1000));
       } else {
-        task.stream().filter(attempt -> !"FINISHED".equals(attempt.ending())).forEach(needless::add);
+        task.stream()
+            .filter(attempt -> !"FINISHED".equals(attempt.ending()))
+            .forEach(needless::add);
       }
     }
     report.figure("tasks that moved from the lost hosts", regrants.size());

@@ -4,16 +4,15 @@ import dev.mayfly.benchmarks.harness.Reconnection;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.client.http.SchedulerApi;
-import dev.mayfly.cluster.Role;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
+import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.ArrayList;
-import java.net.URI;
-import java.io.IOException;
 
 /** Cuts workers off from the leader in the middle of a storm, and times their return. */
 final class Outage {

@@ -4,7 +4,6 @@ import dev.mayfly.benchmarks.harness.Endings;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Scrape;
 import dev.mayfly.benchmarks.harness.Testbed;
-import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.SubmitRequest;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One scenario: its floor, then the storm itself, from no sandboxes to a checked answer. */
@@ -55,7 +53,7 @@ final class Storm {
     }
     // Later heartbeats meet a quiet scheduler, and would flatter the percentile.
     job.awaitAllRunning();
- Scrape storm = Scrape.of(bed.profile()).since(before);
+    Scrape storm = Scrape.of(bed.profile()).since(before);
     JobStatus status = job.awaitExactAnswer(bed);
     Arrivals arrivals = arrivals(startMs);
     Report.progress("%s: tasks ran at %s", scenario, arrivals);
@@ -122,9 +120,7 @@ final class Storm {
       report.atMost(name("grants a task"), 1.02, (double) counts.grants() / job.tasks());
     }
     if (counts.grants() > job.tasks()) {
-      report.figure(
-          name("leases by ending"),
-Endings.count(bed.client().api().attempts(job.id())));
+      report.figure(name("leases by ending"), Endings.count(bed.client().api().attempts(job.id())));
     }
   }
 

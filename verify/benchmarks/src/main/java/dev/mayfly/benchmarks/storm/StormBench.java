@@ -1,6 +1,5 @@
 package dev.mayfly.benchmarks.storm;
 
-import java.time.Duration;
 import dev.mayfly.benchmarks.harness.Machine;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
@@ -10,6 +9,7 @@ import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.Role;
 import dev.mayfly.platform.profile.Profile;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,7 +60,9 @@ public final class StormBench implements Callable<Integer> {
               + " is named, and both wait for you to cause the fault.")
   private @Nullable List<Scenario> scenarios;
 
-  @Option(names = "--task-seconds", description = "A task's length under losses. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--task-seconds",
+      description = "A task's length under losses. Default: ${DEFAULT-VALUE}.")
   private int taskSeconds = 60;
 
   @Override
@@ -101,7 +103,10 @@ public final class StormBench implements Callable<Integer> {
   private void run(Testbed bed, @Nullable HostProgram program, int tasks, Report report)
       throws IOException, InterruptedException {
     List<Scenario> usual =
-        Stream.of(Scenario.values()).filter(one -> one != Scenario.LOSSES).filter(one -> one != Scenario.KILL || bed.isLocal()).toList();
+        Stream.of(Scenario.values())
+            .filter(one -> one != Scenario.LOSSES)
+            .filter(one -> one != Scenario.KILL || bed.isLocal())
+            .toList();
     boolean warmedUp = false;
     for (Scenario scenario : Objects.requireNonNullElse(scenarios, usual)) {
       bed.platform()

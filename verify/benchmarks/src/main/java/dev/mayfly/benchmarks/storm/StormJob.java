@@ -1,11 +1,11 @@
 package dev.mayfly.benchmarks.storm;
 
-import dev.mayfly.client.http.SchedulerApi;
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.submit.StageCode;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.platform.admin.AnnouncedAttempt;

@@ -1,11 +1,11 @@
 package dev.mayfly.scheduler.core.leader.stragglers;
 
 import dev.mayfly.proto.Heartbeat;
-import java.util.Comparator;
 import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.DoubleStream;
@@ -21,9 +21,15 @@ final class StagePace {
   /** Bounds the usual lag, or an attempt with no peers could stand still for ever. */
   private static final long LAG_FOR_EACH_SLOT_MS = 2000;
 
-  private record Sample(Headway.Pace pace, long worstLagMs, long worstSilenceMs, long overheadMs, boolean fetching) {
+  private record Sample(
+      Headway.Pace pace, long worstLagMs, long worstSilenceMs, long overheadMs, boolean fetching) {
     Sample(LiveAttempt attempt, Headway.Pace pace, boolean fetching) {
-      this(pace, attempt.headway.worstLagMs(), attempt.worstSilenceMs(), attempt.priceMs(), fetching);
+      this(
+          pace,
+          attempt.headway.worstLagMs(),
+          attempt.worstSilenceMs(),
+          attempt.priceMs(),
+          fetching);
     }
   }
 
@@ -47,7 +53,10 @@ final class StagePace {
 
   void update(List<LiveAttempt> running) {
     List<Sample> all = new ArrayList<>(finished);
-    running.forEach(each -> all.add(new Sample(each, each.headway.pace(), each.phase() == Heartbeat.Phase.FETCHING)));
+    running.forEach(
+        each ->
+            all.add(
+                new Sample(each, each.headway.pace(), each.phase() == Heartbeat.Phase.FETCHING)));
     pace =
         new Headway.Pace(
             quantile(
@@ -70,8 +79,8 @@ final class StagePace {
   }
 
   /**
-   * An attempt that still fetches will lag for at least as long as it has. So its vote goes to those
-   * that have lagged for longer, as in Kaplan and Meier's estimate.
+   * An attempt that still fetches will lag for at least as long as it has. So its vote goes to
+   * those that have lagged for longer, as in Kaplan and Meier's estimate.
    */
   private static long usualLagOf(List<Sample> all) {
     all.sort(Comparator.comparingLong(Sample::worstLagMs).thenComparing(each -> !each.fetching()));
