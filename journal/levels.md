@@ -23,7 +23,4 @@ restarted member waits for both others, so no leader arises until all three run 
 [entry with the translated state](translating-an-old-log.md) stands for the record that raises the level: it needs every job to have ended, and
 until it is logged 0.4.0 can go on. It is written without being asked for, since 0.5.0 can do nothing at the old level.
 
-## Not built
-
-A worker's class carries its level, and a job waits for workers of its own. But an operator can't yet name functions of another
-release, so such workers and plans are refused. Only unit tests and the simulator have raised a level, since no build supports two.
+[Upgrades with jobs running](upgrades-with-jobs-running.md) builds on this.

@@ -13,5 +13,23 @@ Deadlines and costs subtract the times in records, and each leader stamped its o
 | Take the offset from entries as they are applied | A replay, or catching up, looks like a clock that is behind |
 | **Followers ask the leader for its time every second** | Chosen. A difference of under 1 s is ignored |
 
-A leader returns to its machine's time once it has no jobs. A member that has restarted and leads before it has followed still uses
-its own clock, so `doctor` reports a skew. Only the clock's arithmetic is tested; no cluster has been run with skewed machines since.
+A leader returns to its machine's time once it has no jobs.
+
+## A member that has just started
+
+That left out a member that restarts and leads before it has followed, which is the usual case when all restart, or when the leader is back within an election.
+`SkewedClocksTest` showed it on real members: with a machine two days ahead, a job of 2 s was billed for 172,802.
+
+| Option | Why not, or why |
+|---|---|
+| Log each change of leader, and move every job's times by the gap | It needs no clock to agree, but a quiet log has gaps of its own, in which workers are paid. It also needs a new record |
+| The median of the members' machines | It jumps if the last leader was the one that was wrong |
+| **Ask the others before opening the log, and otherwise use the offset of the last run** | Chosen. The first covers a clock that changed in a reboot, and the second a restart of all |
+
+Two more gaps were found by reading. An answer that took over 500 ms was ignored, so a busy follower might never align; now it counts if it shows a larger error than it can have.
+And when an operator put a skewed leader's clock right, as `doctor` advises, the offset stayed, and the cluster's time jumped by the skew. A step now changes the offset.
+
+## Still open
+
+- If the first member to start after all were down has a clock that changed meanwhile, the others take its time. That can't be told from a long outage, and holds for a single scheduler too.
+- A follower learns of a change within about a second, so a clock that steps in the second before it takes over is believed.
