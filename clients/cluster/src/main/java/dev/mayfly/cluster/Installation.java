@@ -59,7 +59,7 @@ public record Installation(Path home) {
     }
     return MODULE_GROUPS.stream()
         .map(group -> home.resolve(group).resolve(module))
-        .filter(Files::isDirectory)
+        .filter(folder -> Files.exists(folder.resolve("pom.xml")))
         .findFirst()
         .orElse(home.resolve(module))
         .resolve("target");
