@@ -14,3 +14,6 @@ one network stack, so they fail together for reasons of their own, and they fetc
 The smallest fleet for it has 978 hosts of one core, five schedulers and a platform of eight, and 16 MinIO nodes of
 four. `bench storm --scenarios losses` and the `fleet` script were rehearsed first, with 20 nodes in network namespaces
 on one machine.
+
+That fleet was refused, since no more than 500 machines were to be had. So 1,000 machines stay an open question. The
+two numbered ones still need about 480 hosts, because one of 4 GiB holds little more than 20 workers.
