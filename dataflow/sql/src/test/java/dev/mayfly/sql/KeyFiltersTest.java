@@ -1,5 +1,6 @@
 package dev.mayfly.sql;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -222,7 +223,27 @@ final class KeyFiltersTest {
         .hasMessageContaining("j=7");
   }
 
-  private static boolean has(JobOutput output, String pattern) {
+  @Test
+void aRowGroupWithNoWantedKeyIsNotRead() throws Exception {
+put("damaged/", "FROM sorted WHERE k < 100");
+put("damaged/late-", "FROM sorted WHERE k > 2000");
+byte[] file = Files.readAllBytes(folder.resolve("a.parquet"));
+Arrays.fill(file, 4, 40, (byte) -1);
+TESTER.put("damaged/b.parquet", file);
+declare("damaged");
+String query = "SELECT count(*) FROM damaged JOIN (VALUES (7), (%d)) b(k) USING (k)";
+assertThat(run(TESTER, query.formatted(9000), MEASURING).lines()).containsExactly("3");
+assertThatThrownBy(() -> run(TESTER, query.formatted(2001), MEASURING)).hasMessageContaining("b.parquet");
+}
+
+@Test
+void aSideThatOutgrowsItsBroadcastIsDivided() throws Exception {
+String query = "SELECT a.n, b.s FROM mixed a LEFT JOIN sorted b ON a.k = b.k";
+assertThat(has(check(TESTER, query, MEASURING), ".*partition.*")).isFalse();
+assertThat(has(check(TESTER.withHeap(900 << 10), query, MEASURING), ".*repartition.*")).isTrue();
+}
+
+private static boolean has(JobOutput output, String pattern) {
     return output.stages().stream().anyMatch(stage -> stage.matches(pattern));
   }
 

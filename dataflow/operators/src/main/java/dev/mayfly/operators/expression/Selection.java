@@ -52,12 +52,13 @@ public final class Selection {
     for (int first = 0; first < count; first += Long.SIZE) {
       int length = Math.min(Long.SIZE, count - first);
       long bits = (lowestBits(values, first, length) ^ (wanted - 1L)) & (-1L >>> -length);
-      for (; bits != 0; bits &= bits - 1) {
-        chosen[found++] = first + Long.numberOfTrailingZeros(bits);
-      }
-    }
-    size = found;
-  }
+      found = addPlaces(bits, first, chosen, found); } size = found; }
+
+/** Appends the row of each set bit to {@code count} places, and returns their new number. */
+public static int addPlaces(long bits, int firstRow, int[] places, int count) {
+int found = count;
+for (long rest = bits; rest != 0; rest &= rest - 1) { places[found++] = firstRow + Long.numberOfTrailingZeros(rest); }
+return found; }
 
   private static long lowestBits(long[] values, int first, int length) {
     long bits = 0;

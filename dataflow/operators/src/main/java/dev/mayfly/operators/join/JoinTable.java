@@ -19,9 +19,9 @@ final class JoinTable {
   static final int END = KeyTable.ABSENT;
 
   /**
-   * What a row adds at most, besides its values and its key's: a key's slots, a head and a link.
+   * What a row adds at most, besides its values and its key's: a key's slots, and its place in the chains.
    */
-  static final long BYTES_PER_ROW = KeyTable.SLOT_BYTES + 2L * Integer.BYTES;
+  static final long BYTES_PER_ROW = KeyTable.SLOT_BYTES + 3L * Integer.BYTES;
 
   /** One thread's scratch space for lookups. */
   static final class Lookup {
@@ -63,11 +63,10 @@ final class JoinTable {
   private final Batch unchainedKeys;
   private int chained;
 
-  /** At each key's number plus one, its last row plus one. The first stands for an absent key. */
-  private int[] heads = {};
+  /** Null until the rows are chained, and if only their keys count. */
+private @Nullable Chains chains;
 
-  /** For each row, the previous one with the same key plus one. Null while every key is unique. */
-  private int @Nullable [] links;
+private boolean onlyKeysCount;
 
   /** Makes room for about this many rows. */
   JoinTable(List<Type> types, int[] keyColumns, int expectedRows) {
@@ -157,9 +156,12 @@ final class JoinTable {
     rows.setSize(rows.size() + batch.size());
   }
 
-  private void startChaining() {
+  /** Makes it a table that says only whether it has a key, and not in which rows. */
+JoinTable ofKeysAlone() { onlyKeysCount = true; return this; }
+
+private void startChaining() {
     dense = keyColumns.length == 1 ? DenseKeys.of(rows.column(keyColumns[0])) : null;
-    heads = new int[rows.size() + 1];
+    chains = onlyKeysCount ? null : new Chains(rows.size());
     for (int key = 0; key < keyColumns.length; key++) {
       if (paged[keyColumns[key]] != null) {
         // There is room for one copy of the keys' text, but not for it to grow.
@@ -174,7 +176,7 @@ final class JoinTable {
     if (chained == 0) {
       startChaining();
     }
-    selectBatch(chained, unchained);
+    if (chains == null ? dense != null || chained == rows.size() : chained == rows.size()) { return chains == null || chains.arrange(); } selectBatch(chained, unchained);
     int count = unchained.size();
     unchainedKeys.clear();
     for (int key = 0; key < keyColumns.length; key++) {
@@ -185,25 +187,14 @@ final class JoinTable {
         dense == null
             ? hashed.add(unchainedKeys, chaining.hashed)
             : chaining.find(dense, unchainedKeys);
-    for (int index = 0; index < count; index++) {
-      int previous = heads[numbers[index] + 1];
-      heads[numbers[index] + 1] = chained + index + 1;
-      if (previous != 0) {
-        links = links == null ? new int[rows.size()] : links;
-        links[chained + index] = previous;
-      }
-    }
-    chained += count;
-    return chained == rows.size();
+    if (chains != null) { chains.add(numbers, count); } chained += count; return false;
   }
 
-  /** Returns the first row of each key's chain, or {@link #END}. */
+  /** Returns the first link of each key's chain, or {@link #END}. */
   int[] chains(Batch probeKeys, Lookup lookup) {
     int[] found =
         dense == null ? hashed.find(probeKeys, lookup.hashed) : lookup.find(dense, probeKeys);
-    for (int row = 0; row < probeKeys.size(); row++) {
-      found[row] = heads[found[row] + 1] - 1;
-    }
+    if (chains != null) { chains.enter(found, probeKeys.size()); }
     return found;
   }
 
@@ -259,10 +250,9 @@ final class JoinTable {
   }
 
   boolean hasUniqueKeys() {
-    return links == null;
-  }
+    return chains == null || chains.areSingle(); }
 
-  int next(int row) {
-    return links == null ? END : links[row] - 1;
-  }
+  int next(int link) { return chains == null ? END : chains.next(link); }
+
+int row(int link) { return chains == null ? link : chains.row(link); }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.join;
 
+import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.hash.Hasher;
@@ -26,7 +27,7 @@ final class KeySet {
   private static final int LEAST_BITS = 1 << 15;
 
   /** A range of more values than this is not tried one value at a time. */
-  private static final int MOST_TRIED = 64;
+  private static final int MOST_TRIED = Long.SIZE;
 
   private static final int MOST_LISTED = 1 << 16;
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
@@ -95,36 +96,34 @@ final class KeySet {
 
   /** Writes the places of the codes that it may hold, and returns how many there are. */
   int select(long[] codes, int count, int[] places) {
-    return exact ? selectExactly(codes, count, places) : selectLikely(codes, count, places);
-  }
-
-  /** Neither loop has a branch on a row, whose outcome is often a coin's toss. */
-  private int selectExactly(long[] codes, int count, int[] places) {
-    long range = greatest - least;
     int found = 0;
-    for (int row = 0; row < count; row++) {
-      long offset = codes[row] - least;
-      long inside = ~((offset | (range - offset)) >> 63);
-      places[found] = row;
-      found += (int) ((words[(int) ((offset & inside) >>> 6)] & inside) >>> offset) & 1;
-    }
-    return found;
-  }
+for (int first = 0; first < count; first += Long.SIZE) {
+  int end = Math.min(count, first + Long.SIZE);
+  found = Selection.addPlaces(exact ? heldExactly(codes, first, end) : likelyHeld(codes, first, end), first, places, found);
+}
+return found; }
 
-  private int selectLikely(long[] codes, int count, int[] places) {
-    int found = 0;
-    for (int row = 0; row < count; row++) {
-      long hash = scramble(codes[row]);
-      long word = words[wordOf(hash)];
-      places[found] = row;
-      found +=
-          (int) ((word >>> (hash >>> 58)) & (word >>> (hash >>> 52)) & (word >>> (hash >>> 46)))
-              & 1;
-    }
-    return found;
-  }
+/** Returns a bit for each row. Neither loop has a branch, which would often be a coin's toss. */
+private long heldExactly(long[] codes, int first, int end) {
+long range = greatest - least;
+long bits = 0;
+for (int row = first; row < end; row++) {
+  long offset = codes[row] - least;
+  long inside = ~((offset | (range - offset)) >> 63);
+  bits |= (((words[(int) ((offset & inside) >>> 6)] & inside) >>> offset) & 1) << row;
+}
+return bits; }
 
-  /** Whether it may hold a code in {@code [from, to]}. */
+private long likelyHeld(long[] codes, int first, int end) {
+long bits = 0;
+for (int row = first; row < end; row++) {
+  long hash = scramble(codes[row]);
+  long word = words[wordOf(hash)];
+  bits |= ((word >>> (hash >>> 58)) & (word >>> (hash >>> 52)) & (word >>> (hash >>> 46)) & 1) << row;
+}
+return bits; }
+
+/** Whether it may hold a code in {@code [from, to]}. */
   boolean mayHoldAny(long from, long to) {
     long first = Math.max(from, least);
     long last = Math.min(to, greatest);
@@ -139,7 +138,7 @@ final class KeySet {
       return true;
     }
     long[] all = LongStream.rangeClosed(first, last).toArray();
-    return selectLikely(all, all.length, new int[all.length]) > 0;
+    return likelyHeld(all, 0, all.length) != 0;
   }
 
   private boolean hasBit(long first, long last) {

@@ -138,10 +138,10 @@ final class Probe {
           return;
         }
         if (!pairsAreSmall) {
-          bytes += table.bytesOf(link) + (leftRepeats ? rows.bytesOf(row) : 0);
+          bytes += table.bytesOf(table.row(link)) + (leftRepeats ? rows.bytesOf(row) : 0);
         }
         leftRows.add(row);
-        rightRows.add(link);
+        rightRows.add(table.row(link));
         flags[row] |= everyPairMatches ? 1 : 0;
       }
     }

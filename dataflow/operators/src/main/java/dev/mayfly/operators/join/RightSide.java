@@ -1,5 +1,6 @@
 package dev.mayfly.operators.join;
 
+import java.util.ArrayList;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.operators.exchange.Fetcher;
@@ -136,7 +137,7 @@ final class RightSide implements Closeable {
         if (block != null) {
           fetched += block.length;
           codec.decode(block, decoded);
-          table.add(decoded);
+          table.add(onlyKeysCount() ? decoded.select(spec.right().keys()) : decoded);
         }
       }
     }
@@ -148,8 +149,14 @@ final class RightSide implements Closeable {
     List<Type> types = spec.right().types();
     long fitting = chunkBytes / (JoinTable.BYTES_PER_ROW + (long) Long.BYTES * types.size());
     int rows = (int) Math.min(spec.inlet().mostRows(setup), fitting);
-    return new JoinTable(types, spec.right().keys(), rows);
-  }
+    int[] keys = spec.right().keys();
+if (!onlyKeysCount()) { return new JoinTable(types, keys, rows); }
+List<Type> keyTypes = new ArrayList<>();
+int[] places = new int[keys.length];
+for (int key = 0; key < keys.length; key++) { keyTypes.add(types.get(keys[key])); places[key] = key; }
+return new JoinTable(keyTypes, places, rows).ofKeysAlone(); }
+
+private boolean onlyKeysCount() { return !spec.kind().yieldsRight() && spec.condition() == null; }
 
   @Override
   public void close() {

@@ -105,7 +105,7 @@ final class Joins {
 
     /** The right sides of a chain of such joins run at once, and are measured together. */
     Flow rightFirst(Flow right) {
-      StoredSide side = store(right);
+      StoredSide side = store(right, false);
       return finish(
           left(
               dropsUnmatched()
@@ -119,7 +119,7 @@ final class Joins {
       Flow left = left(List.of());
       List<KeyFilter> passed = filters.passedBy(join.left());
       if (!exchanges.measures(isLeftFarSmaller(passed))) {
-        return finish(left, passed, rightAfter(passed));
+        return finish(left, passed, rightAfter(passed, false));
       }
       if (join.kind() == Plan.JoinKind.INNER) {
         return withSidesChanged(left);
@@ -127,14 +127,14 @@ final class Joins {
       StoredSide first = new StoredSide(join.left(), strategies.sendLeft(join, left), passed);
       List<KeyFilter> all = first.filters(0).toList();
       first.measure(stages, estimates);
-      Flow flow = strategies.joinStored(join, consumer, first.sent, rightAfter(all));
+      Flow flow = strategies.joinStored(join, consumer, first.sent, rightAfter(all, true));
       filters.notePassed(join, all);
       return flow;
     }
 
-    private StoredSide rightAfter(List<KeyFilter> ofLeft) {
+    private StoredSide rightAfter(List<KeyFilter> ofLeft, boolean leftIsSent) {
       long expected = (long) estimates.of(join).rows();
-      StoredSide right = store(right(ofLeft));
+      StoredSide right = store(right(ofLeft), leftIsSent);
       if (toRight(ofLeft.stream())
           .anyMatch(each -> right.passed.stream().anyMatch(each::saysTheSameAs))) {
         // Its few rows must not be taken to mean that few left rows have a match.
@@ -196,9 +196,9 @@ final class Joins {
       return filters.wanting(join.right(), own, () -> inputs.apply(join.right(), Consumer.SENDS));
     }
 
-    private StoredSide store(Flow right) {
+    private StoredSide store(Flow right, boolean leftIsSent) {
       return new StoredSide(
-          join.right(), strategies.sendRight(join, right), filters.passedBy(join.right()));
+          join.right(), strategies.sendRight(join, right, leftIsSent), filters.passedBy(join.right()));
     }
 
     private Flow finish(Flow left, List<KeyFilter> passedByLeft, StoredSide right) {
