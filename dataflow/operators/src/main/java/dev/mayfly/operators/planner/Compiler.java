@@ -74,11 +74,7 @@ final class Compiler {
   }
 
   private Flow compile(Plan plan, Consumer consumer, RankLimits limits) {
-    return joins.filters().around(plan, () -> step(plan, consumer, limits));
-  }
-
-  private Flow step(Plan plan, Consumer consumer, RankLimits limits) {
-    return switch (plan) {
+    joins.filters().enter(plan); Flow compiled = switch (plan) {
       case Plan.Scan scan -> scans.apply(scan).rest();
       case Plan.Values values -> values(values);
       case Plan.Filter filter -> {
@@ -108,7 +104,7 @@ final class Compiler {
       case Plan.Unnest unnest -> unnest(unnest);
       case Plan.Shared shared -> shared(shared);
       case Plan.Internal internal -> internal(internal, consumer);
-    };
+    }; return joins.filters().leave(compiled);
   }
 
   private Flow internal(Plan.Internal plan, Consumer consumer) {

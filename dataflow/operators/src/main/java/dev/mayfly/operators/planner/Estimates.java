@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import java.util.Objects;
 import dev.mayfly.api.plan.Plan;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -26,13 +27,12 @@ final class Estimates {
   }
 
   Estimate of(Plan plan) {
-    Estimate estimate = known.get(plan);
-    if (estimate == null) {
-      Long rows = measured.get(plan);
-      estimate = rows == null ? guess(plan) : guess(plan).withRows((double) rows);
-      known.put(plan, estimate);
-    }
-    return estimate;
+    if (!known.containsKey(plan)) {
+// Inputs go first, or a long plan would overflow the stack.
+for (Plan step : Plans.steps(plan)) {
+ if (!known.containsKey(step)) { Long rows = measured.get(step); known.put(step, rows == null ? guess(step) : guess(step).withRows((double) rows)); }
+} }
+return Objects.requireNonNull(known.get(plan));
   }
 
   private Estimate guess(Plan plan) {

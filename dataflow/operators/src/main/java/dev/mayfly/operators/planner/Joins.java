@@ -178,8 +178,7 @@ final class Joins {
                       Plan.JoinKey::left))
               .distinct()
               .toList();
-      return filters.wanting(
-          join.left(), own, () -> inputs.apply(join.left(), strategies.ofLeft(join, consumer)));
+      filters.want(join.left(), own); Flow left = inputs.apply(join.left(), strategies.ofLeft(join, consumer)); filters.wantNoLonger(); return left;
     }
 
     /** Compiles the right side, given what the left rows have passed. */
@@ -193,7 +192,7 @@ final class Joins {
               .distinct()
               .sorted(Comparator.comparingDouble(each -> estimates.of(each.side().plan).rows()))
               .toList();
-      return filters.wanting(join.right(), own, () -> inputs.apply(join.right(), Consumer.SENDS));
+      filters.want(join.right(), own); Flow right = inputs.apply(join.right(), Consumer.SENDS); filters.wantNoLonger(); return right;
     }
 
     private StoredSide store(Flow right, boolean leftIsSent) {

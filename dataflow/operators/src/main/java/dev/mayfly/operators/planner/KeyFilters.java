@@ -54,11 +54,13 @@ final class KeyFilters {
     this.taskMemory = taskMemory;
   }
 
-  /** Compiles a step, and filters its rows unless a step below it has. */
-  Flow around(Plan step, Supplier<Flow> compile) {
-    List<KeyFilter> filters = wantedOf(step);
-    passed = null;
-    Flow flow = wanting(step, filters, compile);
+  /** Comes before a step is compiled. It takes no callback, since a long plan fills the stack. */
+void enter(Plan step) { want(step, wantedOf(step)); passed = null; }
+
+/** Comes after, and filters the step's rows unless a step below it has. */
+Flow leave(Flow flow) {
+Plan step = wanted.getFirst().step();
+List<KeyFilter> filters = wanted.removeFirst().filters();
     List<KeyFilter> done = new ArrayList<>(passedBy(step));
     for (KeyFilter filter : filters) {
       boolean wasLeftToBranches = step instanceof Plan.UnionAll && filter.below(step).isPresent();
@@ -74,13 +76,10 @@ final class KeyFilters {
     return flow;
   }
 
-  /** Compiles a step of which only the rows that pass some filters are needed. */
-  Flow wanting(Plan step, List<KeyFilter> filters, Supplier<Flow> compile) {
-    wanted.addFirst(new At(step, filters));
-    Flow flow = compile.get();
-    wanted.removeFirst();
-    return flow;
-  }
+  /** Says, until {@link #wantNoLonger}, that only the rows that pass some filters are needed. */
+void want(Plan step, List<KeyFilter> filters) { wanted.addFirst(new At(step, filters)); }
+
+void wantNoLonger() { wanted.removeFirst(); }
 
   /** What is wanted of the step that is being compiled. */
   List<KeyFilter> wantedOf(Plan step) {
