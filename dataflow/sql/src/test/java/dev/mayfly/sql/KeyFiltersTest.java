@@ -1,6 +1,5 @@
 package dev.mayfly.sql;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import dev.mayfly.sql.reference.DuckDb;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class KeyFiltersTest {
   private static final long SEED = Long.getLong("seed", 1);
   private static final int QUERIES = Integer.getInteger("queries", 60);
-  private static final Tuning TUNING = new Tuning(150_000, 0);
+  private static final Tuning TUNING = new Tuning(1_500_000, 0);
 
   /** Everything is measured, but a broadcast is as cheap as usual. */
   private static final Costs MEASURING = new Costs(1e-8, 1e-7, 4e-7, 2e-4, 0.03, 0.4, 0);
@@ -115,7 +115,13 @@ final class KeyFiltersTest {
           "CREATE TABLE %s AS SELECT k, i %% 2 AS j, 'k' || k AS s, (hash(i, 1) %% 100)::BIGINT AS n FROM (%s)"
               .formatted(name, table.getValue()));
       for (int j = 0; j < 2; j++) {
-        put(name + "/j=" + j + "/", "SELECT k, s, n FROM " + name + " WHERE j = " + j);
+        // A column that nothing reads makes the files long enough to be split.
+        put(
+            name + "/j=" + j + "/",
+            "SELECT k, s, n, sha256(rowid::TEXT) || md5(rowid::TEXT) AS unread FROM "
+                + name
+                + " WHERE j = "
+                + j);
       }
       declare(name);
     }
@@ -153,6 +159,7 @@ final class KeyFiltersTest {
         splits += output.faults().splits();
       }
     }
+
     assertThat(filtered).isGreaterThan(QUERIES / 4);
     assertThat(resumes).isPositive();
     assertThat(splits).isPositive();
@@ -224,26 +231,28 @@ final class KeyFiltersTest {
   }
 
   @Test
-void aRowGroupWithNoWantedKeyIsNotRead() throws Exception {
-put("damaged/", "FROM sorted WHERE k < 100");
-put("damaged/late-", "FROM sorted WHERE k > 2000");
-byte[] file = Files.readAllBytes(folder.resolve("a.parquet"));
-Arrays.fill(file, 4, 40, (byte) -1);
-TESTER.put("damaged/b.parquet", file);
-declare("damaged");
-String query = "SELECT count(*) FROM damaged JOIN (VALUES (7), (%d)) b(k) USING (k)";
-assertThat(run(TESTER, query.formatted(9000), MEASURING).lines()).containsExactly("3");
-assertThatThrownBy(() -> run(TESTER, query.formatted(2001), MEASURING)).hasMessageContaining("b.parquet");
-}
+  void aRowGroupWithNoWantedKeyIsNotRead() throws Exception {
+    put("damaged/", "FROM sorted WHERE k < 100");
+    put("damaged/late-", "FROM sorted WHERE k > 2000");
+    byte[] file = Files.readAllBytes(folder.resolve("a.parquet"));
+    Arrays.fill(file, 4, 40, (byte) -1);
+    TESTER.put("damaged/b.parquet", file);
+    declare("damaged");
+    String query = "SELECT count(*) FROM damaged JOIN (VALUES (7), (%d)) b(k) USING (k)";
+    assertThat(run(TESTER, query.formatted(9000), MEASURING).lines()).containsExactly("3");
+    assertThatThrownBy(() -> run(TESTER, query.formatted(2001), MEASURING))
+        .hasMessageContaining("b.parquet");
+  }
 
-@Test
-void aSideThatOutgrowsItsBroadcastIsDivided() throws Exception {
-String query = "SELECT a.n, b.s FROM mixed a LEFT JOIN sorted b ON a.k = b.k";
-assertThat(has(check(TESTER, query, MEASURING), ".*partition.*")).isFalse();
-assertThat(has(check(TESTER.withHeap(900 << 10), query, MEASURING), ".*repartition.*")).isTrue();
-}
+  @Test
+  void aSideThatOutgrowsItsBroadcastIsDivided() throws Exception {
+    String query = "SELECT a.n, b.s FROM mixed a LEFT JOIN sorted b ON a.k = b.k";
+    assertThat(has(check(TESTER, query, MEASURING), ".*partition.*")).isFalse();
+    assertThat(has(check(TESTER.withHeap(900 << 10), query, MEASURING), ".*repartition.*"))
+        .isTrue();
+  }
 
-private static boolean has(JobOutput output, String pattern) {
+  private static boolean has(JobOutput output, String pattern) {
     return output.stages().stream().anyMatch(stage -> stage.matches(pattern));
   }
 

@@ -52,13 +52,19 @@ public final class Selection {
     for (int first = 0; first < count; first += Long.SIZE) {
       int length = Math.min(Long.SIZE, count - first);
       long bits = (lowestBits(values, first, length) ^ (wanted - 1L)) & (-1L >>> -length);
-      found = addPlaces(bits, first, chosen, found); } size = found; }
+      found = addPlaces(bits, first, chosen, found);
+    }
+    size = found;
+  }
 
-/** Appends the row of each set bit to {@code count} places, and returns their new number. */
-public static int addPlaces(long bits, int firstRow, int[] places, int count) {
-int found = count;
-for (long rest = bits; rest != 0; rest &= rest - 1) { places[found++] = firstRow + Long.numberOfTrailingZeros(rest); }
-return found; }
+  /** Appends the row of each set bit to {@code count} places, and returns their new number. */
+  public static int addPlaces(long bits, int firstRow, int[] places, int count) {
+    int found = count;
+    for (long rest = bits; rest != 0; rest &= rest - 1) {
+      places[found++] = firstRow + Long.numberOfTrailingZeros(rest);
+    }
+    return found;
+  }
 
   private static long lowestBits(long[] values, int first, int length) {
     long bits = 0;

@@ -1,14 +1,17 @@
 package dev.mayfly.operators.join;
 
 import org.jspecify.annotations.Nullable;
+
 /**
- * The rows of each key of a join's table. A key's links lie side by side, since following one row to
- * the next would wait for memory at every step. While no key repeats, a link is just its row.
+ * The rows of each key of a join's table. A key's links lie side by side, since following one row
+ * to the next would wait for memory at every step. While no key repeats, a link is just its row.
  */
 final class Chains {
   private static final int ROWS_PER_STEP = 1 << 16;
 
-  /** At each key's number plus one: its count of rows, and once arranged its first link plus one. */
+  /**
+   * At each key's number plus one: its count of rows, and once arranged its first link plus one.
+   */
   private final int[] heads;
 
   /** Each row's key, until they are arranged. */
@@ -76,9 +79,15 @@ final class Chains {
     }
   }
 
-  boolean areSingle() { return !repeats; }
+  boolean areSingle() {
+    return !repeats;
+  }
 
-  int next(int link) { return links == null || links[link] < 0 ? JoinTable.END : link + 1; }
+  int next(int link) {
+    return links == null || links[link] < 0 ? JoinTable.END : link + 1;
+  }
 
-  int row(int link) { return links == null ? link : links[link] ^ (links[link] >> 31); }
+  int row(int link) {
+    return links == null ? link : links[link] ^ (links[link] >> 31);
+  }
 }

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  * bit for each value in their range, so a lookup reads one word and compares nothing.
  */
 final class DenseKeys {
-  /** With this many values in the range for each row, it is as large as a hash table's slots can be. */
+  /**
+   * With this many values in the range for each row, it is as large as a hash table's slots can be.
+   */
   private static final int MOST_VALUES_PER_ROW = 128;
 
   private static final int WORD_SHIFT = 5;

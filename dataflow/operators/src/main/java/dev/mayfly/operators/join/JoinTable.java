@@ -19,7 +19,8 @@ final class JoinTable {
   static final int END = KeyTable.ABSENT;
 
   /**
-   * What a row adds at most, besides its values and its key's: a key's slots, and its place in the chains.
+   * What a row adds at most, besides its values and its key's: a key's slots, and its place in the
+   * chains.
    */
   static final long BYTES_PER_ROW = KeyTable.SLOT_BYTES + 3L * Integer.BYTES;
 
@@ -64,9 +65,9 @@ final class JoinTable {
   private int chained;
 
   /** Null until the rows are chained, and if only their keys count. */
-private @Nullable Chains chains;
+  private @Nullable Chains chains;
 
-private boolean onlyKeysCount;
+  private boolean onlyKeysCount;
 
   /** Makes room for about this many rows. */
   JoinTable(List<Type> types, int[] keyColumns, int expectedRows) {
@@ -157,9 +158,12 @@ private boolean onlyKeysCount;
   }
 
   /** Makes it a table that says only whether it has a key, and not in which rows. */
-JoinTable ofKeysAlone() { onlyKeysCount = true; return this; }
+  JoinTable ofKeysAlone() {
+    onlyKeysCount = true;
+    return this;
+  }
 
-private void startChaining() {
+  private void startChaining() {
     dense = keyColumns.length == 1 ? DenseKeys.of(rows.column(keyColumns[0])) : null;
     chains = onlyKeysCount ? null : new Chains(rows.size());
     for (int key = 0; key < keyColumns.length; key++) {
@@ -176,7 +180,10 @@ private void startChaining() {
     if (chained == 0) {
       startChaining();
     }
-    if (chains == null ? dense != null || chained == rows.size() : chained == rows.size()) { return chains == null || chains.arrange(); } selectBatch(chained, unchained);
+    if (chains == null ? dense != null || chained == rows.size() : chained == rows.size()) {
+      return chains == null || chains.arrange();
+    }
+    selectBatch(chained, unchained);
     int count = unchained.size();
     unchainedKeys.clear();
     for (int key = 0; key < keyColumns.length; key++) {
@@ -187,14 +194,20 @@ private void startChaining() {
         dense == null
             ? hashed.add(unchainedKeys, chaining.hashed)
             : chaining.find(dense, unchainedKeys);
-    if (chains != null) { chains.add(numbers, count); } chained += count; return false;
+    if (chains != null) {
+      chains.add(numbers, count);
+    }
+    chained += count;
+    return false;
   }
 
   /** Returns the first link of each key's chain, or {@link #END}. */
   int[] chains(Batch probeKeys, Lookup lookup) {
     int[] found =
         dense == null ? hashed.find(probeKeys, lookup.hashed) : lookup.find(dense, probeKeys);
-    if (chains != null) { chains.enter(found, probeKeys.size()); }
+    if (chains != null) {
+      chains.enter(found, probeKeys.size());
+    }
     return found;
   }
 
@@ -250,9 +263,14 @@ private void startChaining() {
   }
 
   boolean hasUniqueKeys() {
-    return chains == null || chains.areSingle(); }
+    return chains == null || chains.areSingle();
+  }
 
-  int next(int link) { return chains == null ? END : chains.next(link); }
+  int next(int link) {
+    return chains == null ? END : chains.next(link);
+  }
 
-int row(int link) { return chains == null ? link : chains.row(link); }
+  int row(int link) {
+    return chains == null ? link : chains.row(link);
+  }
 }

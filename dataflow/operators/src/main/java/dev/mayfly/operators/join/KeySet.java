@@ -1,8 +1,8 @@
 package dev.mayfly.operators.join;
 
-import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.hash.Hasher;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -97,33 +97,43 @@ final class KeySet {
   /** Writes the places of the codes that it may hold, and returns how many there are. */
   int select(long[] codes, int count, int[] places) {
     int found = 0;
-for (int first = 0; first < count; first += Long.SIZE) {
-  int end = Math.min(count, first + Long.SIZE);
-  found = Selection.addPlaces(exact ? heldExactly(codes, first, end) : likelyHeld(codes, first, end), first, places, found);
-}
-return found; }
+    for (int first = 0; first < count; first += Long.SIZE) {
+      int end = Math.min(count, first + Long.SIZE);
+      found =
+          Selection.addPlaces(
+              exact ? heldExactly(codes, first, end) : likelyHeld(codes, first, end),
+              first,
+              places,
+              found);
+    }
+    return found;
+  }
 
-/** Returns a bit for each row. Neither loop has a branch, which would often be a coin's toss. */
-private long heldExactly(long[] codes, int first, int end) {
-long range = greatest - least;
-long bits = 0;
-for (int row = first; row < end; row++) {
-  long offset = codes[row] - least;
-  long inside = ~((offset | (range - offset)) >> 63);
-  bits |= (((words[(int) ((offset & inside) >>> 6)] & inside) >>> offset) & 1) << row;
-}
-return bits; }
+  /** Returns a bit for each row. Neither loop has a branch, which would often be a coin's toss. */
+  private long heldExactly(long[] codes, int first, int end) {
+    long range = greatest - least;
+    long bits = 0;
+    for (int row = first; row < end; row++) {
+      long offset = codes[row] - least;
+      long inside = ~((offset | (range - offset)) >> 63);
+      bits |= (((words[(int) ((offset & inside) >>> 6)] & inside) >>> offset) & 1) << row;
+    }
+    return bits;
+  }
 
-private long likelyHeld(long[] codes, int first, int end) {
-long bits = 0;
-for (int row = first; row < end; row++) {
-  long hash = scramble(codes[row]);
-  long word = words[wordOf(hash)];
-  bits |= ((word >>> (hash >>> 58)) & (word >>> (hash >>> 52)) & (word >>> (hash >>> 46)) & 1) << row;
-}
-return bits; }
+  private long likelyHeld(long[] codes, int first, int end) {
+    long bits = 0;
+    for (int row = first; row < end; row++) {
+      long hash = scramble(codes[row]);
+      long word = words[wordOf(hash)];
+      bits |=
+          ((word >>> (hash >>> 58)) & (word >>> (hash >>> 52)) & (word >>> (hash >>> 46)) & 1)
+              << row;
+    }
+    return bits;
+  }
 
-/** Whether it may hold a code in {@code [from, to]}. */
+  /** Whether it may hold a code in {@code [from, to]}. */
   boolean mayHoldAny(long from, long to) {
     long first = Math.max(from, least);
     long last = Math.min(to, greatest);

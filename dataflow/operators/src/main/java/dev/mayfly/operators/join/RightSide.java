@@ -1,6 +1,5 @@
 package dev.mayfly.operators.join;
 
-import java.util.ArrayList;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.operators.exchange.Fetcher;
@@ -12,6 +11,7 @@ import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -150,13 +150,21 @@ final class RightSide implements Closeable {
     long fitting = chunkBytes / (JoinTable.BYTES_PER_ROW + (long) Long.BYTES * types.size());
     int rows = (int) Math.min(spec.inlet().mostRows(setup), fitting);
     int[] keys = spec.right().keys();
-if (!onlyKeysCount()) { return new JoinTable(types, keys, rows); }
-List<Type> keyTypes = new ArrayList<>();
-int[] places = new int[keys.length];
-for (int key = 0; key < keys.length; key++) { keyTypes.add(types.get(keys[key])); places[key] = key; }
-return new JoinTable(keyTypes, places, rows).ofKeysAlone(); }
+    if (!onlyKeysCount()) {
+      return new JoinTable(types, keys, rows);
+    }
+    List<Type> keyTypes = new ArrayList<>();
+    int[] places = new int[keys.length];
+    for (int key = 0; key < keys.length; key++) {
+      keyTypes.add(types.get(keys[key]));
+      places[key] = key;
+    }
+    return new JoinTable(keyTypes, places, rows).ofKeysAlone();
+  }
 
-private boolean onlyKeysCount() { return !spec.kind().yieldsRight() && spec.condition() == null; }
+  private boolean onlyKeysCount() {
+    return !spec.kind().yieldsRight() && spec.condition() == null;
+  }
 
   @Override
   public void close() {

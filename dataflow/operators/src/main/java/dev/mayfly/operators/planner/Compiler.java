@@ -74,37 +74,40 @@ final class Compiler {
   }
 
   private Flow compile(Plan plan, Consumer consumer, RankLimits limits) {
-    joins.filters().enter(plan); Flow compiled = switch (plan) {
-      case Plan.Scan scan -> scans.apply(scan).rest();
-      case Plan.Values values -> values(values);
-      case Plan.Filter filter -> {
-        Evaluator.check(filter.condition());
-        Flow flow = compile(filter.input(), consumer, limits.below(filter));
-        yield flow.then(new Filter.Spec(filter.condition()), flow.types());
-      }
-      case Plan.Project project ->
-          compile(project.input(), consumer.through(project.exprs()), limits.below(project))
-              .project(project.exprs());
-      case Plan.FlatMap map -> {
-        requireSerializable(map.function());
-        yield compile(map.input(), consumer.withoutColumns())
-            .then(
-                new FlatMap.Spec(map.function(), map.input().schema(), map.schema()),
-                map.schema().types())
-            .partitionBy(List.of());
-      }
-      case Plan.Join join when onlyRepeats(join) -> repeat(join, consumer);
-      case Plan.Join join -> joins.compile(join, consumer, this::compile);
-      case Plan.Aggregate aggregate -> aggregate(aggregate, consumer.preferred());
-      case Plan.UnionAll union -> union(union);
-      case Plan.Sort sort when sort.keepsTableOrder() -> firstRows.compile(sort, scans);
-      case Plan.Sort sort -> sort.keepsInputOrder() ? limit(sort) : sort(sort);
-      case Plan.Fold fold -> fold(fold);
-      case Plan.Window window -> window(window, limits.thinning(window));
-      case Plan.Unnest unnest -> unnest(unnest);
-      case Plan.Shared shared -> shared(shared);
-      case Plan.Internal internal -> internal(internal, consumer);
-    }; return joins.filters().leave(compiled);
+    joins.filters().enter(plan);
+    Flow compiled =
+        switch (plan) {
+          case Plan.Scan scan -> scans.apply(scan).rest();
+          case Plan.Values values -> values(values);
+          case Plan.Filter filter -> {
+            Evaluator.check(filter.condition());
+            Flow flow = compile(filter.input(), consumer, limits.below(filter));
+            yield flow.then(new Filter.Spec(filter.condition()), flow.types());
+          }
+          case Plan.Project project ->
+              compile(project.input(), consumer.through(project.exprs()), limits.below(project))
+                  .project(project.exprs());
+          case Plan.FlatMap map -> {
+            requireSerializable(map.function());
+            yield compile(map.input(), consumer.withoutColumns())
+                .then(
+                    new FlatMap.Spec(map.function(), map.input().schema(), map.schema()),
+                    map.schema().types())
+                .partitionBy(List.of());
+          }
+          case Plan.Join join when onlyRepeats(join) -> repeat(join, consumer);
+          case Plan.Join join -> joins.compile(join, consumer, this::compile);
+          case Plan.Aggregate aggregate -> aggregate(aggregate, consumer.preferred());
+          case Plan.UnionAll union -> union(union);
+          case Plan.Sort sort when sort.keepsTableOrder() -> firstRows.compile(sort, scans);
+          case Plan.Sort sort -> sort.keepsInputOrder() ? limit(sort) : sort(sort);
+          case Plan.Fold fold -> fold(fold);
+          case Plan.Window window -> window(window, limits.thinning(window));
+          case Plan.Unnest unnest -> unnest(unnest);
+          case Plan.Shared shared -> shared(shared);
+          case Plan.Internal internal -> internal(internal, consumer);
+        };
+    return joins.filters().leave(compiled);
   }
 
   private Flow internal(Plan.Internal plan, Consumer consumer) {

@@ -1,10 +1,10 @@
 package dev.mayfly.operators.planner;
 
-import java.util.Objects;
 import dev.mayfly.api.plan.Plan;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
@@ -28,11 +28,15 @@ final class Estimates {
 
   Estimate of(Plan plan) {
     if (!known.containsKey(plan)) {
-// Inputs go first, or a long plan would overflow the stack.
-for (Plan step : Plans.steps(plan)) {
- if (!known.containsKey(step)) { Long rows = measured.get(step); known.put(step, rows == null ? guess(step) : guess(step).withRows((double) rows)); }
-} }
-return Objects.requireNonNull(known.get(plan));
+      // Inputs go first, or a long plan would overflow the stack.
+      for (Plan step : Plans.steps(plan)) {
+        if (!known.containsKey(step)) {
+          Long rows = measured.get(step);
+          known.put(step, rows == null ? guess(step) : guess(step).withRows((double) rows));
+        }
+      }
+    }
+    return Objects.requireNonNull(known.get(plan));
   }
 
   private Estimate guess(Plan plan) {

@@ -1,7 +1,5 @@
 package dev.mayfly.operators.planner;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
@@ -14,8 +12,10 @@ import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
@@ -44,11 +44,9 @@ final class JoinStrategies {
   private static final double MEASURED_SHARES = 2.5;
 
   /** About what a value takes in an exchange. */
-private static final int PACKED_BYTES = 3;
+  private static final int PACKED_BYTES = 3;
 
-
-
-/** Whether to broadcast, and what the right side's table takes, or zero if that is not known. */
+  /** Whether to broadcast, and what the right side's table takes, or zero if that is not known. */
   private record Choice(boolean broadcast, long tableBytes) implements Serializable {}
 
   private final Stages stages;
@@ -57,7 +55,8 @@ private static final int PACKED_BYTES = 3;
   private final Sizes sizes;
   private final Estimates estimates;
   private final Costs costs;
-  private final long taskMemory; private final Set<Exchanges.Sent> undivided = new HashSet<>();
+  private final long taskMemory;
+  private final Set<Exchanges.Sent> undivided = new HashSet<>();
 
   JoinStrategies(
       Stages stages,
@@ -91,34 +90,50 @@ private static final int PACKED_BYTES = 3;
   }
 
   /**
- * A side that is likely to be broadcast gets one bucket. Its rows then keep their order, so they pack
- * better, and a table of sorted keys is filled and probed without a cache miss.
- *
- * @param leftIsSent whether the join is sure to be partitioned
- */
-Exchanges.Sent sendRight(Plan.Join join, Flow right, boolean leftIsSent) {
-List<Integer> keys = right.addColumns(keys(join, Plan.JoinKey::right));
-long bytes = sizes.bytes(join.right());
-double rows = estimates.of(join.right()).rows();
-boolean likelyBroadcast = !leftIsSent && join.strategy() != Plan.JoinStrategy.PARTITIONED && streams(join.left())
-  && costs.intake(rows * PACKED_BYTES * right.types().size(), rows) <= costs.perStage();
-if (!exchanges.measures(likelyBroadcast && isWorthMeasuring(join))) { return exchanges.sendSide(right, keys, bytes); }
-Exchanges.Sent sent = exchanges.send(right, new Exchanges.Shuffle(keys, bytes, null), 1); undivided.add(sent); return sent; }
+   * A side that is likely to be broadcast gets one bucket. Its rows then keep their order, so they
+   * pack better, and a table of sorted keys is filled and probed without a cache miss.
+   *
+   * @param leftIsSent whether the join is sure to be partitioned
+   */
+  Exchanges.Sent sendRight(Plan.Join join, Flow right, boolean leftIsSent) {
+    List<Integer> keys = right.addColumns(keys(join, Plan.JoinKey::right));
+    long bytes = sizes.bytes(join.right());
+    double rows = estimates.of(join.right()).rows();
+    boolean likelyBroadcast =
+        !leftIsSent
+            && join.strategy() != Plan.JoinStrategy.PARTITIONED
+            && streams(join.left())
+            && costs.intake(rows * PACKED_BYTES * right.types().size(), rows) <= costs.perStage();
+    if (!exchanges.measures(likelyBroadcast && isWorthMeasuring(join))) {
+      return exchanges.sendSide(right, keys, bytes);
+    }
+    Exchanges.Sent sent = exchanges.send(right, new Exchanges.Shuffle(keys, bytes, null), 1);
+    undivided.add(sent);
+    return sent;
+  }
 
-private static boolean streams(Plan plan) {
-return plan instanceof Plan.Scan || ((plan instanceof Plan.Filter || plan instanceof Plan.Project || plan instanceof Plan.Join) && streams(Plans.inputs(plan).getFirst())); }
+  private static boolean streams(Plan plan) {
+    return plan instanceof Plan.Scan
+        || ((plan instanceof Plan.Filter
+                || plan instanceof Plan.Project
+                || plan instanceof Plan.Join)
+            && streams(Plans.inputs(plan).getFirst()));
+  }
 
-/** Divides a side that was wrongly expected to be broadcast, or every task would load it all. */
-private Exchanges.Sent inBuckets(StoredSide right) {
-StoredSide.Size size = right.size();
-Exchanges.Sent sent = right.sent;
-if (!undivided.contains(sent) || size == null || size.rows() <= Batch.ROWS) { return sent; }
-return exchanges.resendSide(sent, sent.shuffle().keys()); }
+  /** Divides a side that was wrongly expected to be broadcast, or every task would load it all. */
+  private Exchanges.Sent inBuckets(StoredSide right) {
+    StoredSide.Size size = right.size();
+    Exchanges.Sent sent = right.sent;
+    if (!undivided.contains(sent) || size == null || size.rows() <= Batch.ROWS) {
+      return sent;
+    }
+    return exchanges.resendSide(sent, sent.shuffle().keys());
+  }
 
-
-
-private boolean isWorthMeasuring(Plan.Join join) {
-return sizes.bytes(join.right()) > costs.guessedBytes() / WORST_UNDERESTIMATE || sizes.bytes(join) > costs.guessedBytes(); }
+  private boolean isWorthMeasuring(Plan.Join join) {
+    return sizes.bytes(join.right()) > costs.guessedBytes() / WORST_UNDERESTIMATE
+        || sizes.bytes(join) > costs.guessedBytes();
+  }
 
   Exchanges.Sent sendLeft(Plan.Join join, Flow left) {
     List<Integer> keys = left.addColumns(keys(join, Plan.JoinKey::left));
@@ -137,7 +152,8 @@ return sizes.bytes(join.right()) > costs.guessedBytes() / WORST_UNDERESTIMATE ||
     List<Integer> rightKeys = right.sent.shuffle().keys();
     List<Integer> leftKeys = left.addColumns(keys(join, Plan.JoinKey::left));
     HotKeys.Search search = hotKeys.search(join, left, leftKeys, consumer);
-    Choice choice = choose(join, left, left.isGroupedBy(leftKeys), right); Exchanges.Sent sent = choice.broadcast() ? right.sent : inBuckets(right);
+    Choice choice = choose(join, left, left.isGroupedBy(leftKeys), right);
+    Exchanges.Sent sent = choice.broadcast() ? right.sent : inBuckets(right);
     if (!choice.broadcast() && !left.isGroupedBy(leftKeys)) {
       return search
           .find(sent, choice.tableBytes())
@@ -244,7 +260,9 @@ return sizes.bytes(join.right()) > costs.guessedBytes() / WORST_UNDERESTIMATE ||
   private Choice choose(Plan.Join join, Flow left, boolean grouped, StoredSide right) {
     boolean forced = join.keys().isEmpty() || join.strategy() == Plan.JoinStrategy.BROADCAST;
     if (grouped && !forced) {
-if (exchanges.measures(undivided.contains(right.sent))) { right.measure(stages, estimates); }
+      if (exchanges.measures(undivided.contains(right.sent))) {
+        right.measure(stages, estimates);
+      }
       return new Choice(sizes.isTrivial(join.right()) && sizes.broadcasts(join), 0);
     }
     if (!exchanges.measures(isWorthMeasuring(join))) {

@@ -178,7 +178,10 @@ final class Joins {
                       Plan.JoinKey::left))
               .distinct()
               .toList();
-      filters.want(join.left(), own); Flow left = inputs.apply(join.left(), strategies.ofLeft(join, consumer)); filters.wantNoLonger(); return left;
+      filters.want(join.left(), own);
+      Flow left = inputs.apply(join.left(), strategies.ofLeft(join, consumer));
+      filters.wantNoLonger();
+      return left;
     }
 
     /** Compiles the right side, given what the left rows have passed. */
@@ -192,12 +195,17 @@ final class Joins {
               .distinct()
               .sorted(Comparator.comparingDouble(each -> estimates.of(each.side().plan).rows()))
               .toList();
-      filters.want(join.right(), own); Flow right = inputs.apply(join.right(), Consumer.SENDS); filters.wantNoLonger(); return right;
+      filters.want(join.right(), own);
+      Flow right = inputs.apply(join.right(), Consumer.SENDS);
+      filters.wantNoLonger();
+      return right;
     }
 
     private StoredSide store(Flow right, boolean leftIsSent) {
       return new StoredSide(
-          join.right(), strategies.sendRight(join, right, leftIsSent), filters.passedBy(join.right()));
+          join.right(),
+          strategies.sendRight(join, right, leftIsSent),
+          filters.passedBy(join.right()));
     }
 
     private Flow finish(Flow left, List<KeyFilter> passedByLeft, StoredSide right) {

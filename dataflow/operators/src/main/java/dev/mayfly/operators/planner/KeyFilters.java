@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,12 +54,15 @@ final class KeyFilters {
   }
 
   /** Comes before a step is compiled. It takes no callback, since a long plan fills the stack. */
-void enter(Plan step) { want(step, wantedOf(step)); passed = null; }
+  void enter(Plan step) {
+    want(step, wantedOf(step));
+    passed = null;
+  }
 
-/** Comes after, and filters the step's rows unless a step below it has. */
-Flow leave(Flow flow) {
-Plan step = wanted.getFirst().step();
-List<KeyFilter> filters = wanted.removeFirst().filters();
+  /** Comes after, and filters the step's rows unless a step below it has. */
+  Flow leave(Flow flow) {
+    Plan step = wanted.getFirst().step();
+    List<KeyFilter> filters = wanted.removeFirst().filters();
     List<KeyFilter> done = new ArrayList<>(passedBy(step));
     for (KeyFilter filter : filters) {
       boolean wasLeftToBranches = step instanceof Plan.UnionAll && filter.below(step).isPresent();
@@ -77,9 +79,13 @@ List<KeyFilter> filters = wanted.removeFirst().filters();
   }
 
   /** Says, until {@link #wantNoLonger}, that only the rows that pass some filters are needed. */
-void want(Plan step, List<KeyFilter> filters) { wanted.addFirst(new At(step, filters)); }
+  void want(Plan step, List<KeyFilter> filters) {
+    wanted.addFirst(new At(step, filters));
+  }
 
-void wantNoLonger() { wanted.removeFirst(); }
+  void wantNoLonger() {
+    wanted.removeFirst();
+  }
 
   /** What is wanted of the step that is being compiled. */
   List<KeyFilter> wantedOf(Plan step) {

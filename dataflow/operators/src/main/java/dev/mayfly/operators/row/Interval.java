@@ -1,6 +1,5 @@
 package dev.mayfly.operators.row;
 
-import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
@@ -8,6 +7,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.expression.Selection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,26 +65,32 @@ record Interval(long least, long greatest) {
   /** Writes the places of the rows that lie in it, and returns their number. All must be narrow. */
   int select(Vector column, int rows, int[] places) {
     int found = 0;
-for (int first = 0; first < rows; first += Long.SIZE) {
-  found = Selection.addPlaces(holds(column.longs(), first, Math.min(rows, first + Long.SIZE)), first, places, found);
-}
+    for (int first = 0; first < rows; first += Long.SIZE) {
+      found =
+          Selection.addPlaces(
+              holds(column.longs(), first, Math.min(rows, first + Long.SIZE)),
+              first,
+              places,
+              found);
+    }
     boolean[] nulls = column.nulls();
     return nulls == null ? found : withoutNulls(nulls, places, found);
   }
 
   /** Returns a bit for each row, from signs, since a comparison would become a branch. */
-private long holds(long[] values, int first, int end) {
-long width = greatest - least + Long.MIN_VALUE;
-long shift = Long.MIN_VALUE - least;
-long bits = 0;
-for (int row = first; row < end; row++) {
-  long offset = values[row] + shift;
-  long room = width - offset;
-  bits |= (~(room ^ ((width ^ offset) & (room ^ width))) >>> 63) << row;
-}
-return bits; }
+  private long holds(long[] values, int first, int end) {
+    long width = greatest - least + Long.MIN_VALUE;
+    long shift = Long.MIN_VALUE - least;
+    long bits = 0;
+    for (int row = first; row < end; row++) {
+      long offset = values[row] + shift;
+      long room = width - offset;
+      bits |= (~(room ^ ((width ^ offset) & (room ^ width))) >>> 63) << row;
+    }
+    return bits;
+  }
 
-private static int withoutNulls(boolean[] nulls, int[] places, int count) {
+  private static int withoutNulls(boolean[] nulls, int[] places, int count) {
     int kept = 0;
     for (int index = 0; index < count; index++) {
       places[kept] = places[index];

@@ -1,13 +1,14 @@
 package dev.mayfly.operators.join;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
 import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class KeySetTest {
   private static final int KEYS = 300;
@@ -22,14 +23,19 @@ final class KeySetTest {
     assertThat(set.select(keys, KEYS, places)).isEqualTo(KEYS);
     assertThat(places).isEqualTo(IntStream.range(0, KEYS).toArray());
 
-    long[] others = LongStream.concat(LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE), random.longs(1000, -spread, spread))
-        .filter(value -> Arrays.stream(keys).noneMatch(key -> key == value)).toArray();
-    assertThat(set.select(others, others.length, new int[others.length])).isLessThanOrEqualTo(others.length / 100);
+    long[] others =
+        LongStream.concat(
+                LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE), random.longs(1000, -spread, spread))
+            .filter(value -> Arrays.stream(keys).noneMatch(key -> key == value))
+            .toArray();
+    assertThat(set.select(others, others.length, new int[others.length]))
+        .isLessThanOrEqualTo(others.length / 100);
 
     for (long near : keys) {
       long from = near + random.nextInt(-70, 3);
       long to = from + random.nextInt(70);
-      assertThat(set.mayHoldAny(from, to)).isEqualTo(Arrays.stream(keys).anyMatch(key -> key >= from && key <= to));
+      assertThat(set.mayHoldAny(from, to))
+          .isEqualTo(Arrays.stream(keys).anyMatch(key -> key >= from && key <= to));
     }
   }
 

@@ -1,20 +1,23 @@
 package dev.mayfly.operators.row;
 
-import dev.mayfly.api.data.Type;
-import dev.mayfly.api.data.Vector;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.mayfly.api.plan.Expr;
-import dev.mayfly.operators.expression.Evaluator;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import dev.mayfly.api.plan.Exprs;
-import java.util.Arrays;
-import dev.mayfly.api.data.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.expression.Evaluator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 final class IntervalTest {
-  private static final long[] EDGES = {Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, 0, 1, Long.MAX_VALUE - 1, Long.MAX_VALUE};
+  private static final long[] EDGES = {
+    Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, 0, 1, Long.MAX_VALUE - 1, Long.MAX_VALUE
+  };
 
   @Test
   void itChoosesTheRowsThatTheConditionsDo() {
@@ -26,7 +29,8 @@ final class IntervalTest {
     List<Expr> conditions = new ArrayList<>();
     for (Expr.Comparison comparison : Expr.Comparison.values()) {
       for (long edge : EDGES) {
-        conditions.add(new Expr.Compare(comparison, new Expr.Column(0, Type.BIGINT), Exprs.literal(edge)));
+        conditions.add(
+            new Expr.Compare(comparison, new Expr.Column(0, Type.BIGINT), Exprs.literal(edge)));
       }
     }
     int tried = 0;
@@ -42,9 +46,13 @@ final class IntervalTest {
     Interval interval = Interval.of(conditions);
     if (interval != null) {
       int rows = column.size();
-      long[] met = Evaluator.of(Exprs.and(conditions)).evaluate(new Batch(new Vector[] {column}, rows)).longs();
+      long[] met =
+          Evaluator.of(Exprs.and(conditions))
+              .evaluate(new Batch(new Vector[] {column}, rows))
+              .longs();
       int[] places = new int[rows];
-      assertThat(Arrays.copyOf(places, interval.select(column, rows, places))).as("%s", conditions)
+      assertThat(Arrays.copyOf(places, interval.select(column, rows, places)))
+          .as("%s", conditions)
           .isEqualTo(IntStream.range(0, rows).filter(row -> met[row] == 1).toArray());
     }
     return interval != null;
