@@ -38,6 +38,7 @@ The testers are models.
 | [translating-an-old-log](translating-an-old-log.md) | The outcomes of 0.4.0's records are read from their sequels, and the result is logged |
 | [levels](levels.md) | One number names all formats, and one record raises it |
 | [sizes-of-worker](sizes-of-worker.md) | Each size has its own queue and its part of the slots |
+| [upgrades-with-jobs-running](upgrades-with-jobs-running.md) | Each level has an alias of each function, and a made-up next release tests it |
 | [one-clock-for-a-job](one-clock-for-a-job.md) | Followers keep the leader's time |
 
 ## Leases and failures
