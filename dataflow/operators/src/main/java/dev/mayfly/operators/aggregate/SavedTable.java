@@ -105,7 +105,7 @@ final class SavedTable implements Closeable {
         groups.add(group);
       }
       table.keepFitting(groups);
-      journal.add(codec.encode(table.states(groups), 0));
+      journal.add(codec.encode(table.states(groups, entry), 0));
       entries += groups.size();
     }
     changed.clear();

@@ -55,7 +55,8 @@ public interface Operator extends Closeable {
     return 0;
   }
 
-  default void save(StateWriter out) throws IOException {}
+  /** Writes its state, and leaves its last batch as it is: the next operator may still need that. */
+default void save(StateWriter out) throws IOException {}
 
   @Override
   default void close() throws IOException {}
