@@ -1,6 +1,7 @@
-"""Usage: families.py TRINO_PORT GATEWAY_PORT CLUSTER
+"""Usage: families.py TRINO_PORT GATEWAY_PORT CLUSTER [COPIES [FAMILY...]]
 
-Times a query for each family of functions on 1.5 million rows of Parquet, on a Trino and on Mayfly.
+Times a query for each family of functions on a Trino and on Mayfly. The input is Parquet, with
+1.5 million rows for each of COPIES.
 Give the two the same cores. It needs what benchmarks.py does, with the catalog `tpch`.
 """
 
@@ -46,12 +47,16 @@ def best(engine: trino.dbapi.Connection, query: str) -> tuple[float, Rows]:
     return min(seconds), rows
 
 
-def main(port: str, gateway: str, cluster: str) -> None:
+def main(port: str, gateway: str, cluster: str, copies: str = "1", *chosen: str) -> None:
     theirs, ours = connect(port, gateway)
-    run(theirs, "CREATE SCHEMA IF NOT EXISTS logs")
-    run(theirs, f"CREATE OR REPLACE VIEW logs.events AS {EVENTS}")
-    schema = load(theirs, ours, "lake.logs", cluster)
-    for family, value in FAMILIES.items():
+    run(theirs, f"CREATE SCHEMA IF NOT EXISTS logs{copies}")
+    run(theirs, "CREATE SCHEMA IF NOT EXISTS once")
+    run(theirs, f"CREATE TABLE IF NOT EXISTS once.events AS {EVENTS}")
+    repeated = " UNION ALL ".join(["SELECT * FROM once.events"] * int(copies))
+    run(theirs, f"CREATE OR REPLACE VIEW logs{copies}.events AS {repeated}")
+    schema = load(theirs, ours, f"lake.logs{copies}", cluster)
+    for family in chosen or FAMILIES:
+        value = FAMILIES[family]
         (their_time, rows), (our_time, our_rows) = (
             best(engine, f"SELECT {value} FROM {schema}.events") for engine in (theirs, ours)
         )

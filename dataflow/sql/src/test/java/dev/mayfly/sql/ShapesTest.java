@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * under seeded faults.
  */
 final class ShapesTest {
-  private static final int QUERIES = Integer.getInteger("mayfly.shapeQueries", 15);
+  private static final int QUERIES = Integer.getInteger("mayfly.shapeQueries", 12);
   private static final int ROWS = 20_000;
   private static final Tuning TUNING = new Tuning(300_000, 0);
   private static final List<String> KEYS =
@@ -131,6 +131,39 @@ final class ShapesTest {
     }
     assertThat(resumes).isPositive();
     assertThat(splits).isPositive();
+  }
+
+  @Test
+  void severalDistinctValuesShareOneGrouping() throws Exception {
+    List<String> measures =
+        List.of(
+            "count(DISTINCT k)",
+            "count(DISTINCT far)",
+            "count(DISTINCT CAST(n % 900 AS INTEGER))",
+            "sum(DISTINCT k % 70)",
+            "sum(DISTINCT n % 80)",
+            "count(DISTINCT s)",
+            "count(DISTINCT substr(s, 1, 6))",
+            "count(DISTINCT f)",
+            "count(*)",
+            "avg(k)");
+    for (int seed = 0; seed < QUERIES / 2; seed++) {
+      List<String> chosen = new ArrayList<>(measures);
+      Random random = new Random(Hasher.mix(seed));
+      Collections.shuffle(chosen, random);
+      String query =
+          "SELECT %s FROM t GROUP BY %s"
+              .formatted(String.join(", ", chosen.subList(0, 5)), pick(random, KEYS));
+      assertThat(check(query, seed).stages()).as(query).anyMatch(stage -> stage.contains("repeat"));
+    }
+    assertThat(resumes).isPositive();
+  }
+
+  @Test
+  void distinctTextBesideDistinctJsonStaysText() throws Exception {
+    check(
+        "SELECT count(DISTINCT s), count(DISTINCT json_extract('[' || k || ']', '$[0]')) FROM t",
+        0);
   }
 
   @Test

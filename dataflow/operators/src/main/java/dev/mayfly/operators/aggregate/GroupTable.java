@@ -203,13 +203,18 @@ final class GroupTable {
   }
 
   /** The chosen groups' keys and partial states, in a reused batch. */
-  Batch states(Selection groups) { return states(groups, states); }
+  Batch states(Selection groups) {
+    return states(groups, states);
+  }
 
-/** The same, in another batch. */
-Batch states(Selection groups, Batch target) {
-keys.copy(groups, target);
-for (int index = 0; index < accumulators.length; index++) { accumulators[index].writeStates(groups, target, stateColumns[index]); }
-return target; }
+  /** The same, in another batch. */
+  Batch states(Selection groups, Batch target) {
+    keys.copy(groups, target);
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index].writeStates(groups, target, stateColumns[index]);
+    }
+    return target;
+  }
 
   /** The chosen groups' keys and results, in a reused batch. */
   Batch results(Selection groups) {

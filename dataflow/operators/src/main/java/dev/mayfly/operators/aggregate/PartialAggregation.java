@@ -103,6 +103,7 @@ public final class PartialAggregation implements Sink {
   /** Now and then shows the next sink some groups, once there are enough to keep it busy. */
   private void rehearse() throws IOException {
     if (!merges
+        && !grouping.grows()
         && table.size() > REHEARSED_GROUPS
         && batches < REHEARSALS * BATCHES_PER_REHEARSAL
         && batches++ % BATCHES_PER_REHEARSAL == 0) {

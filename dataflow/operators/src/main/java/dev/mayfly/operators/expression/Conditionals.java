@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.function.GenericFunctions;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +90,14 @@ final class Conditionals {
     @Override
     public Vector evaluate(Batch input) {
       long[] choices = condition.evaluate(input).longs();
+      // The choices are all alike if each equals the next.
+      if (input.size() > 0
+          && Arrays.equals(choices, 0, input.size() - 1, choices, 1, input.size())) {
+        return (choices[0] == 0 ? otherwise : then).evaluate(input);
+      }
       chosen.selectWhere(choices, 1, input.size());
       others.selectWhere(choices, 0, input.size());
-      if (chosen.size() == 0 || others.size() == 0) {
-        return (chosen.size() == 0 ? otherwise : then).evaluate(input);
-      }
+
       Vector first = then.evaluate(input, chosen);
       Vector second = otherwise.evaluate(input, others);
       both.clear();

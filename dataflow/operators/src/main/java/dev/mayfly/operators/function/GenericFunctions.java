@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions of several types, each of which yields the type that its call names. */
 public final class GenericFunctions {
+  /** An integer, or zero for null, with a second one in the place of its lowest 16 bits. */
+  public static final String TAGGED = "tagged high bits";
+
   /** The first of two values, or the second where that is null. It is computed only there. */
   public static final String COALESCE = "coalesce";
 
@@ -53,6 +56,7 @@ public final class GenericFunctions {
       case "high bits" -> GenericFunctions::highBits;
       case "only value" -> GenericFunctions::onlyValue;
       case Place.BEFORE, Place.AFTER, Place.BETWEEN -> Place.function(call.name());
+      case TAGGED -> GenericFunctions::tagged;
       case "pack pair" -> ScalarFunction.strict(new Pairs()::pack);
       case "unpack pair" -> ScalarFunction.strict(Pairs::unpack);
       case "try_cast" -> tryCast(Casts.ofRow(call));
@@ -78,6 +82,7 @@ public final class GenericFunctions {
             "try_cast",
             "pack pair",
             "high bits",
+            TAGGED,
             AnyValue.CANDIDATE,
             AnyValue.CHOSEN,
             COALESCE,
@@ -94,6 +99,16 @@ public final class GenericFunctions {
       out[row] = in[row] >> Character.SIZE;
     }
     ScalarFunction.propagateNulls(arguments, rows, result);
+  }
+
+  private static void tagged(Vector[] arguments, int rows, Vector result) {
+    result.resize(rows);
+    long[] values = arguments[0].longs();
+    long[] tags = arguments[1].longs();
+    long[] out = result.longs();
+    for (int row = 0; row < rows; row++) {
+      out[row] = (values[row] >> Character.SIZE << Character.SIZE) | tags[row];
+    }
   }
 
   /** Rounds the first argument to the second's digits after the point. */

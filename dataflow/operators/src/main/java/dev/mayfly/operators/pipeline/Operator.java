@@ -55,8 +55,10 @@ public interface Operator extends Closeable {
     return 0;
   }
 
-  /** Writes its state, and leaves its last batch as it is: the next operator may still need that. */
-default void save(StateWriter out) throws IOException {}
+  /**
+   * Writes its state, and leaves its last batch as it is: the next operator may still need that.
+   */
+  default void save(StateWriter out) throws IOException {}
 
   @Override
   default void close() throws IOException {}

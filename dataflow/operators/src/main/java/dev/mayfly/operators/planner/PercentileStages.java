@@ -9,7 +9,9 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.aggregate.Grouping;
+import dev.mayfly.operators.aggregate.WeightedStates;
 import dev.mayfly.operators.percentile.Slicing;
+import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.row.Repeat;
 import dev.mayfly.operators.sort.Sort;
 import dev.mayfly.operators.window.Percentiles;
@@ -25,6 +27,9 @@ import java.util.stream.IntStream;
 record PercentileStages(Exchanges exchanges, Costs costs) {
   /** An input of this many cheap exchanges first has its equal values brought together. */
   private static final int CHEAP_EXCHANGES = 4;
+
+  /** One task with no more than this makes a run of each row, which is quicker than a stage. */
+  private static final long MOST_UNGATHERED_BYTES = 1 << 20;
 
   static boolean areNeededBy(Grouping grouping) {
     return grouping.aggregations().stream().anyMatch(PercentileStages::isPercentile);
@@ -56,9 +61,14 @@ record PercentileStages(Exchanges exchanges, Costs costs) {
     Grouping gathered = wanted.fromStates() ? wanted : withEachValueOnce(rows, wanted);
     List<Integer> keys = range(0, wanted.keyTypes().size());
     boolean slices = !wanted.fromStates() && bytes > CHEAP_EXCHANGES * costs.guessedBytes();
-    rows.named("gather values");
-    Flow flow =
-        slices ? tallyInSlices(rows, gathered, bytes) : shuffle(rows, keys, bytes, gathered);
+    Flow flow = rows.named("gather values");
+    if (slices) {
+      flow = tallyInSlices(rows, gathered, bytes);
+    } else if (rows.width() > 1 || bytes > MOST_UNGATHERED_BYTES || wanted.fromStates()) {
+      flow = shuffle(rows, keys, bytes, gathered);
+    } else {
+      flow.then(stateOfEachRow(gathered), gathered.stateTypes());
+    }
     List<SortKey> byKeys = keys.stream().map(key -> new SortKey(key, false, false)).toList();
     Percentiles.Spec search = search(gathered, wanted.aggregations(), keys);
     return flow.then(new Sort.Spec(flow.types(), byKeys, 0, Plan.Sort.NO_LIMIT), flow.types())
@@ -66,6 +76,16 @@ record PercentileStages(Exchanges exchanges, Costs costs) {
         .project(inWantedOrder(search, wanted))
         .named("percentiles")
         .unsplittable();
+  }
+
+  private static Operator.Spec stateOfEachRow(Grouping grouping) {
+    int keys = grouping.keyTypes().size();
+    return new WeightedStates.Spec(
+        grouping,
+        range(keys, keys + grouping.aggregations().size()).stream()
+            .map(
+                column -> List.of(new WeightedStates.Term(column, false, WeightedStates.Term.ONCE)))
+            .toList());
   }
 
   /** Percentiles of one value share its runs. */

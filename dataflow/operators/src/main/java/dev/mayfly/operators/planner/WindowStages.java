@@ -33,6 +33,11 @@ record WindowStages(
   /** And every row is read or written this many more times. */
   private static final int MOVES = 5;
 
+  /**
+   * A hot key makes a window about this many times as slow as a grouping, so it is measured sooner.
+   */
+  private static final int DEARER = 4;
+
   /** Brings the rows of each key to one task, where they follow one another in an order. */
   Flow sortedByKeys(Flow rows, List<Integer> keys, List<SortKey> within, long bytes) {
     return sort(byKeys(rows, keys, bytes), sorting(keys, within));
@@ -60,7 +65,8 @@ record WindowStages(
     return window.keys().isEmpty()
         ? rangeSort.mayBeLong(window, rows)
         : exchanges.measures(
-            !exchanges.isCheap(rows, new Shuffle(window.keys(), sizes.bytes(window), null)));
+            !exchanges.isCheap(
+                rows, new Shuffle(window.keys(), DEARER * sizes.bytes(window), null)));
   }
 
   private Flow dividedIfLong(Flow rows, Division division, long bytes) {

@@ -1,10 +1,8 @@
 package dev.mayfly.operators.state;
 
-import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Words;
-import dev.mayfly.operators.hash.Hasher;
 import java.util.Arrays;
 
 /**
@@ -19,8 +17,6 @@ final class FewTexts {
   private static final int ROWS_PER_ENTRY = 8;
 
   private static final int LEAST_MEAN_BYTES = 2;
-
-  private final Hasher hasher = new Hasher();
 
   /** An entry's number plus one, or zero. */
   private final int[] slots = new int[SLOTS];
@@ -37,24 +33,23 @@ final class FewTexts {
       return false;
     }
     codes = codes.length < rows ? new long[rows] : codes;
-    long[] hashes = hasher.hash(new Batch(new Vector[] {text}, rows));
-    return findFew(text, hashes, rows) || findRuns(text, hashes, rows);
+    return findFew(text, rows) || findRuns(text, rows);
   }
 
   /** Gives each run of equal values an entry, if one row in four repeats the one before it. */
-  private boolean findRuns(Vector text, long[] hashes, int rows) {
+  private boolean findRuns(Vector text, int rows) {
+    byte[] bytes = text.bytes();
+    int[] offsets = text.offsets();
     int repeats = 0;
     for (int row = 1; row < rows; row++) {
-      repeats += hashes[row] == hashes[row - 1] ? 1 : 0;
+      repeats += repeats(bytes, offsets, row) ? 1 : 0;
     }
     if (repeats < rows / 4) {
       return false;
     }
-    byte[] bytes = text.bytes();
-    int[] offsets = text.offsets();
     entries.clear();
     for (int row = 0; row < rows; row++) {
-      if (row == 0 || !isEntry(entries.size() - 1, bytes, offsets[row], offsets[row + 1])) {
+      if (row == 0 || !repeats(bytes, offsets, row)) {
         entries.appendUtf8(bytes, offsets[row], offsets[row + 1] - offsets[row]);
       }
       codes[row] = entries.size() - 1L;
@@ -62,14 +57,21 @@ final class FewTexts {
     return true;
   }
 
-  private boolean findFew(Vector text, long[] hashes, int rows) {
+  private static boolean repeats(byte[] bytes, int[] offsets, int row) {
+    int length = offsets[row + 1] - offsets[row];
+    return length == offsets[row] - offsets[row - 1]
+        && Words.difference(bytes, offsets[row], bytes, offsets[row - 1], length) == 0;
+  }
+
+  private boolean findFew(Vector text, int rows) {
     byte[] bytes = text.bytes();
     int[] offsets = text.offsets();
     int most = Math.min(MOST_ENTRIES, rows / ROWS_PER_ENTRY);
     Arrays.fill(slots, 0);
     entries.clear();
     for (int row = 0; row < rows; row++) {
-      int at = (int) (hashes[row] >>> Integer.SIZE) & (SLOTS - 1);
+      long hash = Words.hash(0, bytes, offsets[row], offsets[row + 1] - offsets[row]);
+      int at = (int) (hash >>> Integer.SIZE) & (SLOTS - 1);
       while (slots[at] != 0 && !isEntry(slots[at] - 1, bytes, offsets[row], offsets[row + 1])) {
         at = (at + 1) & (SLOTS - 1);
       }

@@ -5,7 +5,6 @@ import static dev.mayfly.api.plan.Aggregation.Function.COUNT_LOW_BITS;
 import static dev.mayfly.api.plan.Aggregation.Function.MAX;
 import static dev.mayfly.api.plan.Aggregation.Function.SUM;
 
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -15,7 +14,6 @@ import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Groups an input in one scan. Distinct measures and percentiles need each value once, so their
@@ -49,10 +47,6 @@ public final class GroupingPlan {
             .allMatch(count::equals);
   }
 
-  private static Expr highBits(Expr integer) {
-    return new Expr.Call("high bits", List.of(integer), Type.BIGINT);
-  }
-
   private static Expr orZero(Expr count) {
     return Scalars.apply("coalesce", count, Exprs.literal(0L));
   }
@@ -67,17 +61,10 @@ public final class GroupingPlan {
     boolean halved = Halves.existFor(measures.stream().filter(each -> !isByValue(each)).toList());
     // Other measures ride on the last copy. If that has no value of its own, each key is one group.
     Copies copies = Copies.of(input, values.size() + (halved ? 0 : 1));
-    UnaryOperator<Expr> inOwnCopy =
-        value -> copies.onlyIn(copy -> copy == values.indexOf(value), value);
+
     List<Expr> counted = values.stream().filter(value -> isOnlyCounted(value, measures)).toList();
-    List<Expr> furtherKeys =
-        values.stream()
-            .map(
-                value ->
-                    counted.contains(value)
-                        ? highBits(inOwnCopy.apply(value))
-                        : inOwnCopy.apply(value))
-            .toList();
+    ValueKeys further = new ValueKeys(copies, values, counted);
+    List<Expr> furtherKeys = further.keys();
     Pass first = new Pass(copies.plan(), Relations.concat(keys, furtherKeys), measures);
     List<Expr> partials = new ArrayList<>();
     for (SqlAggregate measure : measures) {
@@ -85,10 +72,10 @@ public final class GroupingPlan {
       partials.add(
           switch (measure) {
             case SqlAggregate.Distinct _ when counted.contains(measure.value()) ->
-                first.add(Aggregation.of(COUNT_LOW_BITS, inOwnCopy.apply(measure.value())));
+                first.add(Aggregation.of(COUNT_LOW_BITS, further.countedValue()));
             case SqlAggregate.Distinct _ -> Coercion.NULL;
             case SqlAggregate.Percentile _, SqlAggregate.Frequencies _ ->
-                first.add(Aggregation.of(COUNT, inOwnCopy.apply(measure.value())));
+                first.add(Aggregation.of(COUNT, further.inOwnCopy(measure.value())));
             default ->
                 halved
                     ? first.add(Halves.of(measure).orElseThrow().first().withArgument(value))
@@ -98,15 +85,18 @@ public final class GroupingPlan {
     Plan grouped = first.yielding(partials);
     List<Expr> columns = Relations.columns(grouped);
     Pass second = new Pass(grouped, columns.subList(0, keys.size()), List.of());
+    List<Expr> found = columns.subList(keys.size(), keys.size() + furtherKeys.size());
     List<Expr> results = new ArrayList<>();
     for (SqlAggregate measure : measures) {
-      Expr partial = columns.get(keys.size() + values.size() + results.size());
+      Expr partial = columns.get(keys.size() + found.size() + results.size());
       results.add(
-          switch (isByValue(measure)
-              ? measure.of(columns.get(keys.size() + values.indexOf(measure.value())))
+          switch (isByValue(measure) && !counted.contains(measure.value())
+              ? measure.of(further.valueIn(found, measure.value()))
               : measure) {
             case SqlAggregate.Distinct _ when counted.contains(measure.value()) ->
-                orZero(second.add(Aggregation.of(SUM, partial)));
+                orZero(
+                    second.add(
+                        Aggregation.of(SUM, further.onlyFor(measure.value(), found, partial))));
             case SqlAggregate.Distinct(SqlAggregate inner) -> second.add(inner);
             case SqlAggregate.Frequencies frequencies -> second.add(frequencies.counted(partial));
             case SqlAggregate.Percentile percentile -> second.add(percentile, partial);
