@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.ToWorker;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,31 @@ class BurstTest {
     rig.passSeconds(9);
 
     assertThat(askedToYield()).isEqualTo(10);
+  }
+
+  @Test
+  void aStreamOfSmallJobsKeepsOneSlotUntilItEnds() {
+    String big = rig.submit(ANA, stage(20));
+    rig.dial(20, 1);
+    rig.passSeconds(3);
+    for (int query = 0; query < 40; query++) {
+      String small = rig.submit(BO, stage(1));
+      rig.pass(Duration.ofMillis(100));
+      for (ScriptedWorker worker : rig.workers) {
+        if (worker.inbox.removeIf(ToWorker::hasYield)) {
+          worker.commit(Commit.Kind.YIELDED, worker.position);
+        }
+      }
+      rig.workers.stream()
+          .filter(worker -> worker.grant.getLease().getJob().equals(small))
+          .findAny()
+          .orElseThrow()
+          .finish();
+    }
+
+    assertThat(rig.status(big).counts().yields()).isLessThan(6);
+    rig.passSeconds(2);
+    assertThat(rig.status(big).stages().getFirst().running()).isEqualTo(20);
   }
 
   @Test

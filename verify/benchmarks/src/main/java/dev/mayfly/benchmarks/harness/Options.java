@@ -47,10 +47,12 @@ public final class Options {
       description = "The temporary cluster's first port. Default: a free one.")
   int basePort;
 
-  @Option(names = "--gateway", description = "Give the temporary cluster a gateway, to time queries meanwhile.")
-boolean gateway;
+  @Option(
+      names = "--gateway",
+      description = "Give the temporary cluster a gateway, to time queries meanwhile.")
+  boolean gateway;
 
-@Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
+  @Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
   boolean keep;
 
   @Option(names = "--json", description = "Print the report as JSON.")
@@ -79,8 +81,10 @@ boolean gateway;
 
   /** Finishes a benchmark's specification with the user's profile. */
   ClusterSpec build(ClusterSpec.Builder spec) throws IOException {
-    if (gateway) { spec.gateways(1); }
-if (basePort != 0) {
+    if (gateway) {
+      spec.gateways(1);
+    }
+    if (basePort != 0) {
       spec.basePort(basePort);
     }
     if (likeAws()) {

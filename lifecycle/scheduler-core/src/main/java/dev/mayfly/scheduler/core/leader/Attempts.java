@@ -273,7 +273,7 @@ final class Attempts {
     }
     placement.requeue(lease.task());
     if (end.ending() == Ending.FINISHED) {
-      queue.finished();
+      queue.finished(lease.task().job());
       compaction.taskFinished(lease.task().stage());
     }
   }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,9 @@ public final class Placement {
 
   /** The leases for which a backup waits in the queue. */
   private final Set<Lease> toBackUp = new HashSet<>();
+
+  /** The idle executors that the last round kept for small jobs. */
+  private int standby;
 
   public Placement(LeaderContext context, FairQueue queue, StageOpener stages, Hosts hosts) {
     this.context = context;
@@ -174,19 +178,23 @@ public final class Placement {
         launch(job, own.getValue());
       }
     }
+    standby = 0;
     context.classes.all().forEach(this::placeShared);
   }
 
   private void placeShared(WorkerClass workerClass) {
     SequencedSet<Executor> shared = idle.shared(workerClass);
+    Predicate<JobQueue> able = job -> job.waiting(workerClass) > 0 && canUse(shared, job);
     while (!shared.isEmpty() && mix.mayStart(workerClass) > 0) {
-      Optional<JobQueue> next =
-          queue.next(job -> job.waiting(workerClass) > 0 && canUse(shared, job));
+      boolean kept = shared.size() <= queue.standby(workerClass, idle());
+      Optional<JobQueue> next = kept ? queue.nextSmall(able) : queue.next(able);
       if (next.isEmpty()) {
+        standby += kept ? shared.size() : 0;
         return;
       }
       next.get().beginTurn(context.nowMs());
       launch(next.get(), shared);
+      queue.launched(workerClass);
     }
   }
 
@@ -312,7 +320,9 @@ public final class Placement {
     List.copyOf(parked).forEach(this::update);
     long timeoutMs = context.settings.idleTimeout().toMillis();
     long overdue = idle.idleBy(context.nowMs() - TIMEOUTS_BETWEEN_STAGES * timeoutMs).count();
-    long spare = Math.min(idle.size() - reserve, Math.max(overdue, idle.size() - wantedSoon));
+
+    long spare =
+        Math.min(idle.size() - reserve - standby, Math.max(overdue, idle.size() - wantedSoon));
     Stream<Executor> unneeded = idle.idleBy(context.nowMs() - timeoutMs).limit(Math.max(0, spare));
     return Stream.concat(
             unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())

@@ -39,6 +39,7 @@ public final class FairQueue {
 
   private final LeaderContext context;
   private final RecentRate turnover;
+  private final Standby standby;
   private final HeadStarts headStarts;
   private final Map<String, Analyst> analysts = new LinkedHashMap<>();
   private final Map<Job, JobQueue> jobs = new LinkedHashMap<>();
@@ -56,6 +57,7 @@ public final class FairQueue {
     this.context = context;
     headStarts = new HeadStarts(context);
     turnover = new RecentRate(context);
+    standby = new Standby(context);
   }
 
   public void tick() {
@@ -76,14 +78,30 @@ public final class FairQueue {
     return firstAhead().isPresent();
   }
 
-  private Optional<JobQueue> firstAhead() {
-    return headStarts.firstWaiting(
-        Math.ceilDiv(context.settings.slots(), Math.max(1, analysts.size())));
+  /** Like {@link #next}, for a worker on standby. */
+  public Optional<JobQueue> nextSmall(Predicate<JobQueue> able) {
+    return firstAhead()
+        .filter(able)
+        .or(
+            () ->
+                headStarts.firstSmall(
+                    queue -> queue.analyst.held < evenShare() && able.test(queue)));
   }
 
-  /** A task has finished, and so has freed its slot at no cost. */
-  public void finished() {
-    turnover.note();
+  private Optional<JobQueue> firstAhead() {
+    return headStarts.firstWaiting(evenShare());
+  }
+
+  private int evenShare() {
+    return Math.ceilDiv(context.settings.slots(), Math.max(1, analysts.size()));
+  }
+
+  /** A task has finished. A slot that a small job frees says nothing of when another will be. */
+  public void finished(Job job) {
+    JobQueue queue = jobs.get(job);
+    if (queue != null && headStarts.slots(queue) == 0 && !headStarts.isSmall(queue)) {
+      turnover.note();
+    }
   }
 
   /** How many slots head starts lack, beyond those that finishing tasks will soon give them. */
@@ -94,6 +112,21 @@ public final class FairQueue {
     // Where many slots come free, each has its taker, and a yield only reorders them.
     int soon = turnover.within(SOON_MS);
     return soon == 0 ? allSlots : Math.max(0, firstSlots - soon);
+  }
+
+  public void launched(WorkerClass workerClass) {
+    if (scarce()) {
+      standby.used(workerClass, headStarts.held(workerClass));
+    }
+  }
+
+  /** How many idle workers only small jobs may take. None are kept while tasks finish often. */
+  public int standby(WorkerClass workerClass, int idle) {
+    return scarce() ? standby.slots(workerClass, headStarts.held(workerClass), held() + idle) : 0;
+  }
+
+  private boolean scarce() {
+    return held() + waiting() >= context.settings.slots() && turnover.within(SOON_MS) == 0;
   }
 
   /** Says of which classes more workers can be had. */
@@ -184,6 +217,9 @@ public final class FairQueue {
     queue.analyst.jobs.add(queue);
     jobs.put(job, queue);
     headStarts.offer(queue);
+    if (headStarts.isSmall(queue)) {
+      standby.arrived();
+    }
   }
 
   public void close(Job job) {

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.protocol.OwnCode;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +34,9 @@ final class HeadStarts {
 
   /** The jobs that have a head start, in order of arrival. */
   private final Set<JobQueue> ahead = new LinkedHashSet<>();
+
+  /** Those that may be small and that any worker can run, whatever their analysts owe. */
+  private final Set<JobQueue> small = new LinkedHashSet<>();
 
   /** The slot time that each analyst has yet to pay back. It outlasts the analyst's jobs. */
   private final Map<String, Double> owedMs = new HashMap<>();
@@ -90,7 +95,26 @@ final class HeadStarts {
         : Integer.MAX_VALUE;
   }
 
+  boolean isSmall(JobQueue queue) {
+    return small.contains(queue);
+  }
+
+  /** The first small job that waits, and passes a test. */
+  Optional<JobQueue> firstSmall(Predicate<JobQueue> able) {
+    return small.stream()
+        .filter(queue -> queue.waiting() > 0 && able.test(queue) && !queue.outranked())
+        .findFirst();
+  }
+
+  /** The slots that small jobs hold. */
+  int held(WorkerClass workerClass) {
+    return small.stream().mapToInt(queue -> queue.holds.of(workerClass)).sum();
+  }
+
   void offer(JobQueue queue) {
+    if (spareMs(queue) > 0 && !OwnCode.isIn(queue.job.spec().getJar())) {
+      small.add(queue);
+    }
     String analyst = queue.job.analyst();
     if (spareMs(queue) > 0 && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
       owedMs.merge(analyst, (double) allowanceMs, Double::sum);
@@ -101,6 +125,7 @@ final class HeadStarts {
 
   /** Gives back what the job has not used. */
   void end(JobQueue queue) {
+    small.remove(queue);
     if (ahead.remove(queue)) {
       owedMs.merge(queue.job.analyst(), (double) (queue.usedMs - allowanceMs), Double::sum);
     }
@@ -110,6 +135,7 @@ final class HeadStarts {
   void tick(Map<String, FairQueue.Analyst> analysts, long elapsedMs) {
     ahead.stream().filter(queue -> spareMs(queue) <= 0).toList().forEach(this::end);
     ahead.forEach(HeadStarts::setDue);
+    small.removeIf(queue -> spareMs(queue) <= 0);
     double modest =
         PART_OF_EVEN_SHARE * context.settings.slots() / Math.max(analysts.size(), owedMs.size());
     owedMs.replaceAll(
