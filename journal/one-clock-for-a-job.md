@@ -29,6 +29,9 @@ That left out a member that restarts and leads before it has followed, which is 
 Two more gaps were found by reading. An answer that took over 500 ms was ignored, so a busy follower might never align; now it counts if it shows a larger error than it can have.
 And when an operator put a skewed leader's clock right, as `doctor` advises, the offset stayed, and the cluster's time jumped by the skew. A step now changes the offset.
 
+In one run on real processes, libfaketime put two of three schedulers 10 minutes ahead. A job of 40 s, with a deadline of 8 minutes, passed to one of them and then through a restart of all three.
+It succeeded in 41.2 s and was billed for 82 GB-seconds on its 2 GB worker. `doctor` named the skew.
+
 ## Still open
 
 - If the first member to start after all were down has a clock that changed meanwhile, the others take its time. That can't be told from a long outage, and holds for a single scheduler too.
