@@ -85,6 +85,13 @@ public interface TaskContext {
    */
   void annotate(StoredObject segment, byte[] note);
 
+  /**
+   * Declares that such a segment is only for later stages to read. A large job then keeps its note in
+   * storage, where it does not count against the limit for notes, and lists it after the other
+   * segments of its checkpoint.
+   */
+  default void allowBundling(StoredObject segment) {}
+
   /** The note of one of the segments from {@link #input}. It is empty if there is none. */
   ByteBuffer note(Segment segment);
 

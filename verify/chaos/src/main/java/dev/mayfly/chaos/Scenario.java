@@ -121,8 +121,9 @@ final class Scenario {
             RareEvents.overtaking(),
             RareEvents.awaited("resumes"),
             RareEvents.awaited("splits"),
+            RareEvents.awaited("failed jobs resumed"),
             RareEvents.awaited("jobs swept")));
-    expect("resumes", "splits", "backups promoted", "jobs swept");
+    expect("resumes", "splits", "backups promoted", "failed jobs resumed", "jobs swept");
   }
 
   private void makeZombies() {

@@ -1,4 +1,5 @@
 package dev.mayfly.operators.exchange;
+import dev.mayfly.api.task.StoredObject;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
@@ -151,9 +152,11 @@ public final class ExchangeWriter implements Sink {
       bucketBytes[bucket] = (int) (end - offset);
       offset = end;
     }
-    setup
-        .context()
-        .annotate(out.finish(rows), Contents.encode(heapBytes, groups, bucketBytes, bucketRows));
+    StoredObject segment = out.finish(rows);
+    setup.context().annotate(segment, Contents.encode(heapBytes, groups, bucketBytes, bucketRows));
+    if (!extension.endsWith(PartKeeper.SUFFIX)) {
+      setup.context().allowBundling(segment);
+    }
     blocks.clear();
     groups = new GroupSketch();
     heapBytes = 0;

@@ -126,6 +126,11 @@ public sealed interface Effect {
   /** Lists the keys under a prefix. */
   record ListKeys(String prefix) implements StorageWork {}
 
+  /** Lists the first keys above {@code after}, in order. Fewer than {@link #KEYS} are all of them. */
+  record ListPage(String prefix, String after) implements StorageWork {
+    public static final int KEYS = 100_000;
+  }
+
   /** Lists the paths at which the bucket has a manifest. A store may leave some out. */
   record ListOutputs() implements StorageWork {}
 

@@ -145,7 +145,7 @@ class ExtremesTest {
 
   @Test
   void aReservationExpiresWhileEverySweepFails() {
-    rig.storageFails = work -> work instanceof Effect.ListKeys;
+    rig.storageFails = work -> work instanceof Effect.ListPage;
     for (int i = 0; i < 10; i++) {
       String ended = rig.submit(ANA, stage(1));
       rig.request(number -> new Event.Cancel(number, ANA, ended));

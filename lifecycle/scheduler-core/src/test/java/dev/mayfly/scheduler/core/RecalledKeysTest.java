@@ -202,7 +202,7 @@ class RecalledKeysTest {
       rig.objects.add(new ReceiptKey(0, Integer.toString(job)).toString());
     }
     rig.storageFails =
-        work -> work instanceof Effect.ListKeys(String prefix) && !prefix.equals(ReceiptKey.PREFIX);
+        work -> work instanceof Effect.ListPage;
     for (int job = 0; job < 2000 && rig.objects.contains(oldest); job++) {
       flow.run("key" + job, null, "out", job);
     }

@@ -401,6 +401,10 @@ final class Rig {
         return new Event.Listed(
             objects.stream().filter(key -> key.startsWith(prefix)).sorted().toList());
       }
+      case Effect.ListPage(String prefix, String after) -> {
+        return new Event.Listed(
+            objects.stream().filter(key -> key.startsWith(prefix) && key.compareTo(after) > 0).sorted().limit(Effect.ListPage.KEYS).toList());
+      }
       case Effect.ListOutputs _ -> {
         return new Event.Listed(
             manifests.stream().map(manifest -> keyOf(manifest).path()).distinct().toList());

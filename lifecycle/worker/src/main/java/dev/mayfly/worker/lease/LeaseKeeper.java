@@ -158,7 +158,7 @@ public final class LeaseKeeper {
         ifHeld(pause.getToken(), held -> held.pauseSaves(pause.getPaused(), now));
       }
       case HEARTBEAT_ACK -> link.stopWaiting(now);
-      case MESSAGE_NOT_SET -> {}
+      case BUNDLE_SEGMENTS, MESSAGE_NOT_SET -> {}
     }
     tick(now);
   }

@@ -208,6 +208,9 @@ final class Session implements ControlConnection.Listener, AttemptListener {
 
   @Override
   public void received(int connection, ToWorker message) {
+    if (message.hasBundleSegments()) {
+      equipment.sandbox().bundleSegmentsOf(message.getBundleSegments().getJob());
+    }
     tell(now -> keeper.received(connection, message, now));
   }
 

@@ -105,6 +105,11 @@ record AttemptContext(
   }
 
   @Override
+  public void allowBundling(StoredObject segment) {
+    granted().allowBundling(segment.key());
+  }
+
+  @Override
   public ByteBuffer note(Segment segment) {
     return stage.note(segment).asReadOnlyByteBuffer().slice();
   }

@@ -22,6 +22,7 @@ public final class Sandbox implements AutoCloseable {
   private final JobClasses classes;
   private volatile ThreadPoolExecutor transfers = newTransfers();
   private volatile Duration lifetime = TaskContext.UNLIMITED;
+  private volatile String bundledJob = "";
   private @Nullable WarmStage stage;
   private @Nullable NextInput next;
 
@@ -80,6 +81,15 @@ public final class Sandbox implements AutoCloseable {
 
   Duration lifetime() {
     return lifetime;
+  }
+
+  /** Has that job's checkpoints commit bundles from now on. */
+  public void bundleSegmentsOf(String job) {
+    bundledJob = job;
+  }
+
+  boolean bundlesSegmentsOf(String job) {
+    return bundledJob.equals(job);
   }
 
   /** The bucket. */

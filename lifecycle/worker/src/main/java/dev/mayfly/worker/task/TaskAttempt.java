@@ -88,7 +88,7 @@ public final class TaskAttempt implements AutoCloseable {
     }
     ClassLoader loader = sandbox.classes().loader(grant.getJar(), reads);
     for (CompletableFuture<byte[]> list : lists) {
-      stage.addInput(list.get());
+      stage.addInput(list.get(), reads);
     }
     // The cache keeps its own copy, so that a task that scribbles cannot harm the next one.
     byte[] payloadBytes = grant.getPayload().hasStored() ? payload.get().clone() : payload.get();
@@ -212,6 +212,9 @@ public final class TaskAttempt implements AutoCloseable {
       builder.setStaged(StagedCommits.encode(grant, commit.result()));
     }
     findings.moveTo(builder, writes);
+    if (grant.getIntermediate() && sandbox.bundlesSegmentsOf(grant.getLease().getJob())) {
+      writes.bundle();
+    }
     Writes.Batch batch = writes.takeBatch();
     builder.addAllSegments(batch.segments());
 

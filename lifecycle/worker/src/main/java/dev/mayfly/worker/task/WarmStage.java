@@ -1,4 +1,5 @@
 package dev.mayfly.worker.task;
+import java.util.concurrent.ExecutionException;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.Segment;
@@ -45,12 +46,12 @@ final class WarmStage {
     return inputBlobs.subList(inputs.size(), inputBlobs.size());
   }
 
-  void addInput(byte[] segmentList) throws IOException {
+  void addInput(byte[] segmentList, Reads reads) throws IOException, InterruptedException, ExecutionException {
     List<Segment> segments = new ArrayList<>();
-    for (ListedSegment listed : SegmentList.parseFrom(segmentList).getSegmentsList()) {
+    BundleReader.forEachSegment(SegmentList.parseFrom(segmentList).getSegmentsList(), reads, listed -> {
       segments.add(new Segment(ObjectRefs.toObject(listed.getObject()), listed.getOrigin()));
       notes.put(listed.getObject().getKey(), listed.getObject().getNote());
-    }
+    });
     inputs.add(List.copyOf(segments));
   }
 

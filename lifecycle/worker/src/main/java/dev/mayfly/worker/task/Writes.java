@@ -1,4 +1,5 @@
 package dev.mayfly.worker.task;
+import dev.mayfly.protocol.Bundles;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
@@ -72,6 +73,8 @@ final class Writes {
   /** By key, for the segments that the next checkpoint will commit. */
   private final Map<String, ByteString> notes = new HashMap<>();
 
+  private final Set<String> bundleable = new HashSet<>();
+
   private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile long uncommittedBytes;
   private int created;
@@ -110,7 +113,7 @@ final class Writes {
     return create(extension, false);
   }
 
-  private synchronized ObjectWriter create(String extension, boolean segment) throws IOException {
+  private synchronized Writer create(String extension, boolean segment) throws IOException {
     activity.checkLive();
     Writer writer = new Writer(folder + created++ + "." + extension, segment);
     open.add(writer);
@@ -121,6 +124,31 @@ final class Writes {
   synchronized void annotate(String key, ByteString note) {
     notes.put(key, note);
     uncommittedBytes += note.size();
+  }
+
+  synchronized void allowBundling(String key) {
+    bundleable.add(key);
+  }
+
+  /** Puts one bundle in the place of the new segments that allow it. Its list uploads beside them. */
+  void bundle() throws IOException {
+    List<ObjectRef> members = takeBundleable();
+    if (members.isEmpty()) {
+      return;
+    }
+    Writer list = create("bundle", true);
+    list.write(Bundles.list(members));
+    list.ref = Bundles.of(ObjectRefs.toRef(list.finish(0)), members);
+  }
+
+  private synchronized List<ObjectRef> takeBundleable() {
+    List<ObjectRef> members = segments.stream().filter(writer -> bundleable.contains(writer.key)).map(this::withNote).toList();
+    segments.removeIf(writer -> bundleable.contains(writer.key));
+    return members;
+  }
+
+  private ObjectRef withNote(Writer writer) {
+    return writer.ref.toBuilder().setNote(notes.getOrDefault(writer.key, ByteString.EMPTY)).build();
   }
 
   /** About how much of the next checkpoint its segments and their notes will take. */
@@ -161,11 +189,11 @@ final class Writes {
     uploads.values().removeIf(upload -> upload.isDone() && !upload.isCompletedExceptionally());
     List<Writer> taken = List.copyOf(segments);
     for (Writer writer : taken) {
-      writer.ref =
-          writer.ref.toBuilder().setNote(notes.getOrDefault(writer.key, ByteString.EMPTY)).build();
+      writer.ref = withNote(writer);
     }
     segments.clear();
     notes.clear();
+    bundleable.clear();
     uncommittedBytes = 0;
     return new Batch(
         taken.stream().map(Writer::ref).toList(),

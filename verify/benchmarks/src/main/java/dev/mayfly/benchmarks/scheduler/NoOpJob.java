@@ -16,13 +16,25 @@ public final class NoOpJob {
 
   /** A job whose task with index i covers position i. */
   public static Submission of(int tasks) throws IOException {
+    return of(List.of(stage(tasks, List.of())));
+  }
+
+  /** The same, and then one task that reads what those wrote. */
+  static Submission withReader(int tasks) throws IOException {
+    return of(List.of(stage(tasks, List.of()), stage(1, List.of(0))));
+  }
+
+  private static TaskGraph.Stage stage(int tasks, List<Integer> inputs) {
     List<TaskGraph.Task> planned =
         IntStream.range(0, tasks).mapToObj(task -> new TaskGraph.Task(task, task + 1L)).toList();
-    var stage = new TaskGraph.Stage("no-op", new NoOpTask(), List.of(), planned, 0);
+    return new TaskGraph.Stage("no-op", new NoOpTask(), inputs, planned, 0);
+  }
+
+  private static Submission of(List<TaskGraph.Stage> stages) throws IOException {
     return Submission.of(
         "no-op",
         Installation.find().jar("benchmarks"),
-        new TaskGraph(List.of(stage), "csv", List.of()),
+        new TaskGraph(stages, "csv", List.of()),
         "bench-out/" + UUID.randomUUID());
   }
 

@@ -19,6 +19,7 @@ public final class SchedulerBench implements Callable<Integer> {
     LAUNCH,
     SCALING,
     HISTORY,
+    SHUFFLE,
     REAL
   }
 
@@ -35,11 +36,17 @@ public final class SchedulerBench implements Callable<Integer> {
   @Option(names = "--past-jobs", description = "The longest history. Default: ${DEFAULT-VALUE}.")
   private int pastJobs = 2000;
 
+  @Option(names = "--shuffle-tb", description = "The largest shuffle. Default: ${DEFAULT-VALUE}.")
+  private int shuffleTb = 400;
+
+  @Option(names = "--segments", description = "In each of its bundles. Default: ${DEFAULT-VALUE}.")
+  private int segmentsEach = 10;
+
   @Option(
       names = "--parts",
       split = ",",
       paramLabel = "NAME",
-      description = "Default: capacity, launch, scaling, history and real.")
+      description = "Default: capacity, launch, scaling, history, shuffle and real.")
   private List<Part> parts = List.of(Part.values());
 
   @Override
@@ -48,8 +55,8 @@ public final class SchedulerBench implements Callable<Integer> {
       throw new IllegalArgumentException(
           "this benchmark stands in for the platform, so it cannot use --cluster");
     }
-    if (workers < 1 || tasks < 100 || pastJobs < 200) {
-      throw new IllegalArgumentException("it needs at least 1 worker, 100 tasks and 200 past jobs");
+    if (workers < 1 || tasks < 100 || pastJobs < 200 || shuffleTb < 1 || segmentsEach < 1) {
+      throw new IllegalArgumentException("it needs at least 1 worker, 100 tasks, 200 past jobs, 1 TB and 1 segment");
     }
     Report report = options.newReport("scheduler");
     for (Part part : parts) {
@@ -58,6 +65,7 @@ public final class SchedulerBench implements Callable<Integer> {
         case LAUNCH -> Launch.measure(options, report);
         case SCALING -> Scaling.measure(options, tasks, report);
         case HISTORY -> History.measure(options, pastJobs, report);
+        case SHUFFLE -> LargeShuffle.measure(options, shuffleTb, segmentsEach, report);
         case REAL -> RealWorkers.measure(options, report);
       }
     }

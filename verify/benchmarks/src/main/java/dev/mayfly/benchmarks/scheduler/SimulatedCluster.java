@@ -40,19 +40,28 @@ public final class SimulatedCluster implements AutoCloseable {
   final Testbed bed;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
+          Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8),
           NioIoHandler.newFactory());
   private final HttpServer lambda;
 
   /** Invokes with events, since an open call would take a second descriptor for each worker. */
   SimulatedCluster(Options options, ClusterSpec.Builder spec) throws IOException {
-    this(options, spec, "Event", "30m");
+    this(options, withSmallHeap(spec), "Event", "30m");
   }
 
   /** Invokes as a real cluster does, and each call has a cold start. */
   public static SimulatedCluster likeLambda(Options options, ClusterSpec.Builder spec)
       throws IOException {
-    return new SimulatedCluster(options, spec, "RequestResponse", "1s");
+    return new SimulatedCluster(options, withSmallHeap(spec), "RequestResponse", "1s");
+  }
+
+  /** As the constructor, but with the heap that schedulers have by default. */
+  static SimulatedCluster withDefaultHeap(Options options, ClusterSpec.Builder spec) throws IOException {
+    return new SimulatedCluster(options, spec, "Event", "30m");
+  }
+
+  private static ClusterSpec.Builder withSmallHeap(ClusterSpec.Builder spec) {
+    return spec.javaOptions(Role.SCHEDULER, "-Xmx1g");
   }
 
   private SimulatedCluster(
@@ -62,7 +71,7 @@ public final class SimulatedCluster implements AutoCloseable {
     bed =
         Testbed.open(
             options,
-            spec.javaOptions(Role.SCHEDULER, "-Xmx1g")
+            spec
                 .schedulerOption("platform", lambda.uri().toString())
                 .schedulerOption("invocation-type", type)
                 .schedulerOption("idle-timeout", idleTimeout));

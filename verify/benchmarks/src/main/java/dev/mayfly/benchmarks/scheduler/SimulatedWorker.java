@@ -1,4 +1,6 @@
 package dev.mayfly.benchmarks.scheduler;
+import dev.mayfly.proto.ObjectRef;
+import java.util.List;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Checkpoint;
@@ -61,6 +63,8 @@ final class SimulatedWorker {
   private Duration wakeAt = LIFETIME;
   private @Nullable LeaseRef lease;
   private @Nullable PacedAttempt paced;
+  private final String workerId;
+  private String bundledJob = "";
   private long progress;
 
   SimulatedWorker(Invocation invocation, EventLoop loop, Tally tally, Runnable ended) {
@@ -70,6 +74,7 @@ final class SimulatedWorker {
     Random random = new Random();
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     random.nextBytes(secret);
+    workerId = WorkerIds.of(secret);
     int host = random.nextInt(1000);
     source =
         new InetSocketAddress(
@@ -163,7 +168,11 @@ final class SimulatedWorker {
 
   private void finish(Grant grant) {
     long token = grant.getLease().getToken();
-    Checkpoint result = Checkpoint.newBuilder().setPosition(grant.getEnd()).build();
+    List<ObjectRef> segments =
+        (grant.getIntermediate() && tally.segmentsEach > 0)
+            ? LargeShuffle.segments(grant.getLease(), workerId, bundledJob.equals(grant.getLease().getJob()) ? tally.segmentsEach : 0)
+            : List.of();
+    Checkpoint result = Checkpoint.newBuilder().setPosition(grant.getEnd()).addAllSegments(segments).build();
     var saved =
         new Saved(Saved.Sequel.FINISHES, result, Usage.getDefaultInstance(), Duration.ZERO, 0, 0);
     tell(
@@ -231,6 +240,9 @@ final class SimulatedWorker {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
       ToWorker message = ToWorker.parseFrom(ByteBufUtil.getBytes(frame));
+      if (message.hasBundleSegments()) {
+        bundledJob = message.getBundleSegments().getJob();
+      }
       tell(now -> keeper.received(id, message, now));
     }
 

@@ -22,7 +22,11 @@ final class Tally {
   private final Map<String, BitSet> results = new HashMap<>();
   private final List<Runnable> held = new ArrayList<>();
   private IntPredicate holding = _ -> false;
+  private boolean holdsLastStage;
   private long wrong;
+
+  /** Those of each bundle of a {@link LargeShuffle}. At zero, tasks commit no segments. */
+  volatile int segmentsEach;
 
   /** How long a position takes. Zero for the tasks of {@link NoOpJob}. */
   volatile Duration step = Duration.ZERO;
@@ -39,7 +43,7 @@ final class Tally {
   synchronized void started(Grant grant, Runnable finish) {
     int task = grant.getLease().getTask();
     wrong += grant.getStart() == task && grant.getEnd() == task + 1L ? 0 : 1;
-    if (holding.test(task)) {
+    if (holding.test(task) || (holdsLastStage && !grant.getIntermediate())) {
       held.add(finish);
     } else {
       finish.run();
@@ -57,7 +61,12 @@ final class Tally {
     holding = tasks;
   }
 
+  synchronized void holdLastStage() {
+    holdsLastStage = true;
+  }
+
   synchronized void release() {
+    holdsLastStage = false;
     holding = _ -> false;
     held.forEach(Runnable::run);
     held.clear();

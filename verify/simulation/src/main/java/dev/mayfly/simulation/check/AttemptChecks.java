@@ -1,4 +1,5 @@
 package dev.mayfly.simulation.check;
+import dev.mayfly.protocol.Bundles;
 
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.CheckpointId;
@@ -165,7 +166,8 @@ public final class AttemptChecks {
     List<String> named = task.stateKeys();
     for (ObjectRef segment : checkpoint.getSegmentsList()) {
       task.segments.add(segment.getKey());
-      named.add(segment.getKey());
+      Bundles.keys(segment, _ -> true).skip(1).forEach(task.bundled::add);
+      Bundles.keys(segment, _ -> true).forEach(named::add);
     }
     Invariant.SAFE_RESUME.require(
         named.stream().allMatch(bucket::wasMadeDurable),

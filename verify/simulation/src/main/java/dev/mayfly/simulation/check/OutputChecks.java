@@ -292,6 +292,7 @@ public final class OutputChecks implements Bucket.Watcher {
         for (TaskAccount task : job.tasks().toList()) {
           keys.addAll(task.stateKeys());
           keys.addAll(task.segments);
+          keys.addAll(task.bundled);
         }
       }
     }

@@ -153,11 +153,12 @@ record ResumeChecks(World world, Accounts accounts, Bucket bucket) {
                 .equals(job.plan.spec().getStages(stage).getCode()),
         () -> task + " has inherited the work of another, " + old);
     Invariant.NOTHING_NEEDED_IS_DELETED.require(
-        Stream.concat(old.segments.stream(), old.stateKeys().stream())
+        Stream.of(old.segments, old.bundled, old.stateKeys()).flatMap(List::stream)
             .allMatch(bucket::wasMadeDurable),
         () -> task + " has inherited an object that was swept");
     task.head = head;
     task.segments.addAll(old.segments);
+    task.bundled.addAll(old.bundled);
     task.finished = old.finished;
     task.planned = old.planned;
     return old;

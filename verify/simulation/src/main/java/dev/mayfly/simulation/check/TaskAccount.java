@@ -14,6 +14,10 @@ final class TaskAccount {
   final int index;
   final long start;
   final List<String> segments = new ArrayList<>();
+
+  /** The segments that its bundles stand for. */
+  final List<String> bundled = new ArrayList<>();
+
   long end;
   Blob payload = Blob.getDefaultInstance();
   @Nullable Checkpoint head;
@@ -59,7 +63,7 @@ final class TaskAccount {
   }
 
   boolean names(String key) {
-    return segments.contains(key) || stateKeys().contains(key);
+    return segments.contains(key) || bundled.contains(key) || stateKeys().contains(key);
   }
 
   void reset() {
@@ -69,6 +73,7 @@ final class TaskAccount {
     holder = 0;
     backup = 0;
     segments.clear();
+    bundled.clear();
   }
 
   @Override

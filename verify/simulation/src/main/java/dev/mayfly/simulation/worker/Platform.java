@@ -1,4 +1,7 @@
 package dev.mayfly.simulation.worker;
+import java.util.Set;
+import dev.mayfly.proto.LeaseRef;
+import java.util.HashSet;
 
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.scheduler.core.Event;
@@ -32,6 +35,7 @@ public final class Platform implements Surroundings.Invoker {
 
   public static final List<String> HOSTS = List.of("host-1", "host-2", "host-3", "host-4");
 
+  final Set<LeaseRef> throwing = new HashSet<>();
   final World world;
   final Bucket bucket;
   final AttemptChecks checks;

@@ -1,4 +1,6 @@
 package dev.mayfly.simulation.worker;
+import java.util.stream.Stream;
+import dev.mayfly.protocol.Bundles;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -79,7 +81,7 @@ final class TaskData {
       List<String> keys = segments.stream().map(ObjectRef::getKey).toList();
       inputKeys = keys;
       platform.checks.reading(grant.getLease().getToken(), i, keys);
-      for (Row row : rowsOf(segments)) {
+      for (Row row : rowsOf(segments.stream().flatMap(this::unbundled).toList())) {
         inputByRoute
             .computeIfAbsent(
                 code.merges() ? row.route() % code.positions() : row.route(),
@@ -148,6 +150,11 @@ final class TaskData {
           checkpoint.setState(Blobs.stored(name, bytes));
         }
       }
+    }
+    if (grant.getIntermediate() && checkpoint.getSegmentsCount() > 0 && platform.world.chance(0.3)) {
+      List<ObjectRef> members = List.copyOf(checkpoint.getSegmentsList());
+      ObjectRef list = write(ByteString.copyFrom(Bundles.list(members)), ".bundle", objects);
+      checkpoint.clearSegments().addSegments(Bundles.of(list, members));
     }
     if (finished && !bases.isEmpty()) {
       commit(checkpoint, objects);
@@ -231,6 +238,17 @@ final class TaskData {
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Stream<ObjectRef> unbundled(ObjectRef entry) {
+    if (!entry.hasBundle()) {
+      return Stream.of(entry);
+    }
+    String key = entry.getKey();
+    platform.world.reachIf(platform.bucket.wasDamaged(key), Branch.BUNDLE_LOST);
+    ByteString list = read(key, bytes -> Blobs.object(key, bytes).getCrc32C() == entry.getCrc32C());
+    platform.world.reach(code.merges() ? Branch.BUNDLE_MERGED : Branch.BUNDLE_READ);
+    return segmentsIn(Blob.newBuilder().setInline(list).build()).stream();
   }
 
   private List<Row> rowsOf(List<ObjectRef> objects) {

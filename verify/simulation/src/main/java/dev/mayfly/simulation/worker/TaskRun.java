@@ -1,4 +1,5 @@
 package dev.mayfly.simulation.worker;
+import dev.mayfly.proto.LeaseRef;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Checkpoint;
@@ -61,7 +62,11 @@ final class TaskRun {
     end = grant.getEnd();
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
     savedPosition = position;
-    throwsAt = placeOf(Fault.THROWING_TASK);
+    LeaseRef task = grant.getLease().toBuilder().clearToken().build();
+    throwsAt = (world.isStormy() && worker.platform.throwing.contains(task)) ? position : placeOf(Fault.THROWING_TASK);
+    if (throwsAt != NOWHERE && world.strikes(Fault.RECURRING_THROW)) {
+      worker.platform.throwing.add(task);
+    }
     sticksAt = placeOf(Fault.STUCK_TASK);
     blocksAt = placeOf(Fault.BLOCKING_CALL);
     fetch(data::restore, this::restored, STORAGE_TRIES);

@@ -21,6 +21,8 @@ public enum Fault {
   LOST_REPLY(0.25),
   REPEATED_REQUEST(0.25),
   THROWING_TASK(0.03),
+  /** Every later attempt of a task that throws does so at once, until the calm. */
+  RECURRING_THROW(0.15),
   STUCK_TASK(0.04),
   /** One step takes a large part of a worker's life. */
   BLOCKING_CALL(0.04),

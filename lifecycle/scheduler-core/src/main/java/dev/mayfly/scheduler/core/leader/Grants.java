@@ -59,6 +59,7 @@ record Grants(
     if (task.stage().commits()) {
       grant.addAllBases(transactions.basesOf(task.job()));
     }
+    Bundling.tellIfDue(context, task.job(), proxy);
     proxy.sendGrant(grant);
   }
 

@@ -193,7 +193,7 @@ final class Janitor {
     deleteUnder(
         job,
         turn,
-        folder,
+        new Effect.ListPage(folder, ""),
         keys -> job.deadAmong(keys, context.state.lastToken()),
         () ->
             chores.run(
@@ -212,12 +212,12 @@ final class Janitor {
     deleteUnder(
         job,
         beginTurn(job),
-        job.stages().isEmpty()
+        new Effect.ListPage(job.stages().isEmpty()
                 && job.state() != JobState.SUCCEEDED
                 && !job.hasOwnCommit()
                 && job.ownsFolder()
             ? Layout.jobFolder(job.id())
-            : Layout.logFolder(job.id()),
+            : Layout.logFolder(job.id()), ""),
         keys -> keys,
         () ->
             context.propose(
@@ -227,19 +227,24 @@ final class Janitor {
   private void deleteUnder(
       Job job,
       BooleanSupplier turn,
-      String prefix,
+      Effect.ListPage page,
       Function<List<String>, List<String>> dead,
       Runnable then) {
     chores.run(
         job,
-        new Effect.ListKeys(prefix),
+        page,
         turn,
         listed -> {
-          List<String> keys = dead.apply(((Event.Listed) listed).keys());
+          List<String> found = ((Event.Listed) listed).keys();
+          Runnable next =
+              found.size() < Effect.ListPage.KEYS
+                  ? then
+                  : () -> deleteUnder(job, turn, new Effect.ListPage(page.prefix(), found.getLast()), dead, then);
+          List<String> keys = dead.apply(found);
           if (keys.isEmpty()) {
-            then.run();
+            next.run();
           } else {
-            vouching.mark(() -> deleteUnpublished(job, turn, keys, then));
+            vouching.mark(() -> deleteUnpublished(job, turn, keys, next));
           }
         });
   }

@@ -12,9 +12,14 @@ import dev.mayfly.scheduler.core.state.Stage;
 import java.math.BigDecimal;
 
 /** Fails a running job that has passed its deadline, its cost limit or its room in the log. */
-record LimitWatch(LeaderContext context, Executors executors) {
+record LimitWatch(LeaderContext context, Executors executors, Bundling bundling) {
+  LimitWatch(LeaderContext context, Executors executors) {
+    this(context, executors, new Bundling(context, executors));
+  }
+
   /** Takes the view that says why a job waits, which is often why it is late. */
   void review(LiveView view) {
+    bundling.review();
     for (Job job : context.state.activeJobs()) {
       if (job.state() != JobState.RUNNING || awaitsLostWorkers(job)) {
         continue;

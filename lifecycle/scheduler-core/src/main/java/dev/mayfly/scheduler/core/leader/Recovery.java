@@ -1,4 +1,5 @@
 package dev.mayfly.scheduler.core.leader;
+import dev.mayfly.protocol.Bundles;
 
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.LogRecord;
@@ -55,7 +56,7 @@ final class Recovery {
     List<ObjectRef> segments =
         job.stages().stream()
             .flatMap(stage -> stage.segments().stream())
-            .map(ListedSegment::getObject)
+            .map(listed -> Bundles.stored(listed.getObject()))
             .toList();
     if (segments.isEmpty() || !auditing.add(job)) {
       return;

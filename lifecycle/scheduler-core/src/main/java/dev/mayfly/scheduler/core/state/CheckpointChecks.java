@@ -47,6 +47,9 @@ final class CheckpointChecks {
       return Optional.of(
           "a checkpoint holds over " + Limits.INLINE_STATE + " bytes of state inline");
     }
+    if (task.stage().equals(task.job().stages.getLast()) && checkpoint.getSegmentsList().stream().anyMatch(ObjectRef::hasBundle)) {
+      return Optional.of("a checkpoint of the last stage has a bundle, which no manifest can name");
+    }
     return namesOnlyItsOwn(lease, checkpoint)
         ? PlanChecks.problem(task, commit)
         : Optional.of("a checkpoint names an object that its attempt neither wrote nor inherited");

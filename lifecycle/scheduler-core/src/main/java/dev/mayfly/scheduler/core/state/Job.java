@@ -1,4 +1,5 @@
 package dev.mayfly.scheduler.core.state;
+import java.util.LinkedHashSet;
 
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.CommitSummary;
@@ -343,20 +344,21 @@ public final class Job {
    */
   public List<String> deadAmong(List<String> keys, long lastToken) {
     String folder = Layout.jobFolder(id());
-    Stream<String> found = keys.stream().filter(key -> key.startsWith(folder));
     if (swept) {
       // The list of published files is gone, so nothing can be shown to be dead.
       return List.of();
     }
-    Set<String> named = new HashSet<>();
-    files.forEach(file -> named.add(file.getKey()));
+    Set<String> unnamed = new LinkedHashSet<>(keys);
+    Set<String> folders = new HashSet<>();
+    keys.forEach(key -> folders.add(key.substring(0, key.lastIndexOf('/') + 1)));
+    files.forEach(file -> unnamed.remove(file.getKey()));
     if (!state.ended()) {
-      stages.forEach(stage -> stage.tasks.forEach(task -> task.objects().forEach(named::add)));
+      stages.forEach(stage -> stage.tasks.forEach(task -> task.objects(folders::contains).forEach(unnamed::remove)));
     }
     if (kept != null) {
-      kept.objects(id()).forEach(named::add);
+      kept.objects(id(), folders::contains).forEach(unnamed::remove);
     }
-    return found.filter(key -> !named.contains(key)).filter(writerHasEnded(lastToken)).toList();
+    return unnamed.stream().filter(key -> key.startsWith(folder)).filter(writerHasEnded(lastToken)).toList();
   }
 
   /** Tests keys in the job's folder. It holds no state of the job, so any thread may use it. */

@@ -1,4 +1,6 @@
 package dev.mayfly.scheduler.core.state;
+import java.util.function.Predicate;
+import dev.mayfly.protocol.Bundles;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Findings;
@@ -70,8 +72,8 @@ public final class KeptWork {
     taskBytes -= Footprint.of(stage);
   }
 
-  /** The keys of every object that it names. */
-  Stream<String> objects(String job) {
+  /** The keys of the objects that it names, in the wanted folders at least. */
+  Stream<String> objects(String job, Predicate<String> wantedFolder) {
     Stream<String> lists =
         findings.getSetAsideList().stream()
             .filter(each -> stages.containsKey(each.getStage()))
@@ -84,7 +86,7 @@ public final class KeptWork {
             .flatMap(
                 task ->
                     Stream.concat(
-                        task.getSegmentsList().stream().map(ObjectRef::getKey),
+                        task.getSegmentsList().stream().flatMap(segment -> Bundles.keys(segment, wantedFolder)),
                         Task.objectsOf(task.getHead(), job))));
   }
 

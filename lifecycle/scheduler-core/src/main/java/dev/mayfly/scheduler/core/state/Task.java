@@ -1,4 +1,6 @@
 package dev.mayfly.scheduler.core.state;
+import java.util.function.Predicate;
+import dev.mayfly.protocol.Bundles;
 
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
@@ -175,9 +177,15 @@ public final class Task {
 
   /** The keys of every object that the task's committed work names. */
   public Stream<String> objects() {
+    return objects(_ -> true);
+  }
+
+  /** The same, but it may leave out those in folders that are not wanted. */
+  Stream<String> objects(Predicate<String> wantedFolder) {
     Stream<String> output =
-        Stream.concat(segments.stream(), job().findings.listsOf(stage.index(), index))
-            .map(ObjectRef::getKey);
+        Stream.concat(
+            segments.stream().flatMap(segment -> Bundles.keys(segment, wantedFolder)),
+            job().findings.listsOf(stage.index(), index).map(ObjectRef::getKey));
     return head == null ? output : Stream.concat(output, objectsOf(head, job().id()));
   }
 

@@ -76,7 +76,7 @@ public final class ChoreRunner implements AutoCloseable {
               Effect.BesideWitness _,
               Effect.ListMarkers _ ->
               awaited;
-          case Effect.ListKeys _, Effect.Delete _, Effect.AbortUploads _ -> cleanUp;
+          case Effect.ListKeys _, Effect.ListPage _, Effect.Delete _, Effect.AbortUploads _ -> cleanUp;
         };
     Consumer<Event.ChoreResult> end =
         result -> report.accept(new Event.ChoreEnded(chore.chore(), result));
@@ -126,6 +126,9 @@ public final class ChoreRunner implements AutoCloseable {
       }
       case Effect.ListKeys(var prefix) -> {
         return new Event.Listed(store.list(prefix).stream().map(ObjectInfo::key).toList());
+      }
+      case Effect.ListPage(var prefix, var after) -> {
+        return new Event.Listed(KeyPages.list(store, prefix, after, Effect.ListPage.KEYS));
       }
       case Effect.Put(var key, var bytes) -> {
         return store.putCleanly(key, bytes.toByteArray())

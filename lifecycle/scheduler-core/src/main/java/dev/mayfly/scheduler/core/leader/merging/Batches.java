@@ -141,6 +141,8 @@ final class Batches {
     for (ObjectRef segment : candidates.subList(taken, candidates.size())) {
       // Eight bytes cover what a list puts around it.
       room -= segment.getSerializedSize() + 8;
+      // A bundle counts as its segments would, so that a merge gets no more of them.
+      room -= Math.clamp(segment.getBundle().getLength(), 0, Limits.INLINE_LISTS / 3);
       if (room < 0) {
         break;
       }

@@ -1,0 +1,62 @@
+package dev.mayfly.worker.task;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.proto.SegmentList;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.ListedSegment;
+import java.util.List;
+import java.io.InputStream;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.concurrent.ExecutionException;
+import java.util.Deque;
+import java.util.function.Consumer;
+import dev.mayfly.protocol.Bundles;
+import java.util.ArrayDeque;
+
+/** Puts the segments of each bundle in its place. */
+final class BundleReader {
+  private static final int READS_AT_ONCE = 64;
+
+  private BundleReader() {}
+
+  /** Goes through a list in its order. */
+  static void forEachSegment(List<ListedSegment> entries, Reads reads, Consumer<ListedSegment> take)
+      throws InterruptedException, ExecutionException {
+    Deque<Future<SegmentList>> reading = new ArrayDeque<>();
+    int asked = 0;
+    try {
+      for (ListedSegment entry : entries) {
+        for (; asked < entries.size() && reading.size() < READS_AT_ONCE; asked++) {
+          if (entries.get(asked).getObject().hasBundle()) {
+            reading.add(read(entries.get(asked).getObject(), reads));
+          }
+        }
+        if (!entry.getObject().hasBundle()) {
+          take.accept(entry);
+          continue;
+        }
+        for (ListedSegment member : reading.element().get().getSegmentsList()) {
+          take.accept(member.toBuilder().setOrigin(entry.getOrigin()).build());
+        }
+        var _ = reading.remove();
+      }
+    } finally {
+      for (Future<SegmentList> unwanted : reading) {
+        unwanted.cancel(true);
+      }
+    }
+  }
+
+  private static Future<SegmentList> read(ObjectRef bundle, Reads reads) {
+    StoredObject list = ObjectRefs.toObject(Bundles.stored(bundle));
+    FutureTask<SegmentList> read =
+        new FutureTask<>(
+            () -> {
+              try (InputStream in = reads.open(list, 0, list.size())) {
+                return SegmentList.parseFrom(in.readAllBytes());
+              }
+            });
+    Thread.startVirtualThread(read);
+    return read;
+  }
+}
