@@ -23,7 +23,7 @@ final class Samples {
         "name",
         "analyst",
         "output",
-        state,
+        state, false,
         1,
         2,
         3,

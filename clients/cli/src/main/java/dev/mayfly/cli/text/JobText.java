@@ -255,7 +255,7 @@ public final class JobText {
   }
 
   public static String state(JobStatus job) {
-    return job.state().name().toLowerCase(Locale.ROOT);
+    return job.queued() ? "queued" : job.state().name().toLowerCase(Locale.ROOT);
   }
 
   /** How long it has run, or ran. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One job, as every job route returns it.
  *
  * @param output its output path, or nothing if it changes the catalog
- * @param submittedAt zero until it is submitted
+ * @param queued whether it is {@code RUNNING} and durable, but has yet to be given its first worker
+* @param submittedAt zero until it is submitted
  * @param endedAt zero until it ends
  * @param waitingFor why it is not moving, if it is not
  * @param cancelledBy the user who cancelled it
@@ -25,7 +26,7 @@ public record JobStatus(
     String name,
     String analyst,
     String output,
-    JobState state,
+    JobState state, boolean queued,
     long reservedAt,
     long submittedAt,
     long endedAt,
@@ -100,7 +101,7 @@ public record JobStatus(
         name,
         analyst,
         output,
-        state,
+        state, queued,
         reservedAt,
         submittedAt,
         endedAt,

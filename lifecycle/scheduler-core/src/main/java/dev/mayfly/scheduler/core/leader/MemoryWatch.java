@@ -81,8 +81,13 @@ final class MemoryWatch {
     return limit / 4 * 3 - held;
   }
 
-  /** Why no job may be added now, if none may. */
-  Optional<String> shortage() {
+  /** Why an analyst may add no job now, if they may not. */
+Optional<String> shortage(String analyst) {
+long open = held + spareBytes();
+if (held <= open && held > FairRoom.of(open, open)
+&& held > FairRoom.of(open, context.state.activeJobsOf(analyst).stream().filter(job -> job.state() != JobState.RESERVED).mapToLong(Footprint::of).sum())) {
+return Optional.of(FairRoom.refusal("the notes of jobs", analyst));
+}
     return spareBytes() >= 0
         ? Optional.empty()
         : Optional.of(

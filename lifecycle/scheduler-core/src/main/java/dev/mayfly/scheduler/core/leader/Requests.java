@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import java.util.Collections;
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkPruned;
@@ -112,7 +113,7 @@ final class Requests {
             .setExpiresAtMs(reservationEndMs())
             .setMaxJobs(context.settings.maxJobs())
             .setMaxJobsPerAnalyst(context.settings.maxJobsPerAnalyst());
-    memory.shortage().ifPresent(reservation::setNoRoom);
+    memory.shortage(reservation.getAnalyst()).or(() -> keptForOthers(reservation.getAnalyst())).ifPresent(reservation::setNoRoom);
     String failed = body.resumes();
     if (failed != null) {
       reservation.setResumes(failed).setJob(Layout.heirOf(failed, context.uniqueNumber()));
@@ -129,7 +130,17 @@ final class Requests {
         LogRecord.newBuilder().setReserve(decided));
   }
 
-  void submit(Event.Submit request) {
+  /** Reservations that are on their way to the log count, or a burst would all pass. */
+private Optional<String> keptForOthers(String analyst) {
+int limit = context.settings.maxJobs();
+int active = context.state.activeJobs().size();
+if (active + waiting.size() < FairRoom.of(limit, limit)) { return Optional.empty(); }
+List<String> coming = waiting.values().stream().map(Client::reserve).filter(Objects::nonNull).map(each -> each.caller().analyst()).toList();
+long open = FairRoom.of(limit, (long) context.state.activeJobsOf(analyst).size() + Collections.frequency(coming, analyst));
+return open < limit && active + coming.size() >= open ? Optional.of(FairRoom.refusal("jobs", analyst)) : Optional.empty();
+}
+
+void submit(Event.Submit request) {
     SubmitJob.Builder submit =
         SubmitJob.newBuilder()
             .setJob(request.job())
@@ -140,9 +151,7 @@ final class Requests {
             .setMaxTasks(context.settings.maxTasks())
             .setMaxPlanBytes(MAX_PLAN_BYTES);
     // A plan that must wait stays out of the log, however often its client tries.
-    memory
-        .shortage()
-        .or(() -> room.admit(submit.build()))
+    memory.shortage(submit.getAnalyst()).or(() -> room.admit(submit.build()))
         .ifPresent(shortage -> submit.clearSpec().setNoRoom(shortage));
     propose(request.request(), LogRecord.newBuilder().setSubmit(submit));
   }

@@ -29,7 +29,7 @@ public final class Reports {
         job.spec().getName(),
         job.analyst(),
         job.output(),
-        job.state(),
+        job.state(), job.state() == JobState.RUNNING && job.tally(Tally.GRANTS) == 0 && !job.readyToSeal(),
         job.reservedAtMs(),
         job.submittedAtMs(),
         job.endedAtMs(),
