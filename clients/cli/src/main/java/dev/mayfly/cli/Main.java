@@ -25,6 +25,7 @@ import dev.mayfly.cli.operate.MemberCommand;
 import dev.mayfly.cli.operate.NodesCommand;
 import dev.mayfly.cli.operate.PrepareCommand;
 import dev.mayfly.cli.operate.RoleCommand;
+import dev.mayfly.cli.operate.SpendingCommand;
 import dev.mayfly.cli.operate.StartCommand;
 import dev.mayfly.cli.operate.StopCommand;
 import dev.mayfly.cli.operate.UpCommand;
@@ -166,6 +167,7 @@ public final class Main {
     commands.put("doctor", DoctorCommand.class);
     commands.put("web", WebCommand.class);
     commands.put("user", UserCommand.class);
+    commands.put("spending", SpendingCommand.class);
     commands.put("member", MemberCommand.class);
     commands.put("upgrade", UpgradeCommand.class);
     commands.put("drain", DrainCommand.class);

@@ -52,6 +52,7 @@ final class Run {
         if (scenario.withTables) {
           load.startTables(seed);
         }
+        load.startCaps(cluster.client().api());
         injectFaults(cluster, load, history);
         Rig rig = rig(cluster, load, history, seed);
         heal(rig);

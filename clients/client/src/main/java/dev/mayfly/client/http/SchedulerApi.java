@@ -25,6 +25,7 @@ import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SealedResult;
 import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.scheduler.api.SpendingStatus;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.Vouched;
 import dev.mayfly.scheduler.api.WorkerStatus;
@@ -302,6 +303,18 @@ public final class SchedulerApi implements LeaderChecks {
   /** Moves the tasks off a host, and returns how many are still there. For administrators. */
   public long drain(Drain drain) throws IOException {
     return leader.call(Request.write("POST", "/v1/drain", drain)).as(Drain.Status.class).tasks();
+  }
+
+  /** Says what analysts have spent today, and what their caps are. */
+  public SpendingStatus spending() throws IOException {
+    return get("/v1/spending", SpendingStatus.class);
+  }
+
+  /** Sets an analyst's daily cap, or with "" the default. Null removes it. For administrators. */
+  public SpendingStatus setCap(String analyst, @Nullable Double dollars) throws IOException {
+    return leader
+        .call(Request.write("POST", "/v1/spending", new SpendingStatus.Cap(analyst, dollars)))
+        .as(SpendingStatus.class);
   }
 
   /** Describes the level of the cluster's formats. */

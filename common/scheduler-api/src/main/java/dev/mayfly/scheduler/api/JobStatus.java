@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param output its output path, or nothing if it changes the catalog
  * @param queued whether it is {@code RUNNING} and durable, but has yet to be given its first worker
-* @param submittedAt zero until it is submitted
+ * @param submittedAt zero until it is submitted
  * @param endedAt zero until it ends
  * @param waitingFor why it is not moving, if it is not
  * @param cancelledBy the user who cancelled it
@@ -26,7 +26,8 @@ public record JobStatus(
     String name,
     String analyst,
     String output,
-    JobState state, boolean queued,
+    JobState state,
+    boolean queued,
     long reservedAt,
     long submittedAt,
     long endedAt,
@@ -101,7 +102,8 @@ public record JobStatus(
         name,
         analyst,
         output,
-        state, queued,
+        state,
+        queued,
         reservedAt,
         submittedAt,
         endedAt,

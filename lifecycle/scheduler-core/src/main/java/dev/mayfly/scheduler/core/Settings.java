@@ -57,7 +57,9 @@ public record Settings(
           Duration.ofSeconds(20),
           Duration.ofMinutes(30),
           Duration.ofDays(7),
-          5000, 10_000, 200,
+          5000,
+          10_000,
+          200,
           1_000_000,
           1L << 30,
           ClusterSpeeds.DEFAULTS);

@@ -138,7 +138,9 @@ class AdmissionTest {
             .addAllTasks(
                 Collections.nCopies(750, TaskSpec.newBuilder().setPayload(payload).build()));
     List<String> running =
-        Stream.of(ANA, ANA, ANA, ANA, new Event.Caller("cy", false)).map(who -> rig.submit(who, large)).toList();
+        Stream.of(ANA, ANA, ANA, ANA, new Event.Caller("cy", false))
+            .map(who -> rig.submit(who, large))
+            .toList();
     String sixth = idOf(rig.reserve(BO, "sixth"));
     assertThat(refusalOf(rig.plan(BO, sixth, large)).reason()).isEqualTo(Reason.OVERLOADED);
     rig.request(number -> new Event.Cancel(number, ANA, running.getFirst()));

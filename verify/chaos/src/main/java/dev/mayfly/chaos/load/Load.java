@@ -119,6 +119,11 @@ public final class Load implements AutoCloseable {
     tables.start(analysts, new SplittableRandom(seed));
   }
 
+  /** Also sets spending caps, and reads them back. */
+  public void startCaps(SchedulerApi administrator) {
+    watchers.repeat("treasurer", new Treasurer(administrator));
+  }
+
   /** The jobs so far. */
   public Jobs jobs() {
     return shared.jobs();

@@ -5,6 +5,7 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Effect;
@@ -28,6 +29,7 @@ public final class Oracle {
   private static final int FEWEST_TRIES = 3;
 
   private final World world;
+  private final SpendingChecks spending;
   private final ClassChecks classes;
   private final Accounts accounts = new Accounts();
   private final Agreement agreement = new Agreement();
@@ -40,6 +42,7 @@ public final class Oracle {
 
   public Oracle(World world, Bucket bucket) {
     this.world = world;
+    spending = new SpendingChecks(world);
     classes = new ClassChecks(world);
     attempts = new AttemptChecks(world, accounts, bucket);
     merges = new MergeChecks(world, accounts);
@@ -122,6 +125,7 @@ public final class Oracle {
     LogRecord record = applied.record();
     world.absorb(record.getSerializedSize() ^ record.getAtMs() ^ applied.outcome().ordinal());
     world.note(() -> Trace.of(applied));
+    spending.decided(record, applied.outcome() == Outcome.DONE, state);
     for (JobAccount job : accounts.all()) {
       Job held = job.state == JobState.RUNNING ? state.job(job.id) : null;
       if (held != null && held.failure() != null) {
@@ -146,6 +150,9 @@ public final class Oracle {
             case DONE, REFUSED -> Branch.COMMIT_OUT_OF_ORDER;
           });
     } else {
+      if (applied.outcome() == Outcome.REPEAT && record.getReserve().hasJudgedVersion()) {
+        takenOver(record.getReserve(), state);
+      }
       world.reachIf(record.hasPlanMerge(), Branch.MERGE_REFUSED);
       world.reachIf(
           record.getFail().hasDeadlineMs()
@@ -153,6 +160,15 @@ public final class Oracle {
           Branch.RAISE_OVERTOOK_A_FAILURE);
       world.reachIf(applied.outcome() == Outcome.REPEAT, Branch.REQUEST_REPEATED);
     }
+  }
+
+  /** A try with other input takes a reservation over, with the version on which it was judged. */
+  private void takenOver(ReserveJob by, State state) {
+    state
+        .jobOf(by.getAnalyst(), by.getKey())
+        .filter(held -> held.state() == JobState.RESERVED && held.hasInputOf(by))
+        .map(held -> accounts.job(held.id()))
+        .ifPresent(job -> job.judgedVersion = Math.min(job.judgedVersion, by.getJudgedVersion()));
   }
 
   private void accepted(LogRecord record, long token, long term, State state) {
@@ -223,7 +239,7 @@ public final class Oracle {
         ended(record.getForget().getJob()).forgotten = true;
         world.reach(Branch.JOB_FORGOTTEN);
       }
-      case VOUCH, BILL, RAISE_LEVEL -> {}
+      case VOUCH, BILL, SET_CAP, RAISE_LEVEL -> {}
       default ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
@@ -275,7 +291,9 @@ public final class Oracle {
           case FAIL ->
               record.getFail().hasDeadlineMs()
                   ? record.getFail().getDeadlineMs() == job.deadlineMs
-                  : failure.getMessage().contains("wait to plan more") && competesToPlan(job);
+                  : spending.justifies(held, failure.getMessage())
+                      || (failure.getMessage().contains("wait to plan more")
+                          && competesToPlan(job));
           default -> false;
         };
     Invariant.JOBS_FINISH.require(

@@ -4,11 +4,14 @@ import dev.mayfly.proto.DropMerge;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.PlanMerge;
 import dev.mayfly.proto.RaiseLevel;
+import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Spending;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.simulation.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,7 +23,27 @@ final class Meddler {
   /** It also raises the level now and then. */
   private static final int GRANTS_PER_LEVEL = 10;
 
+  /** In some runs it sets spending caps during the storm, and removes them after it. */
+  private static final int RUNS_PER_CAPPED_RUN = 7;
+
   private Meddler() {}
+
+  private static Optional<SpendingCap.Builder> drawCap(World world, State state) {
+    List<String> names = new ArrayList<>(List.of(Spending.EVERYONE));
+    names.addAll(state.spending().analysts());
+    if (!world.isStormy()) {
+      return names.stream()
+          .filter(name -> state.spending().capOf(name).isPresent())
+          .findFirst()
+          .map(SpendingCap.newBuilder()::setAnalyst);
+    }
+    if (!world.chance(0.02)) {
+      return Optional.empty();
+    }
+    SpendingCap.Builder cap = SpendingCap.newBuilder().setAnalyst(world.pick(names));
+    return Optional.of(
+        world.chance(0.3) ? cap : cap.setDollars(world.pick(List.of(0.0, 0.001, 0.005, 1.0))));
+  }
 
   static Optional<LogRecord.Builder> draw(World world, State state, Upgrade upgrade) {
     if (state.level() < Release.CURRENT.level()
@@ -31,6 +54,12 @@ final class Meddler {
       return Optional.of(
           LogRecord.newBuilder()
               .setRaiseLevel(RaiseLevel.newBuilder().setLevel(state.level() + 1)));
+    }
+    if (world.calmAtMs() % RUNS_PER_CAPPED_RUN == 0) {
+      Optional<SpendingCap.Builder> cap = drawCap(world, state);
+      if (cap.isPresent()) {
+        return Optional.of(LogRecord.newBuilder().setSetCap(cap.get()));
+      }
     }
     List<Stage> sources =
         state.activeJobs().stream()

@@ -30,6 +30,7 @@ public enum Invariant {
   LOSS_IS_NOTICED,
   JOBS_FINISH,
   HEALTHY_LEASES_LAST,
+  CAPS_HOLD,
   ONLY_OUTPUT_REMAINS,
   IDLE_CLUSTER_IS_SILENT,
   /** Production code threw, or the simulator did. */

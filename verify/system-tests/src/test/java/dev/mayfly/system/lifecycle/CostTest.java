@@ -1,10 +1,14 @@
 package dev.mayfly.system.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.cluster.Users;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
@@ -44,6 +48,41 @@ class CostTest {
       // The scheduler also counts the time that a call's answer takes to return.
       assertThat(gbSeconds(cluster))
           .isCloseTo(cluster.platform().meter().gbSeconds(), withinPercentage(15));
+    }
+  }
+
+  @Test
+  void aDailyCapOutlivesItsLeaderAndStopsOnlyItsAnalyst() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder);
+        MayflyClient ana =
+            MayflyClient.connect(
+                cluster.nodes().profile().withToken(cluster.nodes().addUser("ana", false)))) {
+      Command.run(cluster.folder(), "spending", "--cap=1").assertFailedWith("--default");
+      assertThatThrownBy(() -> cluster.client().api().setCap("anna", 1.0))
+          .hasMessageContaining("no user");
+      assertThatThrownBy(() -> cluster.client().api().setCap("ana", -1.0))
+          .hasMessageContaining("zero dollars");
+      Command.run(cluster.folder(), "spending", "ana", "--cap=0.0001").assertSucceeded();
+      assertThatThrownBy(() -> ana.api().setCap("ana", null)).hasMessageContaining("administrator");
+      cluster.crashAndRestart(TestCluster.SCHEDULER);
+
+      Counting job = Counting.of(folder, 2).holdingFrom(0);
+      assertThat(ana.await(ana.submit(job.submission("first")).id()).failure().message())
+          .contains("daily spending cap of $0.0001");
+      job.release();
+      JobStatus other =
+          cluster.client().await(cluster.client().submit(job.submission("other")).id());
+      assertThat(other.failure()).isNull();
+      assertThat(Command.run(cluster.folder(), "spending", "ana").assertSucceeded())
+          .contains("ana: $0.00", "a cap of $0.0001");
+      String token = Users.add(cluster.folder(), "bo", Users.Trust.UNTRUSTED);
+      try (MayflyClient untrusted =
+          MayflyClient.connect(cluster.nodes().profile().withToken(token))) {
+        assertThat(untrusted.api().spending().analysts()).isEmpty();
+      }
+
+      Command.run(cluster.folder(), "spending", "ana", "--remove-cap").assertSucceeded();
+      assertThat(ana.await(ana.submit(job.submission("second")).id()).failure()).isNull();
     }
   }
 

@@ -78,6 +78,7 @@ public final class Leader {
   private final PutRequests puts;
   private final Billing billing;
   private final LimitWatch limits;
+  private final SpendingWatch spending;
   private final MemoryWatch memory;
   private final KeptWorkWatch keptWork;
   private final TaskRoom room;
@@ -105,10 +106,13 @@ public final class Leader {
     executors = new Executors(context);
     limits = new LimitWatch(context, executors);
     queue = new FairQueue(context);
+    spending = new SpendingWatch(context, queue);
     vouching = new Vouching(context, chores, cluster);
     transactions = new Transactions(context, chores, vouching, this::advance);
     keyInquiries = new KeyInquiries(context, chores, vouching);
-    stages = new StageOpener(queue, chores, transactions::mayOpen);
+    stages =
+        new StageOpener(
+            queue, chores, stage -> transactions.mayOpen(stage) && spending.admit(stage.job()));
     Hosts hosts = new Hosts(context);
     placement = new Placement(context, queue, stages, hosts);
     memory = new MemoryWatch(context);
@@ -160,6 +164,9 @@ public final class Leader {
   }
 
   private void expect(Job reserved, ReserveRequest request) {
+    if (spending.capReachedBy(reserved.analyst()).isPresent()) {
+      return;
+    }
     billing.expect(reserved);
     WorkerClass wanted = context.classes.askedFor(reserved.planFormat(), request.workerMemoryMb());
     fleet.expect(wanted, request.workers() - placement.idle(wanted));
@@ -222,6 +229,7 @@ public final class Leader {
       attempts.review();
       waits.count(outlook, sinceReviewMs);
       limits.review(outlook);
+      spending.review();
       memory.review();
       keptWork.review();
       room.review();
@@ -261,6 +269,7 @@ public final class Leader {
           PLAN_MERGE,
           DROP_MERGE,
           RAISE_LEVEL,
+          SET_CAP,
           DROP_WORK,
           CHANGE_NOT_SET -> {}
     }

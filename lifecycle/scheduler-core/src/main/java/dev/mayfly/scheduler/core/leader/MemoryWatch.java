@@ -82,12 +82,19 @@ final class MemoryWatch {
   }
 
   /** Why an analyst may add no job now, if they may not. */
-Optional<String> shortage(String analyst) {
-long open = held + spareBytes();
-if (held <= open && held > FairRoom.of(open, open)
-&& held > FairRoom.of(open, context.state.activeJobsOf(analyst).stream().filter(job -> job.state() != JobState.RESERVED).mapToLong(Footprint::of).sum())) {
-return Optional.of(FairRoom.refusal("the notes of jobs", analyst));
-}
+  Optional<String> shortage(String analyst) {
+    long open = held + spareBytes();
+    if (held <= open
+        && held > FairRoom.of(open, open)
+        && held
+            > FairRoom.of(
+                open,
+                context.state.activeJobsOf(analyst).stream()
+                    .filter(job -> job.state() != JobState.RESERVED)
+                    .mapToLong(Footprint::of)
+                    .sum())) {
+      return Optional.of(FairRoom.refusal("the notes of jobs", analyst));
+    }
     return spareBytes() >= 0
         ? Optional.empty()
         : Optional.of(

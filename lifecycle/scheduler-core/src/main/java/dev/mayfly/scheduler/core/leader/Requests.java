@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader;
 
-import java.util.Collections;
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkPruned;
@@ -24,6 +23,7 @@ import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.retries.KeyPolicy;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Verdict;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -113,7 +113,10 @@ final class Requests {
             .setExpiresAtMs(reservationEndMs())
             .setMaxJobs(context.settings.maxJobs())
             .setMaxJobsPerAnalyst(context.settings.maxJobsPerAnalyst());
-    memory.shortage(reservation.getAnalyst()).or(() -> keptForOthers(reservation.getAnalyst())).ifPresent(reservation::setNoRoom);
+    memory
+        .shortage(reservation.getAnalyst())
+        .or(() -> keptForOthers(reservation.getAnalyst()))
+        .ifPresent(reservation::setNoRoom);
     String failed = body.resumes();
     if (failed != null) {
       reservation.setResumes(failed).setJob(Layout.heirOf(failed, context.uniqueNumber()));
@@ -131,16 +134,29 @@ final class Requests {
   }
 
   /** Reservations that are on their way to the log count, or a burst would all pass. */
-private Optional<String> keptForOthers(String analyst) {
-int limit = context.settings.maxJobs();
-int active = context.state.activeJobs().size();
-if (active + waiting.size() < FairRoom.of(limit, limit)) { return Optional.empty(); }
-List<String> coming = waiting.values().stream().map(Client::reserve).filter(Objects::nonNull).map(each -> each.caller().analyst()).toList();
-long open = FairRoom.of(limit, (long) context.state.activeJobsOf(analyst).size() + Collections.frequency(coming, analyst));
-return open < limit && active + coming.size() >= open ? Optional.of(FairRoom.refusal("jobs", analyst)) : Optional.empty();
-}
+  private Optional<String> keptForOthers(String analyst) {
+    int limit = context.settings.maxJobs();
+    int active = context.state.activeJobs().size();
+    if (active + waiting.size() < FairRoom.of(limit, limit)) {
+      return Optional.empty();
+    }
+    List<String> coming =
+        waiting.values().stream()
+            .map(Client::reserve)
+            .filter(Objects::nonNull)
+            .map(each -> each.caller().analyst())
+            .toList();
+    long open =
+        FairRoom.of(
+            limit,
+            (long) context.state.activeJobsOf(analyst).size()
+                + Collections.frequency(coming, analyst));
+    return open < limit && active + coming.size() >= open
+        ? Optional.of(FairRoom.refusal("jobs", analyst))
+        : Optional.empty();
+  }
 
-void submit(Event.Submit request) {
+  void submit(Event.Submit request) {
     SubmitJob.Builder submit =
         SubmitJob.newBuilder()
             .setJob(request.job())
@@ -151,7 +167,9 @@ void submit(Event.Submit request) {
             .setMaxTasks(context.settings.maxTasks())
             .setMaxPlanBytes(MAX_PLAN_BYTES);
     // A plan that must wait stays out of the log, however often its client tries.
-    memory.shortage(submit.getAnalyst()).or(() -> room.admit(submit.build()))
+    memory
+        .shortage(submit.getAnalyst())
+        .or(() -> room.admit(submit.build()))
         .ifPresent(shortage -> submit.clearSpec().setNoRoom(shortage));
     propose(request.request(), LogRecord.newBuilder().setSubmit(submit));
   }

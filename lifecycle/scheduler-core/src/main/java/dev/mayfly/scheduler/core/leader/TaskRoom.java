@@ -50,7 +50,9 @@ final class TaskRoom {
       return Optional.empty();
     }
     long own = submitted.getOrDefault(request.getJob(), 0L);
-    Optional<String> shortage = PlanLoad.shortage(context.state, request, kept() - own + awaited).or(() -> keptForOthers(request, kept() - own + awaited));
+    Optional<String> shortage =
+        PlanLoad.shortage(context.state, request, kept() - own + awaited)
+            .or(() -> keptForOthers(request, kept() - own + awaited));
     if (shortage.isEmpty()) {
       submitted.put(request.getJob(), tasks);
     }
@@ -58,20 +60,26 @@ final class TaskRoom {
   }
 
   private Optional<String> keptForOthers(SubmitJob request, long kept) {
-long tasks = 0;
-long bytes = 0;
-for (Job job : context.state.activeJobsOf(request.getAnalyst())) {
-if (!job.id().equals(request.getJob())) {
-tasks += PlanLoad.tasks(job) + submitted.getOrDefault(job.id(), 0L);
-bytes += PlanLoad.bytes(job);
-}
-}
-SubmitJob fair = request.toBuilder().setMaxTasks(FairRoom.of(limit, tasks)).setMaxPlanBytes(FairRoom.of(request.getMaxPlanBytes(), bytes)).build();
-return fair.getMaxTasks() == limit && fair.getMaxPlanBytes() == request.getMaxPlanBytes() ? Optional.empty()
-: PlanLoad.shortage(context.state, fair, kept).map(_ -> FairRoom.refusal("tasks and plans", request.getAnalyst()));
-}
+    long tasks = 0;
+    long bytes = 0;
+    for (Job job : context.state.activeJobsOf(request.getAnalyst())) {
+      if (!job.id().equals(request.getJob())) {
+        tasks += PlanLoad.tasks(job) + submitted.getOrDefault(job.id(), 0L);
+        bytes += PlanLoad.bytes(job);
+      }
+    }
+    SubmitJob fair =
+        request.toBuilder()
+            .setMaxTasks(FairRoom.of(limit, tasks))
+            .setMaxPlanBytes(FairRoom.of(request.getMaxPlanBytes(), bytes))
+            .build();
+    return fair.getMaxTasks() == limit && fair.getMaxPlanBytes() == request.getMaxPlanBytes()
+        ? Optional.empty()
+        : PlanLoad.shortage(context.state, fair, kept)
+            .map(_ -> FairRoom.refusal("tasks and plans", request.getAnalyst()));
+  }
 
-void decided(SubmitJob request) {
+  void decided(SubmitJob request) {
     submitted.remove(request.getJob());
   }
 

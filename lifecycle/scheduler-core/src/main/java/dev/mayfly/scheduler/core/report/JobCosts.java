@@ -20,16 +20,18 @@ public final class JobCosts {
     return of(stage::tally, List.of(stage), nowMs);
   }
 
+  /** The weighted milliseconds of the leases that have yet to end. */
+  static long live(List<Stage> stages, long nowMs, ToLongFunction<Lease> weight) {
+    return stages.stream()
+        .flatMap(Stage::attempts)
+        .mapToLong(lease -> Math.max(0, nowMs - lease.grantedAtMs()) * weight.applyAsLong(lease))
+        .sum();
+  }
+
   private static JobStatus.Cost of(ToLongFunction<Tally> tally, List<Stage> stages, long nowMs) {
-    long millis = tally.applyAsLong(Tally.WORKER_MILLIS);
-    long megabyteMillis = tally.applyAsLong(Tally.MEGABYTE_MILLIS);
-    for (Stage stage : stages) {
-      for (Lease lease : stage.attempts().toList()) {
-        long heldMs = Math.max(0, nowMs - lease.grantedAtMs());
-        millis += heldMs;
-        megabyteMillis += heldMs * lease.memoryMb();
-      }
-    }
+    long millis = tally.applyAsLong(Tally.WORKER_MILLIS) + live(stages, nowMs, _ -> 1);
+    long megabyteMillis =
+        tally.applyAsLong(Tally.MEGABYTE_MILLIS) + live(stages, nowMs, Lease::memoryMb);
     return JobStatus.Cost.of(
         (double) millis / 1000,
         (double) megabyteMillis / 1024 / 1000,

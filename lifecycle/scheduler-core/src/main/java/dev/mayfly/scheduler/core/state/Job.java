@@ -63,6 +63,9 @@ public final class Job {
   Rejection rejection = Rejection.NOT_REJECTED;
   boolean holdsKey;
 
+  /** Where its analyst is charged, once it is in a state. */
+  @Nullable Spending spending;
+
   /** After a failure, its own work. While it runs, inherited work that a later plan may want. */
   @Nullable KeptWork kept;
 
@@ -414,5 +417,8 @@ public final class Job {
 
   void count(Tally tally, long amount) {
     tallies[tally.ordinal()] += amount;
+    if (spending != null) {
+      spending.count(analyst(), tally, amount);
+    }
   }
 }

@@ -21,9 +21,11 @@ public final class PlanLoad {
     return tasks;
   }
 
-  public static long bytes(Job job) { return job.planBytes; }
+  public static long bytes(Job job) {
+    return job.planBytes;
+  }
 
-public static long tasks(State state) {
+  public static long tasks(State state) {
     return state.activeJobs().stream().mapToLong(PlanLoad::tasks).sum();
   }
 

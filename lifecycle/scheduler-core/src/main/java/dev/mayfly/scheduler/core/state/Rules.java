@@ -44,7 +44,9 @@ public final class Rules {
   /** Applies one record, whole or not at all. */
   public Verdict apply(LogRecord record) {
     long at = record.getAtMs();
+    state.spending().advance(at);
     return switch (record.getChangeCase()) {
+      case SET_CAP -> state.spending().set(record.getSetCap());
       case RAISE_LEVEL -> levels.raise(record.getRaiseLevel());
       case RAISE_LIMITS -> limits.raise(record.getRaiseLimits());
       case DROP_WORK -> resumes.drop(record.getDropWork(), at);

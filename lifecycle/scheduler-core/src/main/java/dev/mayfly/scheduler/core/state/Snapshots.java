@@ -39,6 +39,7 @@ public final class Snapshots {
           .setJobs(state.jobs().size())
           .setMarkers(state.markers().save())
           .setStamp(state.stamp)
+          .setSpending(state.spending().save())
           .setCatalog(state.catalog.save())
           .addAllPuts(state.puts().save())
           .addAllResults(state.lineage.save())
@@ -70,6 +71,7 @@ public final class Snapshots {
     state.lastToken = saved.getLastToken();
     state.markers().load(saved.getMarkers());
     state.stamp = saved.getStamp();
+    state.spending().load(saved.getSpending());
     state.catalog = new Catalog(saved.getCatalog());
     state.puts().load(saved.getPutsList());
 

@@ -46,6 +46,7 @@ public final class State {
   private final Markers markers = new Markers();
 
   private final Puts puts = new Puts();
+  private final Spending spending = new Spending();
 
   Catalog catalog = new Catalog(SavedCatalog.getDefaultInstance());
   long lastToken;
@@ -188,6 +189,10 @@ public final class State {
     return catalog;
   }
 
+  public Spending spending() {
+    return spending;
+  }
+
   public Puts puts() {
     return puts;
   }
@@ -209,6 +214,7 @@ public final class State {
 
   void add(Job job) {
     jobs.put(job.id(), job);
+    job.spending = spending;
     keys.add(job);
     byPath.add(job.output(), job);
     if (!job.state.ended()) {

@@ -4,7 +4,10 @@ import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.Response;
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.proto.LogRecord;
 import dev.mayfly.protocol.Release;
+import dev.mayfly.replication.AppendOutcome;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -60,7 +63,20 @@ public final class Api implements RequestHandler, AutoCloseable {
       AbandonedQueries abandonedQueries,
       LimitPolicy limits,
       Supplier<List<String>> silentStorageNodes,
-      Metrics metrics) {}
+      Metrics metrics) {
+    /**
+     * Logs an operator's record, on which the leader has nothing to decide. False if that is
+     * unsure.
+     */
+    boolean append(long term, LogRecord.Builder record) {
+      LogEntry entry =
+          LogEntry.newBuilder()
+              .setFormatVersion(driver.level())
+              .addRecords(record.setAtMs(driver.now().toEpochMilli()))
+              .build();
+      return Call.await(log.append(term, entry.toByteArray())) == AppendOutcome.DONE;
+    }
+  }
 
   private record Route(Pattern request, int maxBody, Function<Call, Response> action) {
     Route(String request, int maxBody, Function<Call, Response> action) {
@@ -89,6 +105,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     JobRoutes jobs = new JobRoutes(services);
     LevelRoutes level = new LevelRoutes(services, releases);
     ResumeRoutes resumes = new ResumeRoutes(services.driver(), services.log(), services.limits());
+    SpendingRoutes spending = new SpendingRoutes(services, users);
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log());
     routes =
@@ -135,6 +152,8 @@ public final class Api implements RequestHandler, AutoCloseable {
                 "POST /v1/member/override-wait",
                 SMALL_BODY,
                 call -> Json.ok(member.overrideWait(call))),
+            new Route("GET /v1/spending", 0, onLeader(spending::status)),
+            new Route("POST /v1/spending", SMALL_BODY, onLeader(spending::setCap)),
             new Route("GET /v1/level", 0, onLeader(_ -> level.status())),
             new Route("POST /v1/level", SMALL_BODY, onLeader(level::raise)),
             new Route("POST /v1/drain", SMALL_BODY, evenIfStale(level::drain)),

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.server.http;
 
-import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.protocol.Release;
@@ -57,13 +56,9 @@ record LevelRoutes(Api.Services services, Releases releases) {
       if (toWatch.isPositive()) {
         throw later("the leader is listening for older clients and gateways", toWatch);
       }
-      LogRecord.Builder record =
-          LogRecord.newBuilder()
-              .setAtMs(services.driver().now().toEpochMilli())
-              .setRaiseLevel(RaiseLevel.newBuilder().setLevel(wanted));
-      LogEntry entry =
-          LogEntry.newBuilder().setFormatVersion(before.level()).addRecords(record).build();
-      var _ = Call.await(services.log().append(term, entry.toByteArray()));
+      var _ =
+          services.append(
+              term, LogRecord.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(wanted)));
     }
     LevelStatus after = status();
     if (after.level() < wanted) {
@@ -95,7 +90,12 @@ record LevelRoutes(Api.Services services, Releases releases) {
     obstacles.addAll(releases.obstaclesTo(wanted));
     Call.await(services.driver().query(core -> core.state().jobsBelow(wanted))).stream()
         .limit(JOBS_NAMED)
-        .forEach(job -> obstacles.add("job " + job + " of an earlier release has not ended"));
+        .forEach(
+            job ->
+                obstacles.add(
+                    "job "
+                        + job
+                        + " of an earlier release has not ended, or can still be resumed"));
     int level = Call.await(services.driver().query(core -> core.state().level()));
     return new LevelStatus(
         level,

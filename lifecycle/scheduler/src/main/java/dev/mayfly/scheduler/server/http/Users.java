@@ -79,6 +79,11 @@ public final class Users {
         .map(user -> new Access(user.caller(), user.trusted(), gateway != null));
   }
 
+  /** As of the last request. */
+  synchronized boolean has(String name) {
+    return byTokenHash.values().stream().anyMatch(user -> user.caller().analyst().equals(name));
+  }
+
   private List<String> loadIfChanged() throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     if (Arrays.equals(bytes, loaded)) {

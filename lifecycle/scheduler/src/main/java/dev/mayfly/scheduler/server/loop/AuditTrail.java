@@ -151,6 +151,13 @@ public final class AuditTrail implements AutoCloseable {
       case CATALOG ->
           line.put("job", record.getCatalog().getJob())
               .put("step", record.getCatalog().getStepCase().name());
+      case SET_CAP ->
+          line.put("analyst", record.getSetCap().getAnalyst())
+              .put(
+                  "dollars",
+                  record.getSetCap().hasDollars()
+                      ? Double.valueOf(record.getSetCap().getDollars())
+                      : null);
       case RAISE_LEVEL -> line.put("level", record.getRaiseLevel().getLevel());
       case RAISE_LIMITS ->
           line.put("job", record.getRaiseLimits().getJob())

@@ -1,0 +1,49 @@
+package dev.mayfly.scheduler.core.report;
+
+import dev.mayfly.proto.SavedAccount;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.SpendingStatus;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Spending;
+import dev.mayfly.scheduler.core.state.State;
+import java.util.List;
+import java.util.SortedSet;
+
+/** Prices each analyst's day. */
+public final class DailyCosts {
+  private DailyCosts() {}
+
+  /** What the log has counted, and what the analyst's live leases have used until now. */
+  public static double dollarsOf(State state, String analyst, long nowMs) {
+    SavedAccount used = state.spending().usedBy(analyst, nowMs);
+    double megabyteMillis = (double) used.getMegabyteMillis();
+    for (Job job : state.activeJobsOf(analyst)) {
+      megabyteMillis += (double) JobCosts.live(job.stages(), nowMs, Lease::memoryMb);
+    }
+    return JobStatus.Cost.of(
+            0,
+            megabyteMillis / 1024 / 1000,
+            used.getInvocations(),
+            used.getStorageReads(),
+            used.getStorageWrites())
+        .dollars();
+  }
+
+  public static SpendingStatus status(State state, long nowMs) {
+    Spending spending = state.spending();
+    SortedSet<String> names = spending.analysts();
+    state.activeJobs().forEach(job -> names.add(job.analyst()));
+    List<SpendingStatus.Account> accounts =
+        names.stream()
+            .map(
+                name ->
+                    new SpendingStatus.Account(
+                        name, dollarsOf(state, name, nowMs), spending.capOf(name).orElse(null)))
+            .toList();
+    return new SpendingStatus(
+        spending.dateAt(nowMs).toString(),
+        spending.capOf(Spending.EVERYONE).orElse(null),
+        accounts);
+  }
+}
