@@ -86,8 +86,8 @@ public interface TaskContext {
   void annotate(StoredObject segment, byte[] note);
 
   /**
-   * Declares that such a segment is only for later stages to read. A large job then keeps its note in
-   * storage, where it does not count against the limit for notes, and lists it after the other
+   * Declares that such a segment is only for later stages to read. A large job then keeps its note
+   * in storage, where it does not count against the limit for notes, and lists it after the other
    * segments of its checkpoint.
    */
   default void allowBundling(StoredObject segment) {}

@@ -1,13 +1,14 @@
 package dev.mayfly.protocol;
-import java.util.stream.Stream;
-import dev.mayfly.proto.SegmentList;
-import java.util.function.Predicate;
-import dev.mayfly.proto.ObjectRef;
-import dev.mayfly.proto.ListedSegment;
-import java.util.List;
-import java.util.stream.Collectors;
 
 import dev.mayfly.proto.Bundle;
+import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SegmentList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * A bundle is one entry in the log for all the segments of a checkpoint. It names an object that
  * lists them with their notes. The scheduler grants, merges and rolls back a bundle as it does a
@@ -28,7 +29,10 @@ public final class Bundles {
   /** The bundle of segments whose {@link #list} is stored beside them. */
   public static ObjectRef of(ObjectRef list, List<ObjectRef> segments) {
     int folder = folderOf(list).length();
-    String names = segments.stream().map(segment -> segment.getKey().substring(folder)).collect(Collectors.joining(SEPARATOR));
+    String names =
+        segments.stream()
+            .map(segment -> segment.getKey().substring(folder))
+            .collect(Collectors.joining(SEPARATOR));
     return list.toBuilder()
         .setSize(segments.stream().mapToLong(ObjectRef::getSize).sum())
         .setRows(segments.stream().mapToLong(ObjectRef::getRows).sum())
@@ -38,7 +42,9 @@ public final class Bundles {
 
   /** The object at its own key: a segment itself, or a bundle's list. */
   public static ObjectRef stored(ObjectRef entry) {
-    return entry.hasBundle() ? entry.toBuilder().setSize(entry.getBundle().getLength()).clearBundle().build() : entry;
+    return entry.hasBundle()
+        ? entry.toBuilder().setSize(entry.getBundle().getLength()).clearBundle().build()
+        : entry;
   }
 
   /** Its own key, and those of a bundle's segments if their folder is wanted. */
@@ -47,7 +53,9 @@ public final class Bundles {
     if (folder == null || !wantedFolder.test(folder)) {
       return Stream.of(entry.getKey());
     }
-    return Stream.concat(Stream.of(entry.getKey()), Stream.of(entry.getBundle().getNames().split(SEPARATOR, -1)).map(folder::concat));
+    return Stream.concat(
+        Stream.of(entry.getKey()),
+        Stream.of(entry.getBundle().getNames().split(SEPARATOR, -1)).map(folder::concat));
   }
 
   private static String folderOf(ObjectRef entry) {

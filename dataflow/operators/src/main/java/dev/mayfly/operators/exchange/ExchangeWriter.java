@@ -1,9 +1,9 @@
 package dev.mayfly.operators.exchange;
-import dev.mayfly.api.task.StoredObject;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.operators.hash.Hasher;
 import dev.mayfly.operators.hash.Partitioner;
 import dev.mayfly.operators.pipeline.Setup;

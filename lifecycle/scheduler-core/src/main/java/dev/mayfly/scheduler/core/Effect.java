@@ -126,7 +126,9 @@ public sealed interface Effect {
   /** Lists the keys under a prefix. */
   record ListKeys(String prefix) implements StorageWork {}
 
-  /** Lists the first keys above {@code after}, in order. Fewer than {@link #KEYS} are all of them. */
+  /**
+   * Lists the first keys above {@code after}, in order. Fewer than {@link #KEYS} are all of them.
+   */
   record ListPage(String prefix, String after) implements StorageWork {
     public static final int KEYS = 100_000;
   }

@@ -1,28 +1,31 @@
 package dev.mayfly.scheduler.core;
-import java.util.function.UnaryOperator;
-import dev.mayfly.proto.ToWorker;
-import org.junit.jupiter.api.Test;
-import dev.mayfly.proto.ObjectRef;
-import java.util.List;
-import dev.mayfly.protocol.Layout;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import dev.mayfly.proto.Commit;
-import dev.mayfly.proto.Checkpoint;
-import com.google.protobuf.ByteString;
-import dev.mayfly.protocol.Bundles;
 
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Bundles;
+import dev.mayfly.protocol.Layout;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class BundlingTest {
-  private static void commit(ScriptedWorker worker, Commit.Kind kind, UnaryOperator<ObjectRef> change) {
+  private static void commit(
+      ScriptedWorker worker, Commit.Kind kind, UnaryOperator<ObjectRef> change) {
     Commit.Builder commit = worker.prepare(kind, 100);
     Checkpoint.Builder checkpoint = commit.getCheckpoint().toBuilder();
     worker.working = kind == Commit.Kind.PERIODIC;
-    worker.send(commit.setCheckpoint(checkpoint.setSegments(0, change.apply(checkpoint.getSegments(0)))));
+    worker.send(
+        commit.setCheckpoint(checkpoint.setSegments(0, change.apply(checkpoint.getSegments(0)))));
   }
 
   @Test
@@ -31,7 +34,8 @@ class BundlingTest {
     rig.submit(ANA, stage(3), stage(1, 0));
     ScriptedWorker writer = rig.dial();
     ScriptedWorker other = rig.dial();
-    UnaryOperator<ObjectRef> noted = segment -> segment.toBuilder().setNote(ByteString.copyFrom(new byte[1 << 20])).build();
+    UnaryOperator<ObjectRef> noted =
+        segment -> segment.toBuilder().setNote(ByteString.copyFrom(new byte[1 << 20])).build();
     commit(writer, Commit.Kind.PERIODIC, noted);
     rig.passSeconds(1);
     assertThat(other.got(ToWorker.MessageCase.BUNDLE_SEGMENTS)).isFalse();
@@ -47,10 +51,14 @@ class BundlingTest {
     String job = rig.submit(ANA, stage(1), stage(1, 0));
     ScriptedWorker worker = rig.dial();
     String folder = Layout.jobFolder(job) + Layout.attemptFolder(worker.token(), worker.id);
-    List<String> keys = IntStream.rangeClosed(0, Effect.ListPage.KEYS).mapToObj(name -> folder + name + ".rows").toList();
+    List<String> keys =
+        IntStream.rangeClosed(0, Effect.ListPage.KEYS)
+            .mapToObj(name -> folder + name + ".rows")
+            .toList();
     rig.objects.addAll(keys);
     rig.objects.add(folder + "unnamed");
-    List<ObjectRef> segments = keys.stream().map(key -> ObjectRef.newBuilder().setKey(key).setRows(1).build()).toList();
+    List<ObjectRef> segments =
+        keys.stream().map(key -> ObjectRef.newBuilder().setKey(key).setRows(1).build()).toList();
     commit(worker, Commit.Kind.FINISHED, list -> Bundles.of(list, segments));
     rig.passSeconds(130);
     assertThat(rig.objects.containsAll(keys)).isTrue();

@@ -201,8 +201,7 @@ class RecalledKeysTest {
     for (int job = 0; job < Receipts.MOST; job++) {
       rig.objects.add(new ReceiptKey(0, Integer.toString(job)).toString());
     }
-    rig.storageFails =
-        work -> work instanceof Effect.ListPage;
+    rig.storageFails = work -> work instanceof Effect.ListPage;
     for (int job = 0; job < 2000 && rig.objects.contains(oldest); job++) {
       flow.run("key" + job, null, "out", job);
     }

@@ -403,7 +403,11 @@ final class Rig {
       }
       case Effect.ListPage(String prefix, String after) -> {
         return new Event.Listed(
-            objects.stream().filter(key -> key.startsWith(prefix) && key.compareTo(after) > 0).sorted().limit(Effect.ListPage.KEYS).toList());
+            objects.stream()
+                .filter(key -> key.startsWith(prefix) && key.compareTo(after) > 0)
+                .sorted()
+                .limit(Effect.ListPage.KEYS)
+                .toList());
       }
       case Effect.ListOutputs _ -> {
         return new Event.Listed(

@@ -1,17 +1,18 @@
 package dev.mayfly.worker.task;
+
 import dev.mayfly.api.task.StoredObject;
-import dev.mayfly.proto.SegmentList;
-import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ListedSegment;
-import java.util.List;
-import java.io.InputStream;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
-import java.util.concurrent.ExecutionException;
-import java.util.Deque;
-import java.util.function.Consumer;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SegmentList;
 import dev.mayfly.protocol.Bundles;
+import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 
 /** Puts the segments of each bundle in its place. */
 final class BundleReader {

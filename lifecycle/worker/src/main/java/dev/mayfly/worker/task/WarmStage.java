@@ -1,11 +1,9 @@
 package dev.mayfly.worker.task;
-import java.util.concurrent.ExecutionException;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.Segment;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Grant;
-import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.SegmentList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 
 /**
  * What the tasks of one stage share on one worker, for as long as its inputs stay the same and its
@@ -46,12 +45,16 @@ final class WarmStage {
     return inputBlobs.subList(inputs.size(), inputBlobs.size());
   }
 
-  void addInput(byte[] segmentList, Reads reads) throws IOException, InterruptedException, ExecutionException {
+  void addInput(byte[] segmentList, Reads reads)
+      throws IOException, InterruptedException, ExecutionException {
     List<Segment> segments = new ArrayList<>();
-    BundleReader.forEachSegment(SegmentList.parseFrom(segmentList).getSegmentsList(), reads, listed -> {
-      segments.add(new Segment(ObjectRefs.toObject(listed.getObject()), listed.getOrigin()));
-      notes.put(listed.getObject().getKey(), listed.getObject().getNote());
-    });
+    BundleReader.forEachSegment(
+        SegmentList.parseFrom(segmentList).getSegmentsList(),
+        reads,
+        listed -> {
+          segments.add(new Segment(ObjectRefs.toObject(listed.getObject()), listed.getOrigin()));
+          notes.put(listed.getObject().getKey(), listed.getObject().getNote());
+        });
     inputs.add(List.copyOf(segments));
   }
 

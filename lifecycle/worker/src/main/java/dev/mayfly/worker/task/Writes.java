@@ -1,5 +1,4 @@
 package dev.mayfly.worker.task;
-import dev.mayfly.protocol.Bundles;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
@@ -7,6 +6,7 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.Bundles;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -130,7 +130,9 @@ final class Writes {
     bundleable.add(key);
   }
 
-  /** Puts one bundle in the place of the new segments that allow it. Its list uploads beside them. */
+  /**
+   * Puts one bundle in the place of the new segments that allow it. Its list uploads beside them.
+   */
   void bundle() throws IOException {
     List<ObjectRef> members = takeBundleable();
     if (members.isEmpty()) {
@@ -142,7 +144,11 @@ final class Writes {
   }
 
   private synchronized List<ObjectRef> takeBundleable() {
-    List<ObjectRef> members = segments.stream().filter(writer -> bundleable.contains(writer.key)).map(this::withNote).toList();
+    List<ObjectRef> members =
+        segments.stream()
+            .filter(writer -> bundleable.contains(writer.key))
+            .map(this::withNote)
+            .toList();
     segments.removeIf(writer -> bundleable.contains(writer.key));
     return members;
   }

@@ -56,7 +56,8 @@ public final class SchedulerBench implements Callable<Integer> {
           "this benchmark stands in for the platform, so it cannot use --cluster");
     }
     if (workers < 1 || tasks < 100 || pastJobs < 200 || shuffleTb < 1 || segmentsEach < 1) {
-      throw new IllegalArgumentException("it needs at least 1 worker, 100 tasks, 200 past jobs, 1 TB and 1 segment");
+      throw new IllegalArgumentException(
+          "it needs at least 1 worker, 100 tasks, 200 past jobs, 1 TB and 1 segment");
     }
     Report report = options.newReport("scheduler");
     for (Part part : parts) {

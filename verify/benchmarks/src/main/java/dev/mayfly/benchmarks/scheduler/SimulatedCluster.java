@@ -40,8 +40,7 @@ public final class SimulatedCluster implements AutoCloseable {
   final Testbed bed;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8),
-          NioIoHandler.newFactory());
+          Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8), NioIoHandler.newFactory());
   private final HttpServer lambda;
 
   /** Invokes with events, since an open call would take a second descriptor for each worker. */
@@ -56,7 +55,8 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   /** As the constructor, but with the heap that schedulers have by default. */
-  static SimulatedCluster withDefaultHeap(Options options, ClusterSpec.Builder spec) throws IOException {
+  static SimulatedCluster withDefaultHeap(Options options, ClusterSpec.Builder spec)
+      throws IOException {
     return new SimulatedCluster(options, spec, "Event", "30m");
   }
 
@@ -71,8 +71,7 @@ public final class SimulatedCluster implements AutoCloseable {
     bed =
         Testbed.open(
             options,
-            spec
-                .schedulerOption("platform", lambda.uri().toString())
+            spec.schedulerOption("platform", lambda.uri().toString())
                 .schedulerOption("invocation-type", type)
                 .schedulerOption("idle-timeout", idleTimeout));
   }

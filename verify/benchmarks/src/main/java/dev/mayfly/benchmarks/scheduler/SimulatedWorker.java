@@ -1,6 +1,4 @@
 package dev.mayfly.benchmarks.scheduler;
-import dev.mayfly.proto.ObjectRef;
-import java.util.List;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Checkpoint;
@@ -8,6 +6,7 @@ import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Usage;
 import dev.mayfly.protocol.Invocation;
@@ -34,6 +33,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -170,9 +170,13 @@ final class SimulatedWorker {
     long token = grant.getLease().getToken();
     List<ObjectRef> segments =
         (grant.getIntermediate() && tally.segmentsEach > 0)
-            ? LargeShuffle.segments(grant.getLease(), workerId, bundledJob.equals(grant.getLease().getJob()) ? tally.segmentsEach : 0)
+            ? LargeShuffle.segments(
+                grant.getLease(),
+                workerId,
+                bundledJob.equals(grant.getLease().getJob()) ? tally.segmentsEach : 0)
             : List.of();
-    Checkpoint result = Checkpoint.newBuilder().setPosition(grant.getEnd()).addAllSegments(segments).build();
+    Checkpoint result =
+        Checkpoint.newBuilder().setPosition(grant.getEnd()).addAllSegments(segments).build();
     var saved =
         new Saved(Saved.Sequel.FINISHES, result, Usage.getDefaultInstance(), Duration.ZERO, 0, 0);
     tell(

@@ -1,5 +1,4 @@
 package dev.mayfly.simulation.check;
-import dev.mayfly.protocol.Bundles;
 
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.CheckpointId;
@@ -14,6 +13,7 @@ import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.RollBack;
 import dev.mayfly.proto.SplitTask;
+import dev.mayfly.protocol.Bundles;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.Branch;

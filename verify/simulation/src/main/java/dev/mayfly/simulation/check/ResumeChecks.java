@@ -153,7 +153,8 @@ record ResumeChecks(World world, Accounts accounts, Bucket bucket) {
                 .equals(job.plan.spec().getStages(stage).getCode()),
         () -> task + " has inherited the work of another, " + old);
     Invariant.NOTHING_NEEDED_IS_DELETED.require(
-        Stream.of(old.segments, old.bundled, old.stateKeys()).flatMap(List::stream)
+        Stream.of(old.segments, old.bundled, old.stateKeys())
+            .flatMap(List::stream)
             .allMatch(bucket::wasMadeDurable),
         () -> task + " has inherited an object that was swept");
     task.head = head;

@@ -180,10 +180,16 @@ public final class Statement {
     Optional<JobStatus> status = cluster.status(job);
     status.ifPresent(known -> oracle.told(plan, known));
     if (oracle.unended().contains(job)) {
-      boolean awaitsItsSeal = status.filter(known -> !known.stages().isEmpty() && known.stages().getLast().finished() == 1).isPresent();
+      boolean awaitsItsSeal =
+          status
+              .filter(
+                  known -> !known.stages().isEmpty() && known.stages().getLast().finished() == 1)
+              .isPresent();
       if (number <= APPENDING && awaitsItsSeal && world.chance(0.1)) {
         // It may be riding in another job's commit.
-        cluster.request(request -> new Event.Cancel(request, new Event.Caller(plan.analyst(), false), job), _ -> {});
+        cluster.request(
+            request -> new Event.Cancel(request, new Event.Caller(plan.analyst(), false), job),
+            _ -> {});
       }
       world.after(world.between(100, 1500), () -> poll(plan, job, prepares));
     } else if (tries < MOST_TRIES

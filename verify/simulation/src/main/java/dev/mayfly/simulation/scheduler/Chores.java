@@ -76,7 +76,8 @@ final class Chores {
           new Event.Listed(bucket.get(key).map(_ -> key).stream().toList());
       case Effect.Get(String key, _) -> new Event.Got(bucket.get(key).orElse(ByteString.EMPTY));
       case Effect.ListPage(String prefix, String after) ->
-          new Event.Listed(bucket.list(prefix).stream().filter(key -> key.compareTo(after) > 0).toList());
+          new Event.Listed(
+              bucket.list(prefix).stream().filter(key -> key.compareTo(after) > 0).toList());
       case Effect.ListKeys(String prefix) -> new Event.Listed(bucket.list(prefix));
       case Effect.ListOutputs _ ->
           new Event.Listed(

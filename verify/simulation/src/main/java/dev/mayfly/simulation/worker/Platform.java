@@ -1,8 +1,6 @@
 package dev.mayfly.simulation.worker;
-import java.util.Set;
-import dev.mayfly.proto.LeaseRef;
-import java.util.HashSet;
 
+import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.simulation.check.AttemptChecks;
@@ -14,8 +12,10 @@ import dev.mayfly.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Starts workers for invocations: none, one or two for each, soon or late. */

@@ -1,6 +1,4 @@
 package dev.mayfly.simulation.worker;
-import java.util.stream.Stream;
-import dev.mayfly.protocol.Bundles;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -14,6 +12,7 @@ import dev.mayfly.proto.Rider;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
+import dev.mayfly.protocol.Bundles;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.job.Blobs;
 import dev.mayfly.simulation.job.LaterStages;
@@ -29,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One attempt's rows: what it restores, what each step adds, and what a checkpoint holds. */
 final class TaskData {
@@ -151,7 +151,9 @@ final class TaskData {
         }
       }
     }
-    if (grant.getIntermediate() && checkpoint.getSegmentsCount() > 0 && platform.world.chance(0.3)) {
+    if (grant.getIntermediate()
+        && checkpoint.getSegmentsCount() > 0
+        && platform.world.chance(0.3)) {
       List<ObjectRef> members = List.copyOf(checkpoint.getSegmentsList());
       ObjectRef list = write(ByteString.copyFrom(Bundles.list(members)), ".bundle", objects);
       checkpoint.clearSegments().addSegments(Bundles.of(list, members));

@@ -1,11 +1,11 @@
 package dev.mayfly.simulation.worker;
-import dev.mayfly.proto.LeaseRef;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.Usage;
 import dev.mayfly.simulation.job.StageCode;
 import dev.mayfly.simulation.storage.StorageClient;
@@ -63,7 +63,10 @@ final class TaskRun {
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
     savedPosition = position;
     LeaseRef task = grant.getLease().toBuilder().clearToken().build();
-    throwsAt = (world.isStormy() && worker.platform.throwing.contains(task)) ? position : placeOf(Fault.THROWING_TASK);
+    throwsAt =
+        (world.isStormy() && worker.platform.throwing.contains(task))
+            ? position
+            : placeOf(Fault.THROWING_TASK);
     if (throwsAt != NOWHERE && world.strikes(Fault.RECURRING_THROW)) {
       worker.platform.throwing.add(task);
     }

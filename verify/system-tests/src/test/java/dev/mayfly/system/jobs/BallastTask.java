@@ -1,7 +1,8 @@
 package dev.mayfly.system.jobs;
-import dev.mayfly.api.task.TaskContext;
-import dev.mayfly.api.task.Snapshot;
+
 import dev.mayfly.api.task.ResumableTask;
+import dev.mayfly.api.task.Snapshot;
+import dev.mayfly.api.task.TaskContext;
 import java.io.IOException;
 
 /** Commits so many empty segments, each with the longest note. */

@@ -1,27 +1,28 @@
 package dev.mayfly.system.promises;
-import dev.mayfly.system.jobs.BallastTask;
-import dev.mayfly.system.fixture.TestJar;
-import dev.mayfly.system.fixture.TestCluster;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.client.submit.Submission;
-import dev.mayfly.system.fixture.RunningJob;
-import dev.mayfly.system.jobs.RemaindersJob;
-import dev.mayfly.operators.planner.Planner;
-import java.nio.file.Path;
-import dev.mayfly.api.plan.Output;
-import java.util.List;
-import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.system.jobs.Gates;
-import java.time.Duration;
-import dev.mayfly.system.jobs.CountingTask;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.api.task.TaskGraph.Stage;
+import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.Role;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.RunningJob;
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.BallastTask;
+import dev.mayfly.system.jobs.CountingTask;
+import dev.mayfly.system.jobs.Gates;
+import dev.mayfly.system.jobs.RemaindersJob;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An exchange whose notes are kept out of the log. */
 class BundledSegmentsTest {
@@ -49,7 +50,8 @@ class BundledSegmentsTest {
 
   @Test
   void itsRowsCountOnceThoughABundleIsLost() throws Exception {
-    try (var cluster = TestCluster.start(folder, spec -> spec.javaOptions(Role.SCHEDULER, "-Xmx256m"))) {
+    try (var cluster =
+        TestCluster.start(folder, spec -> spec.javaOptions(Role.SCHEDULER, "-Xmx256m"))) {
       for (int file = 0; file < 3; file++) {
         cluster.store().put("ids/" + file + ".csv", "1\n2\n201\n".getBytes(UTF_8));
       }
@@ -57,7 +59,12 @@ class BundledSegmentsTest {
       gates.close(0);
       Output remainders = new RemaindersJob().define(List.of("ids/", gates.folder()));
       RunningJob job =
-          cluster.submit(Submission.of("bundled", TestJar.path(), catalog -> behindBallast(Planner.plan(remainders, catalog), gates), "out"));
+          cluster.submit(
+              Submission.of(
+                  "bundled",
+                  TestJar.path(),
+                  catalog -> behindBallast(Planner.plan(remainders, catalog), gates),
+                  "out"));
       job.await("the scan ends", status -> status.stages().get(1).finished() == 3);
       List<String> bundles = job.keys().stream().filter(key -> key.endsWith(".bundle")).toList();
       assertThat(bundles).hasSizeGreaterThanOrEqualTo(3);

@@ -1,19 +1,20 @@
 package dev.mayfly.scheduler.core.leader;
-import dev.mayfly.proto.ToWorker;
-import dev.mayfly.scheduler.core.state.Stage;
-import java.util.Map;
-import dev.mayfly.protocol.Limits;
-import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Job;
-import java.util.HashMap;
-import dev.mayfly.scheduler.core.leader.executors.Executors;
-import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 
 import dev.mayfly.proto.BundleSegments;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
- * Has a job's workers commit {@linkplain dev.mayfly.protocol.Bundles bundles} once its notes have had
- * their room in the log. A bundle costs its writer and its readers a request, which smaller jobs
- * are spared.
+ * Has a job's workers commit {@linkplain dev.mayfly.protocol.Bundles bundles} once its notes have
+ * had their room in the log. A bundle costs its writer and its readers a request, which smaller
+ * jobs are spared.
  */
 final class Bundling {
   /** Of the memory for jobs. By default that is 64 MiB, or the notes of 6 TB of segments. */
@@ -43,17 +44,21 @@ final class Bundling {
     toldAtMs.values().removeIf(at -> context.since(at) > REPEAT_MS);
     for (Job job : context.state.activeJobs()) {
       if (isDue(context, job) && toldAtMs.putIfAbsent(job, context.nowMs()) == null) {
-        job.stages().stream().flatMap(Stage::attempts).forEach(lease -> tell(job, executors.holder(lease)));
+        job.stages().stream()
+            .flatMap(Stage::attempts)
+            .forEach(lease -> tell(job, executors.holder(lease)));
       }
     }
   }
 
   private static boolean isDue(LeaderContext context, Job job) {
-    long room = Math.min(Limits.JOB_NOTE_BYTES / 4, context.settings.maxHeldBytes() / PARTS_OF_THE_MEMORY);
+    long room =
+        Math.min(Limits.JOB_NOTE_BYTES / 4, context.settings.maxHeldBytes() / PARTS_OF_THE_MEMORY);
     return job.stages().stream().mapToLong(Stage::noteBytes).sum() > room;
   }
 
   private static void tell(Job job, ExecutorProxy worker) {
-    worker.send(ToWorker.newBuilder().setBundleSegments(BundleSegments.newBuilder().setJob(job.id())));
+    worker.send(
+        ToWorker.newBuilder().setBundleSegments(BundleSegments.newBuilder().setJob(job.id())));
   }
 }

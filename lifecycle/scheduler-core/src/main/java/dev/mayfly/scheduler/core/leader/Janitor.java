@@ -212,12 +212,14 @@ final class Janitor {
     deleteUnder(
         job,
         beginTurn(job),
-        new Effect.ListPage(job.stages().isEmpty()
-                && job.state() != JobState.SUCCEEDED
-                && !job.hasOwnCommit()
-                && job.ownsFolder()
-            ? Layout.jobFolder(job.id())
-            : Layout.logFolder(job.id()), ""),
+        new Effect.ListPage(
+            job.stages().isEmpty()
+                    && job.state() != JobState.SUCCEEDED
+                    && !job.hasOwnCommit()
+                    && job.ownsFolder()
+                ? Layout.jobFolder(job.id())
+                : Layout.logFolder(job.id()),
+            ""),
         keys -> keys,
         () ->
             context.propose(
@@ -239,7 +241,13 @@ final class Janitor {
           Runnable next =
               found.size() < Effect.ListPage.KEYS
                   ? then
-                  : () -> deleteUnder(job, turn, new Effect.ListPage(page.prefix(), found.getLast()), dead, then);
+                  : () ->
+                      deleteUnder(
+                          job,
+                          turn,
+                          new Effect.ListPage(page.prefix(), found.getLast()),
+                          dead,
+                          then);
           List<String> keys = dead.apply(found);
           if (keys.isEmpty()) {
             next.run();

@@ -1,10 +1,9 @@
 package dev.mayfly.scheduler.core.leader;
-import dev.mayfly.protocol.Bundles;
 
-import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.RollBack;
+import dev.mayfly.protocol.Bundles;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;

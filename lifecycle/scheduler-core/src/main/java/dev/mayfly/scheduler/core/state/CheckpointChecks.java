@@ -47,7 +47,8 @@ final class CheckpointChecks {
       return Optional.of(
           "a checkpoint holds over " + Limits.INLINE_STATE + " bytes of state inline");
     }
-    if (task.stage().equals(task.job().stages.getLast()) && checkpoint.getSegmentsList().stream().anyMatch(ObjectRef::hasBundle)) {
+    if (task.stage().equals(task.job().stages.getLast())
+        && checkpoint.getSegmentsList().stream().anyMatch(ObjectRef::hasBundle)) {
       return Optional.of("a checkpoint of the last stage has a bundle, which no manifest can name");
     }
     return namesOnlyItsOwn(lease, checkpoint)

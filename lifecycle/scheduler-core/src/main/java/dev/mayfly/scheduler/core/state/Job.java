@@ -1,5 +1,4 @@
 package dev.mayfly.scheduler.core.state;
-import java.util.LinkedHashSet;
 
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.CommitSummary;
@@ -26,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -356,12 +356,18 @@ public final class Job {
     keys.forEach(key -> folders.add(key.substring(0, key.lastIndexOf('/') + 1)));
     files.forEach(file -> unnamed.remove(file.getKey()));
     if (!state.ended()) {
-      stages.forEach(stage -> stage.tasks.forEach(task -> task.objects(folders::contains).forEach(unnamed::remove)));
+      stages.forEach(
+          stage ->
+              stage.tasks.forEach(
+                  task -> task.objects(folders::contains).forEach(unnamed::remove)));
     }
     if (kept != null) {
       kept.objects(id(), folders::contains).forEach(unnamed::remove);
     }
-    return unnamed.stream().filter(key -> key.startsWith(folder)).filter(writerHasEnded(lastToken)).toList();
+    return unnamed.stream()
+        .filter(key -> key.startsWith(folder))
+        .filter(writerHasEnded(lastToken))
+        .toList();
   }
 
   /** Tests keys in the job's folder. It holds no state of the job, so any thread may use it. */

@@ -1,16 +1,16 @@
 package dev.mayfly.scheduler.core.state;
-import java.util.function.Predicate;
-import dev.mayfly.protocol.Bundles;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Findings;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SavedWork;
+import dev.mayfly.protocol.Bundles;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -86,7 +86,8 @@ public final class KeptWork {
             .flatMap(
                 task ->
                     Stream.concat(
-                        task.getSegmentsList().stream().flatMap(segment -> Bundles.keys(segment, wantedFolder)),
+                        task.getSegmentsList().stream()
+                            .flatMap(segment -> Bundles.keys(segment, wantedFolder)),
                         Task.objectsOf(task.getHead(), job))));
   }
 

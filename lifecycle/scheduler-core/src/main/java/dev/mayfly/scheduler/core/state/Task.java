@@ -1,6 +1,4 @@
 package dev.mayfly.scheduler.core.state;
-import java.util.function.Predicate;
-import dev.mayfly.protocol.Bundles;
 
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
@@ -9,11 +7,13 @@ import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.CommitMark;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SavedTask;
+import dev.mayfly.protocol.Bundles;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -76,7 +76,8 @@ public final class ChoreRunner implements AutoCloseable {
               Effect.BesideWitness _,
               Effect.ListMarkers _ ->
               awaited;
-          case Effect.ListKeys _, Effect.ListPage _, Effect.Delete _, Effect.AbortUploads _ -> cleanUp;
+          case Effect.ListKeys _, Effect.ListPage _, Effect.Delete _, Effect.AbortUploads _ ->
+              cleanUp;
         };
     Consumer<Event.ChoreResult> end =
         result -> report.accept(new Event.ChoreEnded(chore.chore(), result));
