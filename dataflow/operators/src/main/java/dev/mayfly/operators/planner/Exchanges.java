@@ -45,7 +45,8 @@ final class Exchanges {
   /** A task with more to send than this should not leave it all for its end. */
   private static final long BYTES_WORTH_A_FLUSH = 32 << 20;
 
-  private static final int MOST_LEVELS = 4; private static final int MOST_SORTED_COLUMNS = 4;
+  private static final int MOST_LEVELS = 4;
+  private static final int MOST_SORTED_COLUMNS = 4;
 
   /**
    * How to send rows on.
@@ -164,21 +165,27 @@ final class Exchanges {
   }
 
   /** Ends the flow of a partitioned join's left side, which will be measured. */
-Sent sendLeftSide(Flow flow, Shuffle shuffle) {
-return send(flow, shuffle, ofLeftSide(flow.types(), shuffle, flow.width())); }
+  Sent sendLeftSide(Flow flow, Shuffle shuffle) {
+    return send(flow, shuffle, ofLeftSide(flow.types(), shuffle, flow.width()));
+  }
 
-/** Where each task sends very many narrow rows, sorting leaves almost nothing of their keys. */
-private ExchangeWriter.Spec ofLeftSide(List<Type> types, Shuffle shuffle, int tasks) {
-int buckets = isSettled(shuffle) ? guessReaders(shuffle) : BUCKETS;
-int[] keys = Plans.toArray(shuffle.keys());
-boolean sorts = buckets >= BUCKETS && types.size() <= MOST_SORTED_COLUMNS && types.stream().noneMatch(Type::variesInSize)
- && shuffle.estimate() / tasks > costs.guessedBytes() / 2;
-return new ExchangeWriter.Spec(types, keys, buckets, new int[0], sorts ? keys : new int[0]); }
+  /** Where each task sends very many narrow rows, sorting leaves almost nothing of their keys. */
+  private ExchangeWriter.Spec ofLeftSide(List<Type> types, Shuffle shuffle, int tasks) {
+    int buckets = isSettled(shuffle) ? guessReaders(shuffle) : BUCKETS;
+    int[] keys = Plans.toArray(shuffle.keys());
+    boolean sorts =
+        buckets >= BUCKETS
+            && types.size() <= MOST_SORTED_COLUMNS
+            && types.stream().noneMatch(Type::variesInSize)
+            && shuffle.estimate() / tasks > costs.guessedBytes() / 2;
+    return new ExchangeWriter.Spec(types, keys, buckets, new int[0], sorts ? keys : new int[0]);
+  }
 
-/** Takes the rows whose last column is false out of a flow, and drops that column. */
+  /** Takes the rows whose last column is false out of a flow, and drops that column. */
   IntFunction<Sent> divert(Flow flow, List<Type> types, Shuffle shuffle) {
-    ExchangeWriter.Spec writer = ofLeftSide(types, shuffle, flow.width()); flow.then(new Diversion.Spec(writer), types);
-return stage -> new Sent(List.of(stage), true, flow.width(), types, writer.buckets(), shuffle);
+    ExchangeWriter.Spec writer = ofLeftSide(types, shuffle, flow.width());
+    flow.then(new Diversion.Spec(writer), types);
+    return stage -> new Sent(List.of(stage), true, flow.width(), types, writer.buckets(), shuffle);
   }
 
   /** Ends a flow with an exchange by all its columns, whose notes count the different rows. */
@@ -339,11 +346,17 @@ return stage -> new Sent(List.of(stage), true, flow.width(), types, writer.bucke
 
   /** Ends a flow with an exchange of this many buckets. */
   Sent send(Flow flow, Shuffle shuffle, int buckets) {
-Grouping grouping = shuffle.grouping();
-return send(flow, shuffle, writer(grouping == null ? flow.types() : grouping.stateTypes(), shuffle, buckets)); }
+    Grouping grouping = shuffle.grouping();
+    return send(
+        flow,
+        shuffle,
+        writer(grouping == null ? flow.types() : grouping.stateTypes(), shuffle, buckets));
+  }
 
-private Sent send(Flow flow, Shuffle shuffle, ExchangeWriter.Spec writer) {
-Grouping grouping = shuffle.grouping(); List<Type> types = writer.types(); int buckets = writer.buckets();
+  private Sent send(Flow flow, Shuffle shuffle, ExchangeWriter.Spec writer) {
+    Grouping grouping = shuffle.grouping();
+    List<Type> types = writer.types();
+    int buckets = writer.buckets();
     Shuffle again =
         new Shuffle(
             shuffle.keys(), shuffle.estimate(), grouping == null ? null : grouping.ofStates());

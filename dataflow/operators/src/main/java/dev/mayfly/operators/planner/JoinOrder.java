@@ -146,7 +146,9 @@ final class JoinOrder {
       double ownRows = rowsOf(parent, children);
       for (Part child : children.getOrDefault(parent, List.of()).reversed()) {
         double kept = keptBy(parent, child, children);
-        boolean isSmaller = sizes.estimate(child.plan()).rows() <= sizes.estimate(parent.plan()).unfiltered(); if (kept == 1 && lastRows < ownRows && isSmaller && !sizes.isTrivial(child.plan())) {
+        boolean isSmaller =
+            sizes.estimate(child.plan()).rows() <= sizes.estimate(parent.plan()).unfiltered();
+        if (kept == 1 && lastRows < ownRows && isSmaller && !sizes.isTrivial(child.plan())) {
           late.add(new Branch(assemble(child, children, Double.MAX_VALUE, late), kept));
         } else {
           branches.add(new Branch(assemble(child, children, lastRows, late), kept));

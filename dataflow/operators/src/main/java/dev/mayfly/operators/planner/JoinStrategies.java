@@ -205,7 +205,8 @@ final class JoinStrategies {
     boolean likelySwaps =
         maySwap(join, choice) && choice.tableBytes() > TABLE_EXPANSION * sizes.bytes(join.left());
     boolean cheap = !likelySwaps && exchanges.isCheap(flow, shuffle);
-    Exchanges.Sent left = cheap ? exchanges.sendByKeys(flow, shuffle, true) : exchanges.sendLeftSide(flow, shuffle);
+    Exchanges.Sent left =
+        cheap ? exchanges.sendByKeys(flow, shuffle, true) : exchanges.sendLeftSide(flow, shuffle);
     if (!exchanges.measures(!cheap)) {
       return probe(join, exchanges.readGuessed(left), keys, right, rightKeys, choice);
     }

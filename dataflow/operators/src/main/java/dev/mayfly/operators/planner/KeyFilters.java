@@ -22,6 +22,9 @@ final class KeyFilters {
   /** Filters get this part of the room for tables, so that some is left for the joins. */
   private static final int ROOM_PARTS = 3;
 
+  /** Rows of less than this part of a cheap exchange are not worth another round of planning. */
+  private static final int SHORT_PARTS = 8;
+
   /** Filters on the columns of a step. */
   private record At(Plan step, List<KeyFilter> filters) {}
 
@@ -167,6 +170,10 @@ final class KeyFilters {
   }
 
   private boolean pays(KeyFilter filter, Plan step, Flow flow, List<KeyFilter> done) {
+    boolean addsARound = filter.side().size() == null && sizes.isTrivial(filter.side().plan);
+    if (addsARound && sizes.bytes(step) < costs.guessedBytes() / SHORT_PARTS) {
+      return false;
+    }
     if (!sizes.isWorthFiltering(step, costs) || !isNarrow(filter) || !exchanges.measures(true)) {
       return false;
     }
