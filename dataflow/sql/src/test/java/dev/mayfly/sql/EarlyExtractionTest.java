@@ -70,9 +70,9 @@ final class EarlyExtractionTest {
     JobOutput result =
         engines.tester.run(Planner.plan(output, engines.tester.catalog(), Costs.AS_IF_LARGE));
     assertThat(result.rows()).isEqualTo(EVENTS);
-    // Either text alone would take 3 MB.
+    // Either text alone would take 3 MB. Most later copies are dropped before the exchange.
     assertThat(result.stages())
-        .anyMatch(stage -> stage.contains("3300 rows, 1 MB"))
+        .anyMatch(stage -> stage.contains("3009 rows, 1 MB"))
         .noneMatch(stage -> stage.matches(".* [2-9] MB.*"));
   }
 
