@@ -35,7 +35,7 @@ TUNED = {
     "csv-to-parquet": "SELECT * FROM csv_log",
 }
 
-# These were not run while the others were tuned.
+# These check that gains carry over, so leave them out while you tune.
 HELD_BACK = {
     "latest-of-each-user": """
         SELECT user_id, ts, url FROM clicks
@@ -61,6 +61,11 @@ HELD_BACK = {
         SELECT device, later, count(*) AS clicks FROM (SELECT device,
           lead(device) OVER (PARTITION BY user_id ORDER BY ts, event_id) AS later FROM clicks)
         GROUP BY device, later""",
+    "one-partition": """
+        SELECT device, sum(place) AS places, count(*) FILTER (WHERE url > earlier) AS rises
+        FROM (SELECT device, url, row_number() OVER w AS place, lag(url) OVER w AS earlier
+          FROM clicks WINDOW w AS (ORDER BY ts, event_id))
+        GROUP BY device""",
 }
 
 # What a sort of everything is measured against.
