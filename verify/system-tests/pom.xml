@@ -58,7 +58,7 @@
       <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-scheduler</artifactId>
       <version>${project.version}</version>
-      <type>pom</type>
+      <type>test-jar</type>
       <scope>test</scope>
       <exclusions>
         <exclusion>

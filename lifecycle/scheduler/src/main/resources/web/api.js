@@ -2,6 +2,10 @@
 // moves on to another member when its own stops, so it outlives any one of them.
 
 const TOKEN = 'mayfly-token';
+const DRAFT = 'mayfly-draft';
+
+/** A gateway takes no longer statement, and a browser's storage is small. */
+const MOST_DRAFT = 1_000_000;
 
 /** A paused member takes the connection and never answers. */
 const FIRST_BYTE_MS = 4000;
@@ -25,8 +29,20 @@ export const now = () => Date.now() + aheadMs;
 
 export const currentToken = () => sessionStorage.getItem(TOKEN);
 export const hasToken = () => currentToken() !== null;
-export const setToken = (token) => sessionStorage.setItem(TOKEN, token.trim());
-export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+export function forgetToken() {
+  sessionStorage.removeItem(TOKEN);
+  sessionStorage.removeItem(DRAFT);
+}
+
+export function setToken(token) {
+  if (token.trim() !== currentToken()) forgetToken();
+  sessionStorage.setItem(TOKEN, token.trim());
+}
+
+/** The editor's text outlives a reload, but not its user's token. */
+export const draft = () => sessionStorage.getItem(DRAFT) ?? '';
+export const keepDraft = (text) => sessionStorage.setItem(DRAFT, text.length <= MOST_DRAFT ? text : '');
 
 async function send(member, method, path, token) {
   // A browser refuses to send such a header, which would look like silence.

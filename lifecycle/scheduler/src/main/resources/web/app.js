@@ -2,17 +2,30 @@
 
 import { forgetToken, get, hasToken, setToken, whoAmI } from './api.js';
 import { el } from './dom.js';
+import { editorView } from './editor.js';
 import { workersView } from './fleet.js';
 import { jobView } from './job.js';
 import { listView } from './list.js';
 import { fill } from './redraw.js';
 import { summaryView } from './summary.js';
+import { tablesView, tableView } from './tables.js';
 
 const REFRESH_MS = 1000;
 const byId = (id) => document.getElementById(id);
 
 /** Each fills a box, and returns the function that fetches and redraws it. */
-const VIEWS = { job: jobView, jobs: listView, summary: summaryView, workers: workersView };
+const VIEWS = {
+  job: jobView,
+  jobs: listView,
+  summary: summaryView,
+  workers: workersView,
+  table: tableView,
+  tables: tablesView,
+  sql: editorView,
+};
+
+/** The views of one thing, and the list that each belongs to. */
+const LISTS = { job: 'jobs', table: 'tables' };
 
 let view = null;
 let timer = null;
@@ -31,6 +44,7 @@ function alertOf(id, text) {
 function showSignIn() {
   byId('sign-in').hidden = hasToken();
   byId('sign-out').hidden = byId('view').hidden = !hasToken();
+  byId('loading').hidden = !hasToken() || view.answered;
 }
 
 async function poll() {
@@ -46,6 +60,7 @@ async function poll() {
   try {
     const { refresh } = view;
     const me = await whoAmI();
+    byId('to-workers').hidden = !me.trusted;
     const [member, cluster] = await Promise.all([get('member'), get('cluster')]);
     alertOf(
       'storage',
@@ -59,6 +74,7 @@ async function poll() {
   }
   if (!isCurrent()) return;
   alertOf('problem', problem);
+  view.answered = true;
   showSignIn();
   // Animation frames stop in a hidden tab, and polling with them.
   timer = setTimeout(() => requestAnimationFrame(() => isCurrent() && poll()), REFRESH_MS);
@@ -74,17 +90,18 @@ function route() {
     history.replaceState(null, '', `#${fragment}`.replaceAll('+', '%20'));
   }
   const kind =
-    ['job', 'workers'].find((name) => fragment.has(name)) ??
-    (fragment.get('view') === 'summary' ? 'summary' : 'jobs');
+    ['job', 'table', 'workers'].find((name) => fragment.has(name)) ??
+    ['summary', 'tables', 'sql'].find((name) => name === fragment.get('view')) ??
+    'jobs';
   view = left.get(kind);
   if (view?.hash !== location.hash) {
     const box = el('div', {});
-    view = { kind, box, top: 0, refresh: VIEWS[kind](box, fragment, poll) };
+    view = { kind, box, top: 0, answered: false, refresh: VIEWS[kind](box, fragment, poll) };
   }
   byId('view').replaceChildren(view.box);
   scrollTo(0, view.top);
-  for (const name of ['jobs', 'summary', 'workers']) {
-    byId(`to-${name}`).classList.toggle('current', name === (kind === 'job' ? 'jobs' : kind));
+  for (const name of ['jobs', 'summary', 'tables', 'sql', 'workers']) {
+    byId(`to-${name}`).ariaCurrent = name === (LISTS[kind] ?? kind) ? 'page' : null;
   }
   byId('to-jobs').href = (kind !== 'jobs' && left.get('jobs')?.hash) || '#';
   poll();
@@ -104,8 +121,8 @@ byId('sign-out').onclick = () => {
   route();
 };
 addEventListener('hashchange', ({ oldURL }) => {
-  // A job's page may have been left with its cancel half confirmed.
-  if (view.kind !== 'job') left.set(view.kind, { ...view, hash: new URL(oldURL).hash, top: scrollY });
+  // A job's page may have been left with its cancel half confirmed, and a table's is read only once.
+  if (!LISTS[view.kind]) left.set(view.kind, { ...view, hash: new URL(oldURL).hash, top: scrollY });
   route();
 });
 history.scrollRestoration = 'manual';

@@ -37,6 +37,13 @@ export class Filters {
   #changed;
   #hint = el('span', { className: 'quiet' });
 
+  /** While it shows, the style sheet hides the results, which would read as all clear. */
+  #reversed = el(
+    'p',
+    { className: 'notice bad reversed', role: 'alert', hidden: true },
+    'This period has no time in it. Its end must be after its start.',
+  );
+
   /** `changed` is called when the user has changed a value. */
   constructor(fragment, defaults, changed) {
     this.#values = { ...defaults, ...Object.fromEntries(fragment) };
@@ -73,7 +80,7 @@ export class Filters {
       this.period();
     };
     choice.onchange();
-    return [choice, ...ends, this.#hint];
+    return [choice, ...ends, this.#hint, this.#reversed];
   }
 
   /** The chosen period, as the API takes it. Its dates are shown anew, since midnight moves them. */
@@ -81,6 +88,7 @@ export class Filters {
     const known = Object.hasOwn(PERIODS, this.get('period')) ? this.get('period') : 'all';
     const [from, to] = PERIODS[known][1](this);
     fill(this.#hint, known === 'night' ? `${moment(from)} to ${moment(to)}` : []);
+    this.#reversed.hidden = !(from && to && from >= to);
     return { from, to };
   }
 }

@@ -3,7 +3,8 @@
 import { get, now } from './api.js';
 import { cancel, isCancelling } from './cancels.js';
 import { bytes, count, dollars, el, moment, span } from './dom.js';
-import { badge, bar, button, card, elapsed, notice, progress, table, tiles } from './parts.js';
+import { encode } from './filters.js';
+import { bar, button, card, elapsed, jobBadges, jobLink, notice, progress, table, tiles } from './parts.js';
 import { fill } from './redraw.js';
 import { Timeline } from './timeline.js';
 
@@ -44,15 +45,55 @@ function cancelButtons(buttons) {
   );
 }
 
+const removes = (job) => job.manifest?.endsWith(`-removed-${job.id}.json`);
+const isPrinted = (job) => job.output.startsWith('_printed-');
+
+/** The job that published the newest version at this one's path, if that is a later one. */
+async function successorOf(job) {
+  if (!job.manifest || job.pruned || isPrinted(job)) return null;
+  const [newest] = await get(`jobs?${encode({ output: job.output, state: 'SUCCEEDED', limit: 1 })}`);
+  // The keys of one path's manifests sort by version.
+  return newest?.manifest > job.manifest ? newest : null;
+}
+
+function replacement(successor) {
+  return notice(
+    `This result was ${removes(successor) ? 'removed' : 'replaced'}. The path was last changed by `,
+    jobLink(successor.id, successor.name || successor.id, { id: 'successor' }),
+    ` on ${moment(successor.endedAt)}.`,
+  );
+}
+
+function resumption({ id, resume: { from, inheritedTasks, keptUntil, by } }, trusted) {
+  const how = trusted
+    ? ['To go on from there:', el('pre', { className: 'command' }, `mayfly resume ${id}`)]
+    : ['To go on from there, send the statement again under the same mayfly.key.'];
+  return el(
+    'div',
+    { id: 'resumption' },
+    from &&
+      notice(
+        'It resumes ',
+        jobLink(from, from),
+        `, whose work ${count(inheritedTasks)} of its tasks began with.`,
+      ),
+    by && notice('It was resumed by ', jobLink(by, by), '.'),
+    keptUntil > 0 && notice(`Its committed work is kept until ${moment(keptUntil)}. `, how),
+  );
+}
+
 /** The command names the version, since the path may hold a newer one by now. */
-function result(job) {
+function result(job, successor) {
+  if (job.manifest && isPrinted(job)) {
+    return card('result', 'Result', 'Its rows were for the client that asked, and are not kept.');
+  }
   if (job.unverified) {
     return card('result', 'Result', `This result is gone from ${job.output}, and may be lost.`);
   }
   if (job.pruned) {
     return card('result', 'Result', `This result was pruned or removed from ${job.output}.`);
   }
-  if (job.manifest?.endsWith(`-removed-${job.id}.json`)) {
+  if (removes(job)) {
     return card('result', 'Result', `This job removed the output at ${job.output}.`);
   }
   return (
@@ -60,7 +101,8 @@ function result(job) {
     card(
       'result',
       'Result',
-      `It is published at ${job.output}. To download it:`,
+      successor && replacement(successor),
+      successor ? 'To download this earlier version:' : `It is published at ${job.output}. To download it:`,
       el('pre', { className: 'command' }, `mayfly get ${shellWord(job.manifest)} result-${job.id}`),
     )
   );
@@ -104,7 +146,7 @@ function whatItRuns({ text, cut }) {
 }
 
 /** `buttons` is false if the user may not cancel the job, or already has. */
-function jobSummary(job, source, buttons) {
+function jobSummary(job, { source, successor, trusted }, buttons) {
   const { counts, cost, limits, waited } = job;
   const { secondsLeft } = job.progress;
   const facts = [
@@ -121,7 +163,8 @@ function jobSummary(job, source, buttons) {
       'div',
       { className: 'title' },
       el('h1', {}, job.name || job.id),
-      badge(job.state),
+      jobBadges(job),
+      el('span', { id: 'overall' }, progress(job.progress.done), ' done'),
       buttons && ['RESERVED', 'RUNNING'].includes(job.state) && cancelButtons(buttons),
     ),
     el(
@@ -132,6 +175,7 @@ function jobSummary(job, source, buttons) {
     job.waitingFor && notice(el('strong', {}, 'Waiting: '), job.waitingFor),
     job.cancelledBy && notice(`Cancelled by ${job.cancelledBy} on ${moment(job.endedAt)}.`),
     job.failure && failure(job.failure),
+    job.resume && resumption(job, trusted),
     tiles([
       [job.endedAt ? 'from submit to end' : 'since submit', elapsed(job) || '–'],
       waited.slotMs && ['waited for a free slot', span(waited.slotMs)],
@@ -150,7 +194,7 @@ function jobSummary(job, source, buttons) {
       ['late writes fenced', count(counts.fenced)],
       counts.badRecords && ['bad records set aside', count(counts.badRecords)],
     ]),
-    result(job),
+    result(job, successor),
     stages(job),
     source.text ? whatItRuns(source) : null,
   ];
@@ -161,9 +205,9 @@ export function jobView(box, fragment, poll) {
   const path = `jobs/${encodeURIComponent(id)}`;
   const [summary, trouble] = [el('div', {}), el('div', {})];
   const timeline = new Timeline();
-  let [job, source, mayCancel] = [null, null, false];
+  let [job, about, mayCancel] = [null, {}, false];
   // The buttons work from the last answer, so that they respond while no scheduler does.
-  const draw = () => fill(summary, jobSummary(job, source, mayCancel && !isCancelling(id) && buttons));
+  const draw = () => fill(summary, jobSummary(job, about, mayCancel && !isCancelling(id) && buttons));
   const buttons = {
     confirming: false,
     ask(confirming) {
@@ -180,8 +224,11 @@ export function jobView(box, fragment, poll) {
   box.append(summary, trouble, timeline.element);
   return async (me, _cluster, isCurrent) => {
     const fresh = await get(path);
-    source = source?.text ? source : await get(`${path}/source`);
+    const source = about.source?.text ? about.source : await get(`${path}/source`);
+    // A new leader describes a job before it lists any.
+    const successor = await successorOf(fresh).catch(() => about.successor);
     if (!isCurrent()) return;
+    about = { source, successor, trusted: me.trusted };
     [job, mayCancel] = [fresh, me.admin || me.name === fresh.analyst];
     draw();
     const version = JSON.stringify(job);
@@ -191,9 +238,10 @@ export function jobView(box, fragment, poll) {
         fill(trouble, notice(`The attempts can't be shown: ${error.message}`));
       });
       if (!attempts) return;
+      const { outages } = await get(`incidents?${encode({ from: job.reservedAt, to: job.endedAt })}`);
       const partial = `The timeline has only ${count(attempts.length)} of this job's ${count(job.counts.grants)} attempts.`;
       fill(trouble, attempts.length < job.counts.grants ? notice(partial) : []);
-      timeline.show(job, attempts);
+      timeline.show(job, attempts, outages);
       drawn = version;
       // A large job's attempts run to megabytes, so they are fetched less often.
       nextDraw = performance.now() + attempts.length;

@@ -4,7 +4,7 @@ import { get } from './api.js';
 import { dollars, el, moment, span, words } from './dom.js';
 import { encode, Filters, options } from './filters.js';
 import { fleet } from './fleet.js';
-import { badge, button, card, elapsed, jobLink, progress, prose, table } from './parts.js';
+import { button, card, elapsed, jobBadges, jobLink, progress, prose, table } from './parts.js';
 import { fill } from './redraw.js';
 
 const JOBS_PER_PAGE = 100;
@@ -37,7 +37,7 @@ function lists(jobs, filters, narrowed, showMore) {
     `row-${job.id}`,
     [prose(jobLink(job.id, job.name || job.id, { id: `link-${job.id}` })), el('code', {}, job.id)],
     prose(job.analyst),
-    badge(job.state),
+    jobBadges(job),
     prose(job.pruned ? `${job.output} (${job.unverified ? 'unverified' : 'pruned'})` : job.output),
     prose(moment(job.reservedAt)),
     elapsed(job),

@@ -4,6 +4,13 @@ import { now } from './api.js';
 import { el, span, words } from './dom.js';
 
 export const badge = (state) => el('span', { className: `badge ${state.toLowerCase()}` }, words(state));
+
+/** A job that no worker has begun is not yet running, to a reader. */
+export const stateOf = (job) => (job.queued ? 'QUEUED' : job.state);
+export const jobBadges = (job) => [badge(stateOf(job)), job.resume?.keptUntil > 0 && badge('RESUMABLE')];
+
+export const quiet = (text) => el('p', { className: 'quiet' }, text);
+export const loading = () => el('p', { className: 'quiet', role: 'status' }, 'Loading…');
 export const notice = (...content) => el('div', { className: 'notice' }, ...content);
 export const button = (id, text, onclick) => el('button', { id, type: 'button', onclick }, text);
 export const card = (id, title, ...content) =>
@@ -25,7 +32,7 @@ export function tiles(pairs) {
 
 /** A row is an id and its cells. On a narrow screen each cell shows its own heading. */
 export function table(headings, rows, whenEmpty) {
-  if (rows.length === 0) return el('p', { className: 'quiet' }, whenEmpty);
+  if (rows.length === 0) return quiet(whenEmpty);
   const cell = (value, column) => {
     const element = el('td', {}, value || null);
     element.dataset.label = headings[column].textContent ?? headings[column];
@@ -33,7 +40,7 @@ export function table(headings, rows, whenEmpty) {
   };
   return el(
     'table',
-    {},
+    { className: 'list' },
     el(
       'thead',
       {},

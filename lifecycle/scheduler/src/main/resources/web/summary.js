@@ -6,7 +6,39 @@ import { encode, Filters } from './filters.js';
 import { bar, card, jobLink, notice, prose, table, tiles } from './parts.js';
 import { fill } from './redraw.js';
 
-function content(totals, listLink) {
+const SHOWN_REFUSALS = 100;
+
+function refusedRuns({ refused, droppedUntil, silentMembers }) {
+  // A task that is tried every minute takes one row.
+  const alike = Map.groupBy(refused, (run) => JSON.stringify([run.analyst, run.name, run.output, run.cause]));
+  const rows = [...alike.values()].map((tries, index) => {
+    const [last] = tries;
+    return [
+      `refused-run-${index}`,
+      [prose(last.name), el('code', { className: 'wrapped' }, last.output)],
+      prose(last.analyst),
+      prose(moment(last.at)),
+      count(tries.length),
+      el('div', { className: 'wrapped cause' }, last.cause),
+    ];
+  });
+  return card(
+    'refused-runs',
+    'Runs that were refused, and so got no job',
+    silentMembers > 0 &&
+      notice(`There is no answer from ${silentMembers} of the schedulers, which may know of more.`),
+    droppedUntil > 0 && notice(`Some refusals up to ${moment(droppedUntil)} are no longer kept.`),
+    rows.length > SHOWN_REFUSALS &&
+      notice(`These are the latest ${SHOWN_REFUSALS}. Choose a shorter period for the others.`),
+    table(
+      ['Run', 'Analyst', 'Last refused', 'Tries', 'Cause'],
+      rows.slice(0, SHOWN_REFUSALS),
+      'No refusal was reported in this period.',
+    ),
+  );
+}
+
+function content(totals, incidents, listLink) {
   const failures = totals.failures.map((job) => [
     `row-${job.id}`,
     prose(jobLink(job.id, job.name || job.id, { id: `link-${job.id}` })),
@@ -28,6 +60,7 @@ function content(totals, listLink) {
       ['total cost', dollars(totals.dollars)],
       [`${plural(totals.jobs, 'job')} started`, count(totals.jobs)],
       ['failed', count(totals.failed)],
+      ['refused', count(incidents.refused.length)],
       ['still active', count(totals.active)],
     ]),
     card(
@@ -36,6 +69,7 @@ function content(totals, listLink) {
       table(['Job', 'Analyst', 'Ended', 'Cause'], failures, 'No job of this period has failed.'),
       failures.length < totals.failed && listLink(`List all ${count(totals.failed)}`, { state: 'FAILED' }),
     ),
+    refusedRuns(incidents),
     card(
       'analysts',
       'Cost by analyst',
@@ -53,7 +87,8 @@ export function summaryView(box, fragment, poll) {
     return el('a', { href: `#${encode({ ...period, ...narrowing })}` }, text);
   };
   return async (_me, _cluster, isCurrent) => {
-    const totals = await get(`totals?${encode(filters.period())}`);
-    if (isCurrent()) fill(body, content(totals, listLink));
+    const period = encode(filters.period());
+    const [totals, incidents] = await Promise.all([get(`totals?${period}`), get(`incidents?${period}`)]);
+    if (isCurrent()) fill(body, content(totals, incidents, listLink));
   };
 }

@@ -4,11 +4,15 @@
 
 import { now as clock } from './api.js';
 import { count, el, plural, span, words } from './dom.js';
+import { describeOutage, drawOutage, outageLegend, within } from './outages.js';
 
 const AXIS = 22;
 const MARGIN = 10;
 const MAX_HEIGHT = 480;
 const MAX_LANE = 20;
+
+/** In pixels: by how much a pointer may miss a bar, or move without dragging. */
+const slack = (event) => (event.pointerType === 'touch' ? 12 : 4);
 
 /** The legend's groups, which name colours in style.css. Later ones are drawn over earlier ones. */
 const GROUPS = {
@@ -51,11 +55,15 @@ function tickStep(ms, width) {
 }
 
 export class Timeline {
-  #canvas = el('canvas', { role: 'img' });
+  #canvas = el('canvas', { role: 'img', tabIndex: 0 });
   #legend = el('div', { className: 'legend' });
-  #tooltip = el('div', { className: 'tooltip', hidden: true });
+  #tooltip = el('div', { className: 'tooltip', role: 'status', hidden: true });
   #job = null;
   #lanes = [];
+  #outages = [];
+
+  /** The token of the attempt that the arrow keys have reached. */
+  #chosen = null;
   #groups = new Map();
   #whole = null;
   #zoom = null;
@@ -82,10 +90,16 @@ export class Timeline {
       }
       this.#describe(event);
     };
-    canvas.onpointerup = () => this.#endDrag();
-    canvas.onpointerleave = () => {
-      this.#tooltip.hidden = true;
+    canvas.onpointerup = (event) => {
+      this.#endDrag();
+      this.#describe(event);
     };
+    // A finger leaves as soon as it is lifted, so its details stay until the next touch.
+    canvas.onpointerleave = (event) => {
+      if (event.pointerType !== 'touch') this.#tooltip.hidden = true;
+    };
+    canvas.onblur = canvas.onpointercancel = () => this.#dismiss();
+    canvas.onkeydown = (event) => this.#press(event);
     canvas.ondblclick = () => {
       this.#zoom = null;
       this.#draw();
@@ -93,7 +107,7 @@ export class Timeline {
     new ResizeObserver(() => this.#draw()).observe(this.element);
   }
 
-  show(job, attempts) {
+  show(job, attempts, outages = []) {
     const now = job.endedAt || clock();
     this.#job = job;
     this.#lanes = assignLanes(attempts, now);
@@ -101,6 +115,7 @@ export class Timeline {
     const last = attempts.reduce((at, a) => Math.max(at, a.endedAt, a.fencedAt), now);
     const to = Math.max(last, job.submittedAt + 1);
     this.#whole = { from: job.submittedAt, to, lane: 0, lanes: this.#lanes.length };
+    this.#outages = within(outages, job.submittedAt, to);
     this.element.hidden = attempts.length === 0;
     this.#canvas.ariaLabel = `Timeline of ${count(attempts.length)} attempts`;
     this.#showLegend(attempts);
@@ -122,7 +137,12 @@ export class Timeline {
         ),
         entry(checkpoints, plural(checkpoints, 'checkpoint'), '❙', 'color', 'ink'),
         entry(zombies, `${plural(zombies, 'zombie')} fenced`, '✕', 'color', 'fenced'),
-        el('span', { className: 'hint' }, 'Drag to zoom, double-click to go back'),
+        ...outageLegend(this.#outages),
+        el(
+          'span',
+          { className: 'hint' },
+          'Point, tap or press ← → for details. Drag to zoom, double-click to go back',
+        ),
       ].filter(Boolean),
     );
   }
@@ -173,6 +193,9 @@ export class Timeline {
     });
     use('ink');
     for (const bar of shown) drawCheckpoints(pen, scale, bar);
+    for (const outage of within(this.#outages, from, to)) {
+      drawOutage(pen, use, scale.x(outage.from), scale.x(outage.to), AXIS - 4, height);
+    }
     // A zombie is drawn over its successor, so it gets an outline first.
     for (const [colour, outline] of [
       ['card', 2],
@@ -210,24 +233,52 @@ export class Timeline {
     const [first, last] = [a, b]
       .map((point) => Math.min(this.#lanes.length - 1, Math.max(0, scale.lane(point.offsetY))))
       .sort((p, q) => p - q);
-    if (Math.abs(a.offsetX - b.offsetX) > 4 && to - from >= 1) {
-      const flat = Math.abs(a.offsetY - b.offsetY) <= 4;
+    if (Math.abs(a.offsetX - b.offsetX) > slack(a) && to - from >= 1) {
+      const flat = Math.abs(a.offsetY - b.offsetY) <= slack(a);
       this.#zoom = { ...scale.view, from, to, ...(!flat && { lane: first, lanes: last - first + 1 }) };
     }
     this.#drag = null;
     this.#draw();
   }
 
+  #dismiss() {
+    this.#tooltip.hidden = true;
+    this.#drag = null;
+    this.#draw();
+  }
+
+  /** The arrows go through the attempts lane by lane. Like Escape, they end a zoom. */
+  #press(event) {
+    const step = { ArrowRight: 1, ArrowLeft: -1, Escape: 0 }[event.key];
+    if (step === undefined || event.altKey || event.metaKey) return;
+    event.preventDefault();
+    this.#zoom = null;
+    this.#dismiss();
+    if (step === 0) return;
+    const bars = this.#lanes.flat();
+    const at = bars.findIndex(({ attempt }) => attempt.token === this.#chosen);
+    const bar = bars.at(at < 0 ? 0 : (at + step) % bars.length);
+    this.#chosen = bar.attempt.token;
+    const [scale, { left, top }] = [this.#scale(), this.#canvas.getBoundingClientRect()];
+    this.#showDetails(bar, left + scale.x(bar.attempt.startedAt), top + scale.y(bar.lane));
+  }
+
   #describe(event) {
     const scale = this.#scale();
-    const [early, late] = [scale.time(event.offsetX - 2), scale.time(event.offsetX + 2)];
-    const bar =
-      !this.#drag &&
-      this.#lanes[scale.lane(event.offsetY)]?.findLast(
-        ({ attempt, end }) => attempt.startedAt <= late && early <= end,
+    const lane = (!this.#drag && this.#lanes[scale.lane(event.offsetY)]) || [];
+    const near = (pixels) =>
+      lane.findLast(
+        ({ attempt, end }) =>
+          attempt.startedAt <= scale.time(event.offsetX + pixels) &&
+          scale.time(event.offsetX - pixels) <= end,
       );
-    this.#tooltip.hidden = !bar;
-    if (!bar) return;
+    const bar = near(2) ?? near(slack(event));
+    if (bar) this.#showDetails(bar, event.clientX, event.clientY);
+    else this.#tooltip.hidden = true;
+  }
+
+  #showDetails(bar, x, y) {
+    this.#tooltip.hidden = false;
     const { attempt, end } = bar;
     const saves = attempt.checkpoints.length;
     const ending = attempt.ending ? words(attempt.ending) : 'running';
@@ -238,12 +289,15 @@ export class Timeline {
         `${count(saves)} ${plural(saves, 'checkpoint')}`,
       attempt.detail ? `${ending}: ${attempt.detail.slice(0, 300)}` : ending,
       attempt.fencedAt && `came back ${span(attempt.fencedAt - end)} after its lease, and was refused`,
+      ...within(this.#outages, attempt.startedAt, end).slice(0, 5).map(describeOutage),
     ]
       .filter(Boolean)
       .join('\n');
+    // Its width depends on the room to its right.
+    this.#tooltip.style.left = '0';
     const { offsetWidth, offsetHeight, style } = this.#tooltip;
-    style.left = `${Math.min(event.clientX + 14, innerWidth - offsetWidth - 8)}px`;
-    style.top = `${Math.min(event.clientY + 14, innerHeight - offsetHeight - 8)}px`;
+    style.left = `${Math.max(8, Math.min(x + 14, innerWidth - offsetWidth - 8))}px`;
+    style.top = `${Math.min(y + 14, innerHeight - offsetHeight - 8)}px`;
   }
 }
 

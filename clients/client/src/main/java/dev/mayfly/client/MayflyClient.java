@@ -119,6 +119,9 @@ public final class MayflyClient implements AutoCloseable {
     try (ListingOnWorkers listings = new ListingOnWorkers(this, submission.limits(), notices)) {
       return submitter.submit(
           submission, StoreCatalog.open(store, api::cluster, byLoad, listings, notices), reserved);
+    } catch (RefusedException | RuntimeException e) {
+      submitter.reportRefused(submission, e);
+      throw e;
     }
   }
 

@@ -72,19 +72,21 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
           case HOST -> Map.of("name", node.name(), "platform", platform);
           case GATEWAY ->
               Map.of(
-                  "port",
-                  node.ports().getFirst().toString(),
-                  "schedulers",
-                  topology.urls(Role.SCHEDULER).stream()
-                      .map(URI::toString)
-                      .collect(Collectors.joining(",")));
+                  "port", node.ports().getFirst().toString(), "schedulers", urlsOf(Role.SCHEDULER));
           case SCHEDULER ->
               Map.of(
                   "id", node.name(),
                   "platform", platform,
                   "users", folder.resolve(Users.FILE).toString());
         });
+    if (node.role() == Role.SCHEDULER && topology.spec().gateways() > 0) {
+      options.put("gateways", urlsOf(Role.GATEWAY));
+    }
     return options;
+  }
+
+  private String urlsOf(Role role) {
+    return topology.urls(role).stream().map(URI::toString).collect(Collectors.joining(","));
   }
 
   private String member(Node scheduler) {

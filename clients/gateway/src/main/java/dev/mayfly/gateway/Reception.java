@@ -110,7 +110,7 @@ final class Reception implements RequestHandler {
             try {
               Response response = answer();
               exchange.respond(
-                  response
+                  CrossOrigin.readable(response)
                       .withHeader("Cache-Control", "no-store")
                       .withHeader("X-Content-Type-Options", "nosniff"),
                   sent);
@@ -129,6 +129,9 @@ final class Reception implements RequestHandler {
       try {
         if (exchange.path().equals("/v1/info")) {
           return Routes.info();
+        }
+        if (exchange.method().equals("OPTIONS")) {
+          return CrossOrigin.PREFLIGHT;
         }
         Optional<User> user = signIn(token);
         return user.isPresent()

@@ -3,6 +3,7 @@ package dev.mayfly.statements;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.submit.NoJobNeeded;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -35,7 +36,7 @@ public final class PreparedChange {
   }
 
   /** Stops the submit of a change that turns out to have nothing to commit. */
-  static final class NothingToCommit extends RuntimeException {
+  static final class NothingToCommit extends NoJobNeeded {
     private static final long serialVersionUID = 1;
   }
 

@@ -132,6 +132,16 @@ final class LeaderCalls {
     return reply.as(MemberStatus.class);
   }
 
+  /** Sends once, to the member that answered last, what may as well be lost. */
+  void tellAnyMember(Request request) {
+    try {
+      var _ =
+          transport.send(Objects.requireNonNull(shared.presumedLeader().get()), request, QUIET_FOR);
+    } catch (IOException lost) {
+      // The caller is about to report a failure that matters more.
+    }
+  }
+
   private Reply reachLeader(Request request) throws IOException, InterruptedException {
     long start = System.nanoTime();
     long deadline = start + limits.outage().toNanos();

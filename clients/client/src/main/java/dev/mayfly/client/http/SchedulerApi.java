@@ -10,6 +10,7 @@ import dev.mayfly.client.http.Transport.Request;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.Drain;
+import dev.mayfly.scheduler.api.Incidents;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -103,6 +104,11 @@ public final class SchedulerApi implements LeaderChecks {
       throws IOException {
     String query = inputHash == null ? "" : "?inputHash=" + URLEncoder.encode(inputHash, UTF_8);
     return leader.call(Request.write("PUT", path(job) + "/plan" + query, plan)).as(JobStatus.class);
+  }
+
+  /** Tells any one member of a run that got no job. It gives up quickly, and never fails. */
+  public void reportRefused(Incidents.Report report) {
+    leader.tellAnyMember(Request.write("POST", "/v1/incidents", report));
   }
 
   /** Says what one of this user's submit keys stands for. */

@@ -9,6 +9,8 @@ import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.Incidents;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
@@ -109,6 +111,36 @@ public final class Submitter {
         basisBefore = basis;
       }
     }
+  }
+
+  /**
+   * Leaves a trace of a run that got no job, for whoever looks at the page in the morning. A query
+   * whose rows somebody waits for needs none.
+   */
+  public void reportRefused(Submission submission, Exception cause) {
+    if (!submission.output().startsWith(Layout.PRINTED) && endsTheRun(submission, cause)) {
+      String why = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+      api.reportRefused(
+          new Incidents.Report(
+              firstLine(submission.name()), firstLine(submission.output()), firstLine(why)));
+    }
+  }
+
+  private static boolean endsTheRun(Submission submission, Exception cause) {
+    if (!(cause instanceof RefusedException refused)) {
+      return !(cause instanceof NoJobNeeded);
+    }
+    return switch (refused.refusal().reason()) {
+      // Callers wait, or plan again.
+      case OVERLOADED, OUTDATED -> false;
+      // With no path, it is about a submit key, which a gateway's twin or a cancel has taken.
+      case CONFLICT -> !submission.output().equals(Submission.NO_OUTPUT);
+      default -> true;
+    };
+  }
+
+  private static String firstLine(String text) {
+    return EncodedJob.cut(text.strip().lines().findFirst().orElse(""), Incidents.Report.MOST_TEXT);
   }
 
   /** A job whose work is kept. */

@@ -7,8 +7,10 @@ import java.util.List;
  *
  * @param trusted whether the user may run code, name locations and see others' jobs
  * @param members the API of every member
+ * @param gateways where the web page runs SQL
  */
-public record SignedIn(String name, boolean admin, boolean trusted, List<String> members) {
+public record SignedIn(
+    String name, boolean admin, boolean trusted, List<String> members, List<String> gateways) {
   /** The header in which a gateway sends the gateways' secret, beside its user's token. */
   public static final String GATEWAY_HEADER = "Mayfly-Gateway";
 

@@ -13,6 +13,8 @@ import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
 import dev.mayfly.scheduler.server.http.Users;
+import dev.mayfly.scheduler.server.incidents.IncidentBook;
+import dev.mayfly.scheduler.server.incidents.OutageWatch;
 import dev.mayfly.scheduler.server.invoker.InvokerSettings;
 import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
 import dev.mayfly.scheduler.server.loop.AccessLog;
@@ -163,6 +165,8 @@ final class Scheduler implements AutoCloseable {
     if (!others.isEmpty()) {
       own(time).follow(directory, driver::leadsNoJob);
     }
+    var incidents = new IncidentBook(options.dir.resolve("incidents.json"));
+    own(new OutageWatch(driver, log, directory, incidents, options.dir.resolve("last-led")));
     Api.Services services =
         new Api.Services(
             driver,
@@ -174,6 +178,8 @@ final class Scheduler implements AutoCloseable {
             own(new AbandonedQueries(driver, options.clientTimeout)),
             options.limits(),
             silentNodes,
+            incidents,
+            options.gatewayOrigins(),
             metrics);
     own(
         HttpServer.start(

@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.server.members.MemberAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -125,6 +126,13 @@ final class SchedulerOptions {
       description = "When a gateway's query that no client asks about is cancelled.")
   Duration clientTimeout = Duration.ofMinutes(5);
 
+  @Option(
+      names = "--gateways",
+      split = ",",
+      paramLabel = "URL",
+      description = "Where browsers reach the gateways, for the web page's tables and SQL.")
+  List<String> gateways = new ArrayList<>();
+
   @Option(names = "--election-timeout", description = "The silence that starts an election.")
   Duration electionTimeout = LogTuning.DEFAULT.electionTimeout();
 
@@ -202,5 +210,16 @@ final class SchedulerOptions {
 
   LogTuning logTuning() {
     return new LogTuning(electionTimeout, snapshotEntries, snapshotBytes, diskReserveBytes);
+  }
+
+  /** They go into the page's security policy, so each must be no more than an origin. */
+  List<String> gatewayOrigins() {
+    for (String url : gateways) {
+      if (!url.matches("https?://[\\w.-]+(:\\d+)?/?")) {
+        throw new IllegalArgumentException(
+            "--gateways takes addresses like https://HOST:PORT, not '" + url + "'");
+      }
+    }
+    return gateways.stream().map(url -> url.replaceFirst("/$", "")).toList();
   }
 }

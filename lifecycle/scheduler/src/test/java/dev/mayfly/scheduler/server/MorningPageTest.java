@@ -10,6 +10,7 @@ import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.Totals;
+import dev.mayfly.scheduler.browser.InBrowser;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;

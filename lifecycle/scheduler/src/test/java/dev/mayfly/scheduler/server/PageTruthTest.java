@@ -7,6 +7,7 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.browser.InBrowser;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

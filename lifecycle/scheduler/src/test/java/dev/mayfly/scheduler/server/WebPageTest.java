@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.browser.InBrowser;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -15,6 +15,7 @@ import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
+import dev.mayfly.scheduler.server.incidents.IncidentBook;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
@@ -63,6 +64,8 @@ public final class Api implements RequestHandler, AutoCloseable {
       AbandonedQueries abandonedQueries,
       LimitPolicy limits,
       Supplier<List<String>> silentStorageNodes,
+      IncidentBook incidents,
+      List<String> gateways,
       Metrics metrics) {
     /**
      * Logs an operator's record, on which the leader has nothing to decide. False if that is
@@ -91,7 +94,7 @@ public final class Api implements RequestHandler, AutoCloseable {
   private final MemberRoutes member;
   private final VouchRoutes vouching;
   private final List<Route> routes;
-  private final WebPage page = new WebPage();
+  private final WebPage page;
   private final LargeBodies largeBodies = new LargeBodies();
   private final OpenRequests budget = new OpenRequests(BUDGET_BYTES);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -99,6 +102,7 @@ public final class Api implements RequestHandler, AutoCloseable {
   public Api(Services services, Users users) throws IOException {
     this.services = services;
     this.users = users;
+    page = new WebPage(services.gateways());
     follower = new Follower(services.directory(), services.peers());
     member = new MemberRoutes(services.driver(), services.log(), services.directory());
     vouching = new VouchRoutes(services.driver(), services.log());
@@ -106,6 +110,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     LevelRoutes level = new LevelRoutes(services, releases);
     ResumeRoutes resumes = new ResumeRoutes(services.driver(), services.log(), services.limits());
     SpendingRoutes spending = new SpendingRoutes(services, users);
+    IncidentRoutes incidents = new IncidentRoutes(services);
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log());
     routes =
@@ -157,7 +162,9 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("GET /v1/level", 0, onLeader(_ -> level.status())),
             new Route("POST /v1/level", SMALL_BODY, onLeader(level::raise)),
             new Route("POST /v1/drain", SMALL_BODY, evenIfStale(level::drain)),
-            new Route("GET /v1/me", 0, call -> Json.ok(member.signedIn(call))),
+            new Route("GET /v1/me", 0, call -> Json.ok(member.signedIn(call, services.gateways()))),
+            new Route("GET /v1/incidents", 0, call -> Json.ok(incidents.list(call))),
+            new Route("POST /v1/incidents", SMALL_BODY, call -> Json.ok(incidents.report(call))),
             new Route("GET /metrics", 0, _ -> scrape()));
     threads.execute(() -> WarmUp.run(services.outputs(), services.limits()));
   }

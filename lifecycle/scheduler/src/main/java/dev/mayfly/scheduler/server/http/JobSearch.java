@@ -59,6 +59,7 @@ final class JobSearch {
   /** A job belongs to the period in which it began, so that periods' costs add up. */
   private static Stream<JobStatus> chosen(Call call, List<JobStatus> jobs) {
     String analyst = call.exchange().query("analyst");
+    String output = call.exchange().query("output");
     String state = call.exchange().query("state");
     Json.check(
         state == null || Stream.of(JobState.values()).anyMatch(each -> each.name().equals(state)),
@@ -70,6 +71,7 @@ final class JobSearch {
     return jobs.stream()
         .filter(job -> from <= job.reservedAt() && job.reservedAt() < to)
         .filter(job -> analyst == null || job.analyst().equals(analyst))
+        .filter(job -> output == null || job.output().equals(output))
         .filter(job -> state == null || job.state().name().equals(state))
         .filter(job -> words.stream().allMatch(searchable(job)::contains));
   }

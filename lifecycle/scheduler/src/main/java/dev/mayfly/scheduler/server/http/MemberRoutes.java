@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -46,9 +47,13 @@ final class MemberRoutes {
         status.growthWaitsFor());
   }
 
-  SignedIn signedIn(Call call) {
+  SignedIn signedIn(Call call, List<String> gateways) {
     return new SignedIn(
-        call.caller().analyst(), call.caller().admin(), call.access().trusted(), directory.urls());
+        call.caller().analyst(),
+        call.caller().admin(),
+        call.access().trusted(),
+        directory.urls(),
+        gateways);
   }
 
   MemberStatus overrideWait(Call call) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The static files of the web page. They hold no data, so they need no token. */
@@ -28,7 +29,14 @@ final class WebPage {
           "list.js",
           "summary.js",
           "fleet.js",
-          "timeline.js");
+          "timeline.js",
+          "outages.js",
+          "gateway.js",
+          "statement.js",
+          "rows.js",
+          "download.js",
+          "tables.js",
+          "editor.js");
 
   private static final Map<String, String> TYPES =
       Map.of(
@@ -47,8 +55,10 @@ final class WebPage {
           .withHeader("Access-Control-Max-Age", "600");
 
   private final Map<String, Response> byPath = new HashMap<>();
+  private final String policy;
 
-  WebPage() throws IOException {
+  WebPage(List<String> gateways) throws IOException {
+    policy = POLICY + gateways.stream().map(url -> url + " ").collect(Collectors.joining());
     for (String name : FILES) {
       try (InputStream in = WebPage.class.getResourceAsStream("/web/" + name)) {
         String type = TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
@@ -60,11 +70,13 @@ final class WebPage {
     }
   }
 
-  /** Returns a file of the page, which may connect to the members and to nothing else. */
+  /**
+   * Returns a file of the page, which may connect to the members, the gateways and nothing else.
+   */
   @Nullable Response file(String path, Supplier<List<String>> members) {
     Response file = byPath.get(path);
     return file == null
         ? null
-        : file.withHeader("Content-Security-Policy", POLICY + String.join(" ", members.get()));
+        : file.withHeader("Content-Security-Policy", policy + String.join(" ", members.get()));
   }
 }

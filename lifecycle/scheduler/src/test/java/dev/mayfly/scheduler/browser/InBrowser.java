@@ -1,4 +1,4 @@
-package dev.mayfly.scheduler.server;
+package dev.mayfly.scheduler.browser;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -11,11 +11,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Tests of the page in a real browser. They are skipped unless chromium is on the PATH. */
-abstract class InBrowser {
-  static Browser browser;
+public abstract class InBrowser {
+  protected static Browser browser;
 
   @BeforeAll
-  static void startBrowser(@TempDir Path profile) throws Exception {
+  protected static void startBrowser(@TempDir Path profile) throws Exception {
     browser = null;
     assumeTrue(
         Browser.find().isPresent() || Boolean.getBoolean("mayfly.ci"),
@@ -26,27 +26,27 @@ abstract class InBrowser {
   }
 
   @AfterAll
-  static void stopBrowser() {
+  protected static void stopBrowser() {
     if (browser != null) {
       browser.close();
     }
   }
 
   @AfterEach
-  void nothingWasThrownOrBlocked() throws Exception {
+  protected void nothingWasThrownOrBlocked() throws Exception {
     browser.call("Emulation.clearDeviceMetricsOverride", Map.of());
     browser.open("about:blank");
     assertThat(browser.errors).isEmpty();
   }
 
-  static void resize(int width, int height) throws Exception {
+  protected static void resize(int width, int height) throws Exception {
     browser.call(
         "Emulation.setDeviceMetricsOverride",
         Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
   }
 
   /** Sets a control's value as a user would. Headless Chromium opens no menus or calendars. */
-  static void choose(String id, String value) throws Exception {
+  protected static void choose(String id, String value) throws Exception {
     browser.evaluate(
         """
         for (const type of ['input', 'change']) {

@@ -1,0 +1,238 @@
+// The SQL editor. It runs one statement at a time, which goes on while another view is open.
+
+import { draft, get, keepDraft } from './api.js';
+import { bytes, count, dollars, el, plural } from './dom.js';
+import { download } from './download.js';
+import { Session } from './gateway.js';
+import { badge, button, elapsed, jobLink, notice, progress, quiet, stateOf } from './parts.js';
+import { fill } from './redraw.js';
+import { failure, grid, noGateway, shownRows } from './rows.js';
+import { Statement } from './statement.js';
+
+const rowCount = (number) => `${count(number)} ${plural(number, 'row')}`;
+const hasRows = (statement) => statement?.ended && !statement.error && !statement.updateType;
+const askBeforeLeaving = (event) => event.preventDefault();
+
+/** A gateway stops a statement that has no job yet by closing its key, and then fails it for that. */
+const wasCancelled = ({ error, cancelling, job }) =>
+  error?.errorName === 'USER_CANCELED' || (cancelling && !job && error && !error.outcomeUnknown);
+
+function state(statement, job) {
+  if (statement.ended)
+    return wasCancelled(statement) ? 'CANCELLED' : statement.error ? 'FAILED' : 'SUCCEEDED';
+  if (statement.cancelling) return 'CANCELLING';
+  if (!statement.job) return 'PLANNING';
+  if (job && !job.endedAt) return stateOf(job);
+  return statement.stats.queued ? 'QUEUED' : 'RUNNING';
+}
+
+function outcome(statement) {
+  const { ended, error, updateType, updateCount, rows, whole } = statement;
+  if (!ended || error) return '';
+  if (updateType)
+    return updateCount == null ? `${updateType} is done.` : `${updateType}: ${rowCount(updateCount)}.`;
+  const shown = shownRows(statement).length;
+  if (whole && shown === rows.length) return shown === 0 ? 'No rows.' : `${rowCount(shown)}.`;
+  return `The first ${count(shown)} of ${whole ? '' : 'at least '}${rowCount(rows.length)}. A download has them all.`;
+}
+
+function figures(statement, job) {
+  const done = job?.progress.done ?? statement.stats.progressPercentage / 100;
+  return [
+    !statement.ended && progress(done),
+    job && elapsed(job),
+    job && `${bytes(job.counts.inputBytes)} read`,
+    job && `cost ${dollars(job.cost.dollars)}`,
+    jobLink(statement.job, 'Its job', { id: 'its-job' }),
+  ]
+    .filter(Boolean)
+    .map((figure) => el('span', {}, figure));
+}
+
+function notices(statement, job, goTo) {
+  const { error, ended, trouble, cancelling, warnings } = statement;
+  const place = error?.errorLocation;
+  return [
+    !ended && trouble && notice(`${trouble} Still trying.`),
+    !ended && job?.waitingFor && notice(`It waits for ${job.waitingFor}`),
+    ended && cancelling && !error && notice('It had finished before the cancel arrived.'),
+    error &&
+      !wasCancelled(statement) &&
+      failure(
+        el('pre', {}, error.message),
+        error.outcomeUnknown &&
+          el('p', {}, 'It may still take effect. Look under Jobs before you run it again.'),
+        place && button('go-to-error', `Go to line ${place.lineNumber}`, () => goTo(place)),
+      ),
+    ...warnings.map((warning) => notice(warning)),
+  ];
+}
+
+class Editor {
+  #text = el('textarea', {
+    id: 'sql',
+    rows: 8,
+    value: draft(),
+    spellcheck: false,
+    autocapitalize: 'off',
+    placeholder: 'SELECT * FROM schema.table LIMIT 100',
+  });
+  #controls = el('div', { className: 'filters' });
+  #status = el('span', { role: 'status' });
+  #figures = el('span', { className: 'figures' });
+  #notices = el('div', {});
+  #rows = el('div', { id: 'rows' });
+  #session;
+  #statement = null;
+  #job = null;
+
+  /** The last download: what to say of it, and its `stop` while it runs. */
+  #saving = {};
+
+  constructor(box, session) {
+    this.#session = session;
+    this.#text.oninput = () => keepDraft(this.#text.value);
+    this.#text.onkeydown = (event) => {
+      if (event.key !== 'Enter' || !(event.ctrlKey || event.metaKey)) return;
+      event.preventDefault();
+      if (!event.repeat) this.#run();
+    };
+    const title = el('h2', {}, el('label', { htmlFor: 'sql' }, 'One statement, in Trino’s dialect'));
+    box.replaceChildren(
+      el('section', { className: 'card' }, title, this.#text, this.#controls),
+      el(
+        'section',
+        { id: 'outcome', className: 'card' },
+        el('div', { className: 'filters' }, this.#status, this.#figures),
+        this.#notices,
+        this.#rows,
+      ),
+    );
+    this.#draw();
+  }
+
+  get #busy() {
+    return this.#statement?.ended === false;
+  }
+
+  /** Trino's protocol has no cost, so that comes from the scheduler. It can grow after the end. */
+  async refresh() {
+    const id = this.#statement?.job;
+    if (!id) return;
+    // A small query soon leaves the history, and then its last figures stay.
+    const job = await get(`jobs/${encodeURIComponent(id)}`).catch(() => null);
+    if (job && id === this.#statement.job) this.#job = job;
+    this.#draw();
+  }
+
+  #run() {
+    if (this.#busy) return;
+    if (!this.#text.value.trim()) {
+      this.#text.focus();
+      return;
+    }
+    this.#saving.stop?.abort();
+    [this.#saving, this.#job] = [{}, null];
+    this.#rows.replaceChildren();
+    addEventListener('beforeunload', askBeforeLeaving);
+    this.#statement = new Statement(this.#session, this.#text.value, () => this.#changed());
+    this.#draw();
+  }
+
+  #changed() {
+    if (this.#statement.ended) {
+      removeEventListener('beforeunload', askBeforeLeaving);
+      if (hasRows(this.#statement)) this.#rows.replaceChildren(grid(this.#statement));
+      this.refresh();
+    }
+    this.#draw();
+  }
+
+  #goTo({ lineNumber, columnNumber }) {
+    const before = this.#text.value.split('\n').slice(0, lineNumber - 1);
+    const at = before.reduce((sum, line) => sum + line.length + 1, columnNumber - 1);
+    this.#text.focus();
+    this.#text.setSelectionRange(at, at);
+  }
+
+  async #save(extension) {
+    const saving = { stop: new AbortController() };
+    this.#saving = saving;
+    const say = (text) => {
+      saving.text = text;
+      this.#draw();
+    };
+    try {
+      const fetched = (rows) => say(`Fetched ${rowCount(rows)}…`);
+      saving.text = `Saved ${rowCount(await download(this.#statement, extension, saving.stop.signal, fetched))}.`;
+    } catch (error) {
+      [saving.text, saving.error] = ['', `Nothing was saved. ${error.message}`];
+    }
+    saving.stop = null;
+    this.#draw();
+  }
+
+  #stopSaving() {
+    this.#saving.stop?.abort();
+    this.#saving = { text: 'Nothing was saved.' };
+    this.#draw();
+  }
+
+  #downloads() {
+    const { stop, text, error } = this.#saving;
+    return [
+      el(
+        'div',
+        { className: 'filters' },
+        action('download-csv', 'Download CSV', !stop, () => this.#save('csv')),
+        action('download-jsonl', 'Download JSON Lines', !stop, () => this.#save('jsonl')),
+        stop && button('stop-download', 'Stop', () => this.#stopSaving()),
+        el(
+          'span',
+          { className: 'quiet', role: 'status' },
+          text || 'CSV puts an apostrophe before text that looks like a formula.',
+        ),
+      ),
+      error && failure(error),
+    ];
+  }
+
+  #draw() {
+    const statement = this.#statement;
+    const job = this.#job?.id === statement?.job ? this.#job : null;
+    fill(this.#controls, [
+      action('run', 'Run', !this.#busy, () => this.#run()),
+      action('cancel-statement', 'Cancel', this.#busy && !statement.cancelling, () => statement.cancel()),
+      el('span', { className: 'quiet keys' }, 'Ctrl+Enter or ⌘+Enter runs it.'),
+      ...this.#session.settings().map((setting) => el('code', { className: 'wrapped' }, setting)),
+    ]);
+    if (!statement) {
+      fill(this.#notices, quiet('Its rows, progress and cost will appear here.'));
+      return;
+    }
+    fill(this.#status, [badge(state(statement, job)), ` ${outcome(statement)}`]);
+    fill(this.#figures, statement.job ? figures(statement, job) : []);
+    fill(this.#notices, [
+      ...notices(statement, job, (place) => this.#goTo(place)),
+      ...(hasRows(statement) ? this.#downloads() : []),
+    ]);
+  }
+}
+
+/** A button that keeps the keyboard's focus while it is off. A double click counts once. */
+function action(id, text, enabled, act) {
+  const control = button(id, text, (event) => {
+    if (enabled && event.detail < 2) act();
+  });
+  control.ariaDisabled = String(!enabled);
+  return control;
+}
+
+export function editorView(box) {
+  let editor = null;
+  return async (me) => {
+    if (!editor && me.gateways.length === 0) return fill(box, noGateway());
+    editor ??= new Editor(box, new Session(me.gateways));
+    await editor.refresh();
+  };
+}

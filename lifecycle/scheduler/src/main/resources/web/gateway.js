@@ -1,0 +1,107 @@
+// Trino's client protocol. Any gateway can answer any request, and any request can be repeated, so
+// one that gets no answer goes to the next gateway.
+
+import { currentToken } from './api.js';
+
+/** Longer than a gateway waits for a leader. */
+const FIRST_BYTE_MS = 20_000;
+const PATIENCE_MS = 120_000;
+const RETRY_MS = 500;
+
+/** The header that sends a part of the session, and those with which a gateway adds to it and takes away. */
+const LISTS = [
+  ['X-Trino-Session', 'X-Trino-Set-Session', 'X-Trino-Clear-Session'],
+  ['X-Trino-Prepared-Statement', 'X-Trino-Added-Prepare', 'X-Trino-Deallocated-Prepare'],
+];
+
+/** A number that JavaScript would round or spell otherwise keeps the gateway's digits. */
+function exact(_key, value, context) {
+  if (typeof value !== 'number') return value;
+  if (!context) throw new Error('This browser is too old to read large numbers exactly. Update it.');
+  return String(value) === context.source ? value : JSON.rawJSON(context.source);
+}
+
+async function sendOnce(url, method, headers, body) {
+  const silence = new AbortController();
+  const timer = setTimeout(() => silence.abort(), FIRST_BYTE_MS);
+  const signal = AbortSignal.any([silence.signal, AbortSignal.timeout(PATIENCE_MS)]);
+  try {
+    const response = await fetch(url, { method, headers, body, signal, credentials: 'omit' });
+    clearTimeout(timer);
+    return { status: response.status, headers: response.headers, text: await response.text() };
+  } catch {
+    return null;
+  }
+}
+
+/** One user's session, which the client keeps. It goes on under its token after a sign-out. */
+export class Session {
+  #token = currentToken();
+  #lists = new Map(LISTS.map(([header]) => [header, new Map()]));
+  #schema = null;
+  #gateways;
+  #turn = 0;
+
+  constructor(gateways) {
+    this.#gateways = gateways;
+  }
+
+  /** What `USE` and `SET SESSION` have set. */
+  settings() {
+    const properties = new URLSearchParams([...this.#lists.get('X-Trino-Session').values()].join('&'));
+    return [...(this.#schema ? [['schema', this.#schema]] : []), ...properties].map((pair) =>
+      pair.join(' = '),
+    );
+  }
+
+  /** Returns the first answer. Nothing runs until that is followed, so it gives up at once. */
+  async start(sql) {
+    const headers = {
+      'X-Trino-Catalog': 'mayfly',
+      'X-Trino-Schema': this.#schema ?? '',
+      'X-Trino-Time-Zone': Intl.DateTimeFormat().resolvedOptions().timeZone ?? 'UTC',
+    };
+    for (const [header, pairs] of this.#lists) headers[header] = [...pairs.values()].join(',');
+    return this.#read(await this.#send('POST', '/v1/statement', { headers, body: sql, patienceMs: 0 }));
+  }
+
+  /** `waiting` hears why there is no answer yet. */
+  async follow(uri, waiting) {
+    return this.#read(await this.#send('GET', new URL(uri).pathname, { waiting }));
+  }
+
+  cancel(uri) {
+    return this.#send('DELETE', new URL(uri).pathname, {});
+  }
+
+  #read({ headers, text }) {
+    this.#schema = headers.get('X-Trino-Set-Schema') ?? this.#schema;
+    for (const [header, add, remove] of LISTS) {
+      const pair = headers.get(add);
+      if (pair) this.#lists.get(header).set(pair.split('=')[0], pair);
+      this.#lists.get(header).delete(headers.get(remove));
+    }
+    const answer = JSON.parse(text);
+    return { ...answer, data: answer.data ? JSON.parse(text, exact).data : [] };
+  }
+
+  async #send(method, path, { headers, body, waiting, patienceMs = PATIENCE_MS }) {
+    const all = new Headers({ ...headers, Authorization: `Bearer ${this.#token}` });
+    const deadline = performance.now() + patienceMs;
+    for (;;) {
+      let problem = `No gateway answers. Check that this browser can open ${this.#gateways[0]}/v1/info.`;
+      for (const _ of this.#gateways) {
+        const turn = this.#turn;
+        const reply = await sendOnce(this.#gateways[turn] + path, method, all, body);
+        if (reply?.status < 300) return reply;
+        if (reply?.status < 500 && reply.status !== 429)
+          throw new Error(reply.text || `HTTP ${reply.status}`);
+        problem = reply?.text || problem;
+        this.#turn = (turn + 1) % this.#gateways.length;
+      }
+      if (performance.now() >= deadline) throw new Error(problem);
+      waiting?.(problem);
+      await new Promise((wake) => setTimeout(wake, RETRY_MS));
+    }
+  }
+}
