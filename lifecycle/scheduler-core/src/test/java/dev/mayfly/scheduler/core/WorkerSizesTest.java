@@ -174,7 +174,9 @@ class WorkerSizesTest {
       worker.positionsPerBeat = perSecond * rig.settings.heartbeat().toMillis() / 1000;
     }
 
-    rig.pass(Duration.ofSeconds(13));
+    rig.pass(Duration.ofSeconds(11));
+    assertThat(first).as("while they may be compiling").allMatch(worker -> worker.working);
+    rig.pass(Duration.ofSeconds(4));
     first.stream()
         .filter(worker -> worker.got(ToWorker.MessageCase.YIELD))
         .forEach(worker -> worker.commit(Commit.Kind.YIELDED, worker.position));

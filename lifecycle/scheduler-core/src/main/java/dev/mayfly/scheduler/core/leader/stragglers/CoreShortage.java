@@ -26,6 +26,9 @@ public record CoreShortage(LeaderContext context, Executors executors, Recalls r
   /** A move costs a save, a cold start and compiling, and saves at most half of what is left. */
   private static final double LEAST_SECONDS_LEFT = 12;
 
+  /** A slow machine compiles for longer, so a long stage is watched for this part of what is left. */
+  private static final double PATIENCE = 0.08;
+
   public void review() {
     if (context.classes.all().getLast().memoryMb() == context.classes.usual().memoryMb()) {
       return;
@@ -52,7 +55,7 @@ public record CoreShortage(LeaderContext context, Executors executors, Recalls r
     // Only the end of a lease can tell the log, so the attempt with least to lose does not save.
     LiveAttempt first = Collections.max(held, Comparator.comparingLong(LiveAttempt::savedAtMs));
     double left = progress.secondsLeft();
-    if (Double.isInfinite(left)
+    if ((double) (context.wallMs() - progress.stage().startedAtMs()) / 1000 < PATIENCE * left
         || left < LEAST_SECONDS_LEFT + (double) context.since(first.savedAtMs()) / 1000) {
       return;
     }
