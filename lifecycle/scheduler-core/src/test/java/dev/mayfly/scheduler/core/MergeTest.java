@@ -18,10 +18,13 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.JobState;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When the leader asks for flushes and merges, and what the readers of a merged stage get. */
 class MergeTest {
@@ -30,6 +33,7 @@ class MergeTest {
 
   private Rig rig = new Rig(WIDTH);
   private String job = "";
+  private long rowsOfASegment;
   private List<ScriptedWorker> scanners = List.of();
 
   private static StageSpec.Builder merging(boolean shrinks) {
@@ -45,10 +49,14 @@ class MergeTest {
     rig.passSeconds(10);
   }
 
-  private static String commit(ScriptedWorker worker, Commit.Kind kind, long bytes) {
+  private String commit(ScriptedWorker worker, Commit.Kind kind, long bytes) {
     long at = kind == Commit.Kind.FINISHED ? worker.grant.getEnd() : worker.position;
     Commit.Builder commit = worker.prepare(kind, at);
-    ObjectRef segment = commit.getCheckpoint().getSegments(0).toBuilder().setSize(bytes).build();
+    ObjectRef segment =
+        commit.getCheckpoint().getSegments(0).toBuilder()
+            .setSize(bytes)
+            .setRows(rowsOfASegment)
+            .build();
     worker.working &= kind == Commit.Kind.PERIODIC;
     worker.send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().setSegments(0, segment)));
     return segment.getKey();
@@ -112,6 +120,14 @@ class MergeTest {
     var stages = rig.status(job).stages();
     assertThat(stages.get(1).finished()).isEqualTo(stages.get(1).tasks());
     assertThat(stages.get(1).done()).isEqualTo(stages.getFirst().done()).isLessThan(0.5);
+  }
+
+  @Test
+  void aMergeIsNotPacedToSaveOnItsWay() {
+    startAMerge();
+
+    assertThat(working(1).getFirst().grant.getMeanTimeToLossMs())
+        .isGreaterThan(Duration.ofDays(1).toMillis());
   }
 
   @Test
@@ -212,10 +228,12 @@ class MergeTest {
     assertThat(working(2)).hasSize(1);
   }
 
-  @Test
-  void aNarrowStageIsMergedWhileASlowStoreStillHasTime() {
+  @ParameterizedTest
+  @CsvSource({"6, 1", "60, 0"})
+  void aNarrowStageIsMergedEarlyOnlyAtASlowStore(int megabytesPerSecond, int merges) {
     rig = new Rig(7);
     scan(7, true);
+    scanners.getFirst().wrote(megabytesPerSecond * MB, 1);
     rig.passSeconds(10);
     allCommit(Commit.Kind.PERIODIC, 6 * MB);
     rig.passSeconds(20);
@@ -224,7 +242,22 @@ class MergeTest {
     assertThat(rig.status(job).stages().get(1).tasks()).as("it waits for more").isZero();
 
     rig.passSeconds(12);
-    assertThat(rig.status(job).stages().get(1).tasks()).isOne();
+    assertThat(rig.status(job).stages().get(1).tasks()).isEqualTo(merges);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1GB, 10", "2GB, 5"})
+  void eachPartOfAMergeFitsItsWorker(String size, int parts) {
+    rig = new Rig(WIDTH, List.of("worker=" + size));
+    MergeSpec.Builder divisible = MergeSpec.newBuilder().setMostParts(256).setShrinks(true);
+    job = rig.submit(ANA, stage(WIDTH), merging(true).setMerges(divisible), stage(1, 0));
+    scanners = rig.dial(WIDTH, 1);
+    rig.passSeconds(10);
+    rowsOfASegment = 5_000_000;
+    allCommit(Commit.Kind.PERIODIC, 15 * MB);
+    rig.passSeconds(1);
+
+    assertThat(rig.status(job).stages().get(1).tasks()).isEqualTo(parts);
   }
 
   @Test

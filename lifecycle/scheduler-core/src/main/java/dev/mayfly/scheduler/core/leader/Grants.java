@@ -94,6 +94,10 @@ record Grants(
    * assumes one more sound life for every hundred workers.
    */
   private long meanTimeToLossMs(Stage stage) {
+    if (stage.spec().hasMerges()) {
+      // Each checkpoint of a merge writes its groups once more, which costs more than a rare redo.
+      return 100 * ASSUMED_TIME_TO_LOSS_MS;
+    }
     long lives = stage.job().tally(Tally.LOST) + 1;
     long assumed = Math.min(stage.taskCount(), context.settings.slots()) / 100;
     long livedMs = queue.usedMs(stage.job()) + ASSUMED_TIME_TO_LOSS_MS / (lives * lives);

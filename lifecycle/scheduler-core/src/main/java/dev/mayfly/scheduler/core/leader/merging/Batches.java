@@ -30,7 +30,6 @@ final class Batches {
   /** While there is time, a merge waits until it can read this many times its output. */
   private static final int PATIENT_GAIN = 16;
 
-  /** A narrower stage would have so many only near its end, so it needs one from each task. */
   private static final int LEAST_SEGMENTS = 20;
 
   private final List<ObjectRef> candidates;
@@ -50,7 +49,9 @@ final class Batches {
   private int failed;
   private int taken;
 
-  Batches(Merges merges, int slots) {
+  /** With {@code fewSegments}, a merge may begin although it has fewer than are usual. */
+  Batches(Merges merges, int fewSegments) {
+    leastSegments = Math.clamp(fewSegments, (int) LEAST_GAIN, LEAST_SEGMENTS);
     boolean shrank = false;
     for (Merge merge : merges.all()) {
       failed += merge.state() == SavedMerge.State.FAILED ? 1 : 0;
@@ -67,8 +68,6 @@ final class Batches {
     }
     merges.open().forEach(merge -> countWritten(merge.inputs()));
     countWritten(merges.free());
-    leastSegments =
-        Math.clamp(Math.min(slots, merges.source().taskCount()), (int) LEAST_GAIN, LEAST_SEGMENTS);
     MergeSpec spec = merges.stage().spec().getMerges();
     shrinks = spec.getShrinks() && (shrank || done == 0);
     // Code that fails on one batch will probably fail on the next.
@@ -132,7 +131,7 @@ final class Batches {
    * Takes the oldest segments, as many as a grant can list, or none if they are not worth it yet.
    *
    * @param readable the bytes that merges can read before the stage ends
-   * @param sure the bytes that the store has shown that it can move in that time
+   * @param sure the most bytes that may be left unmerged, should the store be slow
    * @param tooMany whether the stage's readers would need a level of mergers anyway
    */
   List<ObjectRef> next(double readable, double sure, boolean tooMany) {

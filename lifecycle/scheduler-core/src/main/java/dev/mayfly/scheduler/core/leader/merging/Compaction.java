@@ -126,7 +126,9 @@ public final class Compaction {
       this.merges = merges;
       progress = StageProgress.of(merges.source(), executors);
       int slots = context.settings.slots();
-      batches = new Batches(merges, slots);
+      // A narrow stage would have the usual number of segments only near its end.
+      int width = Math.min(slots, merges.source().taskCount());
+      batches = new Batches(merges, storeIsSlow() ? width : Integer.MAX_VALUE);
       left = progress.secondsLeft();
       worker = context.classes.of(merges.stage());
       double byCore = ROWS_PER_SECOND * Math.min(1, worker.cores()) * batches.bytesPerRow();
@@ -155,6 +157,21 @@ public final class Compaction {
       makeRoom(wanted, spare);
     }
 
+    /** Few writers may never fill a slow store, so its rate can stay unknown. */
+    boolean storeIsSlow() {
+      double fastest = (double) writes.fastestBytesPerSecond();
+      return Double.isFinite(storeRate)
+          || (fastest > 0 && fastest < speeds.linkBytesPerSecond() / 5);
+    }
+
+    /** What a slow store moves in the time left, at the rate at which the stage has written. */
+    double sureToMove() {
+      long elapsedMs = Math.max(1, context.wallMs() - merges.source().startedAtMs());
+      return storeIsSlow()
+          ? 1000 * left * (double) (batches.writtenBytes() + 1) / (double) elapsedMs
+          : Double.POSITIVE_INFINITY;
+    }
+
     /** The time in which the backlog should be merged. */
     double horizon() {
       return Math.clamp(left / 8, 0.5, 60);
@@ -168,13 +185,10 @@ public final class Compaction {
       Job job = merges.source().job();
       int open = merges.open().size();
       double readable = Math.min(storeRate, most * taskRate) * left;
-      // Few writers may never fill a store that is slow, so its rate can stay unknown.
-      long elapsedMs = Math.max(1, context.wallMs() - merges.source().startedAtMs());
-      double sure = 1000 * left * (double) (batches.writtenBytes() + 1) / (double) elapsedMs;
       for (int tasks = openTasks();
           tasks < wantedTasks && !(batches.onTrial() && open >= MOST_ON_TRIAL);
           open++) {
-        List<ObjectRef> batch = batches.next(readable, sure, batches.left() + tasks > few);
+        List<ObjectRef> batch = batches.next(readable, sureToMove(), batches.left() + tasks > few);
         if (batch.isEmpty()) {
           return;
         }

@@ -26,7 +26,9 @@ public record CoreShortage(LeaderContext context, Executors executors, Recalls r
   /** A move costs a save, a cold start and compiling, and saves at most half of what is left. */
   private static final double LEAST_SECONDS_LEFT = 12;
 
-  /** A slow machine compiles for longer, so a long stage is watched for this part of what is left. */
+  /**
+   * A slow machine compiles for longer, so a long stage is watched for this part of what is left.
+   */
   private static final double PATIENCE = 0.08;
 
   public void review() {
