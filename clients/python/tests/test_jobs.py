@@ -130,3 +130,24 @@ def test_the_daily_example_can_be_run_again(home: Path) -> None:
     assert run("2027-01-05", "Lima,4\n") == ["2027-01-04 Oslo 3.50", "2027-01-05 Lima 4.00"]
     late = run("2027-01-05", "Lima,4\nLima,1\n")
     assert late == ["2027-01-04 Oslo 3.50", "2027-01-05 Lima 5.00"]
+
+
+def test_a_failed_job_is_resumed_on_mended_input(cluster: mayfly.Cluster, tmp_path: Path) -> None:
+    (tmp_path / "uses.csv").write_text("v\n3\n4\n")
+    (tmp_path / "rates.csv").write_text("rate\nnone\n")
+    cluster.put(tmp_path, "mended")
+    failed = cluster.sql(
+        "CREATE EXTERNAL TABLE uses (v BIGINT) LOCATION 'mended/uses.csv';"
+        "CREATE EXTERNAL TABLE rates (rate VARCHAR) LOCATION 'mended/rates.csv';"
+        "SELECT (SELECT sum(v) FROM uses) * CAST(rate AS BIGINT) AS due FROM rates",
+        "resumed",
+    )
+    with pytest.raises(mayfly.JobError, match="none"):
+        failed.wait()
+    with pytest.raises(mayfly.MayflyError, match="is not running"):
+        failed.raise_limits(max_cost=200)
+    (tmp_path / "rates.csv").write_text("rate\n2\n")
+    cluster.put(tmp_path, "mended", replace=True)
+    heir = failed.resume(max_cost=200)
+    assert heir.read().to_pylist() == [{"due": 14}]
+    assert heir.status()["resume"]["inheritedTasks"] == 1

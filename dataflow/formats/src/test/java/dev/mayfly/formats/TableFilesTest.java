@@ -56,6 +56,16 @@ class TableFilesTest {
   }
 
   @Test
+  void aMendedFileMovesNoCutInTheOthers() {
+    List<InputFile> files = new ArrayList<>(of(1_000_000, "a.csv", "b.csv", "c.csv").files());
+    List<Task> before = TableFiles.of(files, TableOptions.DEFAULT).evenTasks(7);
+    files.set(0, new InputFile("a.csv", 999_980, "mended"));
+    assertThat(TableFiles.of(files, TableOptions.DEFAULT).evenTasks(7).subList(3, 7))
+        .usingRecursiveComparison()
+        .isEqualTo(before.subList(3, 7));
+  }
+
+  @Test
   void anUnknownExtensionIsNamed() {
     assertThatThrownBy(() -> of(5, "in/a.csv", "in/notes.txt"))
         .isInstanceOf(BadInputException.class)

@@ -1,4 +1,5 @@
 package dev.mayfly.client.submit;
+import java.util.function.Consumer;
 
 import dev.mayfly.api.dataflow.TableJob;
 import dev.mayfly.api.task.TaskGraph;
@@ -203,173 +204,47 @@ public record Submission(
 
   /** Whether to publish a new version if the output path already has one. */
   public Submission replacing(boolean newVersion) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        newVersion,
-        key,
-        limits,
-        description,
-        retry,
-        onChange,
-        allowLoop,
-        firstTriedAt,
-        resumption);
+    return changed(options -> options.replace = newVersion);
   }
 
   /** Sets the submit key. */
   public Submission withKey(@Nullable String submitKey) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        submitKey,
-        limits,
-        description,
-        retry,
-        onChange,
-        allowLoop,
-        firstTriedAt,
-        resumption);
+    return changed(options -> options.key = submitKey);
   }
 
   /** Makes its key, which must be set, one for a task that is retried. */
   public Submission retrying(boolean again) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        key,
-        limits,
-        description,
-        again,
-        onChange,
-        allowLoop,
-        firstTriedAt,
-        resumption);
+    return changed(options -> options.retry = again);
   }
 
   /** Says what a retry does if something has changed. It must come after {@link #retrying}. */
   public Submission onChange(OnChange choice) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        key,
-        limits,
-        description,
-        retry,
-        choice,
-        allowLoop,
-        firstTriedAt,
-        resumption);
+    return changed(options -> options.onChange = choice);
   }
 
   /** Answers for a loop that would be refused. It must come after {@link #retrying}. */
   public Submission allowingLoop(boolean allowed) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        key,
-        limits,
-        description,
-        retry,
-        onChange,
-        allowed,
-        firstTriedAt,
-        resumption);
+    return changed(options -> options.allowLoop = allowed);
   }
 
   /** Sets the name that lists of jobs show. */
   public Submission named(String shown) {
-    return new Submission(
-        shown,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        key,
-        limits,
-        description,
-        retry,
-        onChange,
-        allowLoop,
-        firstTriedAt,
-        resumption);
+    return changed(options -> options.name = shown);
   }
 
   /** Sets its deadline, cost limit and priority. They are no part of what its key stands for. */
   public Submission limitedTo(JobLimits newLimits) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        key,
-        newLimits,
-        description,
-        retry,
-        onChange,
-        allowLoop,
-        firstTriedAt,
-        resumption);
+    return changed(options -> options.limits = newLimits);
   }
 
   /** Sets what its page shows of what it runs. At first that is its source, one part a line. */
   public Submission describedAs(String text) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        key,
-        limits,
-        text,
-        retry,
-        onChange,
-        allowLoop,
-        firstTriedAt,
-        resumption);
+    return changed(options -> options.description = text);
   }
 
   /** Says when its key was first sent, so that a repeat from before the history starts no job. */
   public Submission firstTriedAt(@Nullable Long millis) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        key,
-        limits,
-        description,
-        retry,
-        onChange,
-        allowLoop,
-        millis,
-        resumption);
+    return changed(options -> options.firstTriedAt = millis);
   }
 
   /** Has it go on from a failed job's work, and be refused if that is no longer kept. */
@@ -399,20 +274,39 @@ public record Submission(
   }
 
   private Submission with(Resumption changed) {
-    return new Submission(
-        name,
-        jar,
-        work,
-        source,
-        output,
-        replace,
-        key,
-        limits,
-        description,
-        retry,
-        onChange,
-        allowLoop,
-        firstTriedAt,
-        changed);
+    return changed(options -> options.resumption = changed);
+  }
+
+  private Submission changed(Consumer<Options> change) {
+    Options options = new Options(this);
+    change.accept(options);
+    return new Submission(options.name, jar, work, source, output, options.replace, options.key, options.limits, options.description, options.retry, options.onChange, options.allowLoop, options.firstTriedAt, options.resumption);
+  }
+
+  /** The components that a copy may change. */
+  private static final class Options {
+    String name;
+    boolean replace;
+    @Nullable String key;
+    JobLimits limits;
+    String description;
+    boolean retry;
+    OnChange onChange;
+    boolean allowLoop;
+    @Nullable Long firstTriedAt;
+    Resumption resumption;
+
+    Options(Submission of) {
+      name = of.name;
+      replace = of.replace;
+      key = of.key;
+      limits = of.limits;
+      description = of.description;
+      retry = of.retry;
+      onChange = of.onChange;
+      allowLoop = of.allowLoop;
+      firstTriedAt = of.firstTriedAt;
+      resumption = of.resumption;
+    }
   }
 }

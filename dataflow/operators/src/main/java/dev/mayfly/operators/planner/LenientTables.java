@@ -1,4 +1,5 @@
 package dev.mayfly.operators.planner;
+import java.util.LinkedHashMap;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.InputFile;
@@ -27,7 +28,9 @@ final class LenientTables implements Serializable {
     final TreeMap<String, BitSet> scansByFolder = new TreeMap<>();
   }
 
-  private final HashMap<Plan.Scan, Table> tables = new HashMap<>();
+
+  // A scan's hash differs between processes, and a resumed job's code must have the same bytes.
+  private final LinkedHashMap<Plan.Scan, Table> tables = new LinkedHashMap<>();
 
   /** Notes one use of a table. Every use must be noted before {@link #othersOf} is relied on. */
   void note(Plan.Scan scan, int number, List<InputFile> files) {

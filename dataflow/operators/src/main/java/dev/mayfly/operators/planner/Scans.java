@@ -1,4 +1,5 @@
 package dev.mayfly.operators.planner;
+import java.util.LinkedHashMap;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.FileIndex;
@@ -219,8 +220,10 @@ final class Scans implements Serializable {
   /** The job's share of the slots when it was submitted. Every round must plan by the same. */
   private final int atOnce;
 
-  private final HashMap<Plan.Scan, Long> estimates = new HashMap<>();
-  private final HashMap<Plan.Scan, Estimate> rows = new HashMap<>();
+
+  // A scan's hash differs between processes, and a resumed job's code must have the same bytes.
+  private final LinkedHashMap<Plan.Scan, Long> estimates = new LinkedHashMap<>();
+  private final LinkedHashMap<Plan.Scan, Estimate> rows = new LinkedHashMap<>();
 
   /** In the order in which every round meets them. */
   private final ArrayList<Use> uses = new ArrayList<>();
