@@ -1,5 +1,4 @@
 package dev.mayfly.client.submit;
-import java.util.function.Consumer;
 
 import dev.mayfly.api.dataflow.TableJob;
 import dev.mayfly.api.task.TaskGraph;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -280,7 +280,21 @@ public record Submission(
   private Submission changed(Consumer<Options> change) {
     Options options = new Options(this);
     change.accept(options);
-    return new Submission(options.name, jar, work, source, output, options.replace, options.key, options.limits, options.description, options.retry, options.onChange, options.allowLoop, options.firstTriedAt, options.resumption);
+    return new Submission(
+        options.name,
+        jar,
+        work,
+        source,
+        output,
+        options.replace,
+        options.key,
+        options.limits,
+        options.description,
+        options.retry,
+        options.onChange,
+        options.allowLoop,
+        options.firstTriedAt,
+        options.resumption);
   }
 
   /** The components that a copy may change. */

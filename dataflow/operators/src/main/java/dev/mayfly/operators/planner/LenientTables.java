@@ -1,5 +1,4 @@
 package dev.mayfly.operators.planner;
-import java.util.LinkedHashMap;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.InputFile;
@@ -8,6 +7,7 @@ import dev.mayfly.formats.TableOptions;
 import java.io.Serializable;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,7 +27,6 @@ final class LenientTables implements Serializable {
     final BitSet scans = new BitSet();
     final TreeMap<String, BitSet> scansByFolder = new TreeMap<>();
   }
-
 
   // A scan's hash differs between processes, and a resumed job's code must have the same bytes.
   private final LinkedHashMap<Plan.Scan, Table> tables = new LinkedHashMap<>();

@@ -1,5 +1,4 @@
 package dev.mayfly.operators.planner;
-import java.util.LinkedHashMap;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.FileIndex;
@@ -23,6 +22,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -219,7 +219,6 @@ final class Scans implements Serializable {
 
   /** The job's share of the slots when it was submitted. Every round must plan by the same. */
   private final int atOnce;
-
 
   // A scan's hash differs between processes, and a resumed job's code must have the same bytes.
   private final LinkedHashMap<Plan.Scan, Long> estimates = new LinkedHashMap<>();
