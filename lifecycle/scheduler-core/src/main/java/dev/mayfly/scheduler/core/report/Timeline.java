@@ -1,5 +1,9 @@
 package dev.mayfly.scheduler.core.report;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.LeaseRef;
@@ -60,7 +64,8 @@ public final class Timeline {
   }
 
   private final SequencedMap<Long, Entry> byToken = new LinkedHashMap<>();
-  private int checkpointsInAll;
+  private final Map<String, Deque<Entry>> byJob = new HashMap<>();
+private int checkpointsInAll;
 
   /** Notes a change made by a record that was proposed at {@code atMs}. */
   public void note(Change change, long atMs) {
@@ -85,9 +90,12 @@ public final class Timeline {
 
   private Entry entry(Lease lease) {
     while (byToken.size() > MOST_ATTEMPTS || checkpointsInAll > MOST_CHECKPOINTS_IN_ALL) {
-      checkpointsInAll -= byToken.pollFirstEntry().getValue().checkpoints.size();
+      Entry oldest = byToken.pollFirstEntry().getValue();
+checkpointsInAll -= oldest.checkpoints.size();
+byJob.computeIfPresent(oldest.lease.getJob(), (_, own) -> own.remove(oldest) && own.isEmpty() ? null : own);
     }
-    return byToken.computeIfAbsent(lease.token(), _ -> new Entry(lease));
+    return byToken.computeIfAbsent(lease.token(), _ -> { Entry entry = new Entry(lease);
+byJob.computeIfAbsent(entry.lease.getJob(), _ -> new ArrayDeque<>(1)).add(entry); return entry; });
   }
 
   /** Notes that the holder of an ended lease was refused. */
@@ -100,8 +108,7 @@ public final class Timeline {
 
   /** A job's attempts, in the order of their grants. */
   public List<Attempt> attempts(String job) {
-    return byToken.values().stream()
-        .filter(entry -> entry.lease.getJob().equals(job))
+    return byJob.getOrDefault(job, new ArrayDeque<>(0)).stream()
         .map(Entry::attempt)
         .toList();
   }

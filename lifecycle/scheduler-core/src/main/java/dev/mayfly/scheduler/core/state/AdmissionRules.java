@@ -247,10 +247,7 @@ final class AdmissionRules {
     if (!request.getNoRoom().isEmpty()) {
       return Optional.of(later(request.getNoRoom()));
     }
-    long own =
-        state.activeJobs().stream()
-            .filter(job -> job.analyst().equals(request.getAnalyst()))
-            .count();
+    long own = state.activeJobsOf(request.getAnalyst()).size();
     if (own >= request.getMaxJobsPerAnalyst()) {
       return Optional.of(
           later(

@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.core.leader.context;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Effect.StorageWork;
 import dev.mayfly.scheduler.core.Event;
@@ -51,6 +53,11 @@ public final class Chores {
   private final LeaderContext context;
   private final Map<Long, Chore> running = new LinkedHashMap<>();
   private final List<Chore> paused = new ArrayList<>();
+
+/** Those of either kind that can explain a wait, which is asked about every job. */
+private final Set<Chore> telling = new LinkedHashSet<>();
+
+
   private long lastListingMs;
   private long slowestListingMs;
   private long slowestListingAtMs;
@@ -81,7 +88,7 @@ public final class Chores {
 
   private void start(Chore chore) {
     long number = context.uniqueNumber();
-    running.put(number, chore);
+    running.put(number, chore); if (chore.work instanceof Effect.ListMarkers) { telling.add(chore); }
     if (chore.askedAtMs < 0) {
       chore.askedAtMs = context.nowMs();
     }
@@ -89,7 +96,7 @@ public final class Chores {
   }
 
   public void ended(long number, ChoreResult result) {
-    Chore chore = running.remove(number);
+    Chore chore = running.remove(number); telling.remove(chore);
     if (chore == null || !chore.wanted.getAsBoolean()) {
       return;
     }
@@ -97,7 +104,7 @@ public final class Chores {
       chore.problem = reason;
       chore.dueAtMs = context.nowMs() + chore.pauseMs;
       chore.pauseMs = Math.min(LONGEST_PAUSE_MS, chore.pauseMs * 2);
-      paused.add(chore);
+      paused.add(chore); telling.add(chore);
     } else {
       if (chore.work instanceof Effect.ListMarkers && chore.problem == null) {
         listedIn(context.since(chore.askedAtMs));
@@ -121,7 +128,7 @@ public final class Chores {
   public void tick() {
     List<Chore> due = paused.stream().filter(chore -> chore.dueAtMs <= context.nowMs()).toList();
     paused.removeIf(chore -> chore.dueAtMs <= context.nowMs());
-    due.stream().filter(chore -> chore.wanted.getAsBoolean()).forEach(this::start);
+    for (Chore chore : due) { if (chore.wanted.getAsBoolean()) { start(chore); } else { telling.remove(chore); } }
   }
 
   /** Why storage is of no use at all, going by the one chore that is always quick when it is. */
@@ -131,8 +138,7 @@ public final class Chores {
             SLOWEST_TIMES * Math.max(slowestListingMs, lastListingMs),
             SILENCE_MS,
             LONGEST_SILENCE_MS);
-    return Stream.concat(running.values().stream(), paused.stream())
-        .filter(chore -> chore.work instanceof Effect.ListMarkers)
+    return telling.stream().filter(chore -> chore.work instanceof Effect.ListMarkers)
         .filter(chore -> context.since(chore.askedAtMs) >= patienceMs)
         .min(Comparator.comparingLong(chore -> chore.askedAtMs))
         .map(
@@ -145,7 +151,7 @@ public final class Chores {
 
   /** What storage last said against a chore that the job still waits for. */
   public Optional<String> problem(Job job) {
-    return Stream.concat(running.values().stream(), paused.stream())
+    return telling.stream()
         .filter(chore -> (chore.job == null || chore.job.equals(job)) && chore.problem != null)
         .findFirst()
         .map(chore -> chore.problem);
