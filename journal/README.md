@@ -55,6 +55,8 @@ The testers are models.
 
 | Entry | Decision |
 |---|---|
+| [a-fair-queue](a-fair-queue.md) | A queued job is an ordinary job, room is kept for others, and slots change hands as tasks end |
+| [daily-caps](daily-caps.md) | The log counts each analyst's day, and the leader fails jobs at the cap |
 | [sharing-slots](sharing-slots.md) | Analysts share evenly, and small jobs borrow a head start |
 | [a-night-of-sql](a-night-of-sql.md) | On a busy cluster, tasks are sized and split by the job's share of the slots |
 | [the-price-of-stopping](the-price-of-stopping.md) | One class takes tasks away, by a price that the worker measures |

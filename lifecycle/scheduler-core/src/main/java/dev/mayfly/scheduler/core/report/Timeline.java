@@ -1,18 +1,18 @@
 package dev.mayfly.scheduler.core.report;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.Lease;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,7 @@ public final class Timeline {
 
   private final SequencedMap<Long, Entry> byToken = new LinkedHashMap<>();
   private final Map<String, Deque<Entry>> byJob = new HashMap<>();
-private int checkpointsInAll;
+  private int checkpointsInAll;
 
   /** Notes a change made by a record that was proposed at {@code atMs}. */
   public void note(Change change, long atMs) {
@@ -91,11 +91,17 @@ private int checkpointsInAll;
   private Entry entry(Lease lease) {
     while (byToken.size() > MOST_ATTEMPTS || checkpointsInAll > MOST_CHECKPOINTS_IN_ALL) {
       Entry oldest = byToken.pollFirstEntry().getValue();
-checkpointsInAll -= oldest.checkpoints.size();
-byJob.computeIfPresent(oldest.lease.getJob(), (_, own) -> own.remove(oldest) && own.isEmpty() ? null : own);
+      checkpointsInAll -= oldest.checkpoints.size();
+      byJob.computeIfPresent(
+          oldest.lease.getJob(), (_, own) -> own.remove(oldest) && own.isEmpty() ? null : own);
     }
-    return byToken.computeIfAbsent(lease.token(), _ -> { Entry entry = new Entry(lease);
-byJob.computeIfAbsent(entry.lease.getJob(), _ -> new ArrayDeque<>(1)).add(entry); return entry; });
+    return byToken.computeIfAbsent(
+        lease.token(),
+        _ -> {
+          Entry entry = new Entry(lease);
+          byJob.computeIfAbsent(entry.lease.getJob(), _ -> new ArrayDeque<>(1)).add(entry);
+          return entry;
+        });
   }
 
   /** Notes that the holder of an ended lease was refused. */
@@ -108,8 +114,6 @@ byJob.computeIfAbsent(entry.lease.getJob(), _ -> new ArrayDeque<>(1)).add(entry)
 
   /** A job's attempts, in the order of their grants. */
   public List<Attempt> attempts(String job) {
-    return byJob.getOrDefault(job, new ArrayDeque<>(0)).stream()
-        .map(Entry::attempt)
-        .toList();
+    return byJob.getOrDefault(job, new ArrayDeque<>(0)).stream().map(Entry::attempt).toList();
   }
 }

@@ -1,7 +1,5 @@
 package dev.mayfly.scheduler.core.leader.context;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Effect.StorageWork;
 import dev.mayfly.scheduler.core.Event;
@@ -10,12 +8,13 @@ import dev.mayfly.scheduler.core.state.Job;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Has work done in storage, and asks again with a growing pause for as long as it is wanted. */
@@ -54,9 +53,8 @@ public final class Chores {
   private final Map<Long, Chore> running = new LinkedHashMap<>();
   private final List<Chore> paused = new ArrayList<>();
 
-/** Those of either kind that can explain a wait, which is asked about every job. */
-private final Set<Chore> telling = new LinkedHashSet<>();
-
+  /** Those of either kind that can explain a wait, which is asked about every job. */
+  private final Set<Chore> telling = new LinkedHashSet<>();
 
   private long lastListingMs;
   private long slowestListingMs;
@@ -88,7 +86,10 @@ private final Set<Chore> telling = new LinkedHashSet<>();
 
   private void start(Chore chore) {
     long number = context.uniqueNumber();
-    running.put(number, chore); if (chore.work instanceof Effect.ListMarkers) { telling.add(chore); }
+    running.put(number, chore);
+    if (chore.work instanceof Effect.ListMarkers) {
+      telling.add(chore);
+    }
     if (chore.askedAtMs < 0) {
       chore.askedAtMs = context.nowMs();
     }
@@ -96,7 +97,8 @@ private final Set<Chore> telling = new LinkedHashSet<>();
   }
 
   public void ended(long number, ChoreResult result) {
-    Chore chore = running.remove(number); telling.remove(chore);
+    Chore chore = running.remove(number);
+    telling.remove(chore);
     if (chore == null || !chore.wanted.getAsBoolean()) {
       return;
     }
@@ -104,7 +106,8 @@ private final Set<Chore> telling = new LinkedHashSet<>();
       chore.problem = reason;
       chore.dueAtMs = context.nowMs() + chore.pauseMs;
       chore.pauseMs = Math.min(LONGEST_PAUSE_MS, chore.pauseMs * 2);
-      paused.add(chore); telling.add(chore);
+      paused.add(chore);
+      telling.add(chore);
     } else {
       if (chore.work instanceof Effect.ListMarkers && chore.problem == null) {
         listedIn(context.since(chore.askedAtMs));
@@ -128,7 +131,13 @@ private final Set<Chore> telling = new LinkedHashSet<>();
   public void tick() {
     List<Chore> due = paused.stream().filter(chore -> chore.dueAtMs <= context.nowMs()).toList();
     paused.removeIf(chore -> chore.dueAtMs <= context.nowMs());
-    for (Chore chore : due) { if (chore.wanted.getAsBoolean()) { start(chore); } else { telling.remove(chore); } }
+    for (Chore chore : due) {
+      if (chore.wanted.getAsBoolean()) {
+        start(chore);
+      } else {
+        telling.remove(chore);
+      }
+    }
   }
 
   /** Why storage is of no use at all, going by the one chore that is always quick when it is. */
@@ -138,7 +147,8 @@ private final Set<Chore> telling = new LinkedHashSet<>();
             SLOWEST_TIMES * Math.max(slowestListingMs, lastListingMs),
             SILENCE_MS,
             LONGEST_SILENCE_MS);
-    return telling.stream().filter(chore -> chore.work instanceof Effect.ListMarkers)
+    return telling.stream()
+        .filter(chore -> chore.work instanceof Effect.ListMarkers)
         .filter(chore -> context.since(chore.askedAtMs) >= patienceMs)
         .min(Comparator.comparingLong(chore -> chore.askedAtMs))
         .map(
