@@ -67,7 +67,7 @@ class CompactorTest {
 
     List<byte[]> blocks = exchange(groups, spec(schema, new int[] {0}, 2, 256));
 
-    // The key has 2 bits of information, the count 3.3 and the sum 8. Plain packing takes 31.
+    // The key has 2 bits of information, the count 3.3 and the sum 8.
     assertThat(8.0 * bytes(blocks) / groups.size()).isLessThan(21);
   }
 
