@@ -28,7 +28,7 @@ final class BatchSortTest {
 
   @Test
   void givesTheOrderOfRowOrder() {
-    for (int seed = 0; seed < 600; seed++) {
+    for (int seed = 0; seed < 400; seed++) {
       Random random = new Random(new SplittableRandom(seed).nextLong());
       Batch batch = new Batch(SCHEMA.types());
       for (int rows = random.nextInt(1500); rows > 0; rows--) {
@@ -41,7 +41,7 @@ final class BatchSortTest {
                           random.nextInt(SCHEMA.size()),
                           random.nextBoolean(),
                           random.nextBoolean()))
-              .limit(random.nextInt(4))
+              .limit(random.nextInt(7))
               .toList();
       RowOrder order = new RowOrder(keys);
       assertThat(
