@@ -129,6 +129,9 @@ The testers are models.
 | [exact-sums](exact-sums.md) | Sums do not depend on their order |
 | [aggregates-in-one-scan](aggregates-in-one-scan.md) | Distinct aggregates, percentiles and subtotals share a scan |
 | [window-functions](window-functions.md) | A partition lies on a tape that spills |
+| [sharing-a-window](sharing-a-window.md) | Tasks share a hot partition by ranges, and borrow their neighbours' rows and totals |
+| [percentiles-from-runs](percentiles-from-runs.md) | A percentile is searched for among sorted runs |
+| [shapes-of-queries](shapes-of-queries.md) | Clickstream queries beside DuckDB, and functions beside Trino |
 | [quotients-and-patterns](quotients-and-patterns.md) | A quotient of decimals is a `DOUBLE`, and patterns follow RE2 |
 
 ## Reading input

@@ -40,7 +40,7 @@ groupings and 1.8-2.6 s with one scan. The second still loses, at 3.3-3.7 s agai
 
 | | How | Why |
 |---|---|---|
-| Percentiles | Count the rows of each value, then run a window over the counts | It is exact, spills, and sorts distinct values and not rows |
+| Percentiles | Count the rows of each value, then run a window over the counts | It is exact, spills, and sorts distinct values and not rows. Numbers and times have since got [a quicker way](percentiles-from-runs.md) |
 | `string_agg` | A window that yields the text on a group's last row | A state that grows would overfill a table that is already full |
 | `max_by` | The `max` of key and value, packed into one text that sorts | It needs no accumulator, so it merges, slides and breaks ties for free |
 | Variance | Exact sums of values and squares | Welford's method depends on the order of rows, which checkpoints change |

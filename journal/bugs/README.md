@@ -86,6 +86,7 @@ An entry may name more tests than this one.
 
 | Bug | Test |
 |---|---|
+| [A checkpoint overwrote states that a join was still reading](checkpoint-overwrites-yielded-states.md) | `FinalAggregationTest` |
 | [A late copy of a day that was staged in a table dropped a later day](late-copy-from-a-table-drops-a-day.md) | `RetryOptionsTest.aLateCopyOfADayThatWasStagedInATableIsRefused` |
 | [A retry returned its old job after the catalog had changed](retry-misses-a-change-of-the-catalog.md) | `RetryOptionsTest.tablesThatSwapTheirNamesAreAChange` |
 | [A plan told of rows that its user could not read](rights-judged-after-planning.md) | `TrinoClientsTest.eachRightIsDeniedToTheWrongUser` |
