@@ -26,13 +26,16 @@ final class BatchSortTest {
   private static final List<String> TEXTS =
       List.of("", "\0", "a", "abcdef", "abcdefg", "é", "😀", "x".repeat(80));
 
+  /** Keys share a word only up to one that has nulls. */
+  private static final List<Class<?>> NULLABLE = List.of(Object.class, Double.class, String.class);
+
   @Test
   void givesTheOrderOfRowOrder() {
     for (int seed = 0; seed < 400; seed++) {
       Random random = new Random(new SplittableRandom(seed).nextLong());
       Batch batch = new Batch(SCHEMA.types());
       for (int rows = random.nextInt(1500); rows > 0; rows--) {
-        batch.append(row(random, seed % 4 == 0, seed % 3 == 0));
+        batch.append(row(random, seed % 4 == 0, NULLABLE.get(seed % NULLABLE.size())));
       }
       List<SortKey> keys =
           Stream.generate(
@@ -58,7 +61,7 @@ final class BatchSortTest {
     }
   }
 
-  private static Row row(Random random, boolean wide, boolean nulls) {
+  private static Row row(Random random, boolean wide, Class<?> nullable) {
     return Row.of(
         Stream.of(
                 pick(LONGS, random) + random.nextInt(3),
@@ -66,7 +69,7 @@ final class BatchSortTest {
                 pick(TEXTS, random) + pick(TEXTS, random),
                 BigDecimal.valueOf(random.nextInt(-3, 4), wide ? -20 : 2),
                 random.nextBoolean())
-            .map(value -> nulls && random.nextInt(8) == 0 ? null : value)
+            .map(value -> nullable.isInstance(value) && random.nextInt(8) == 0 ? null : value)
             .toArray());
   }
 
