@@ -99,6 +99,8 @@ The testers are models.
 | [smaller-partial-results](smaller-partial-results.md) | Buckets are sorted and packed. The early upload is **superseded** by [early-merges](early-merges.md) |
 | [early-merges](early-merges.md) | Checkpoints pass their rows on, and those are merged while the scan runs |
 | [a-full-store](a-full-store.md) | At a full store the leader asks for fewer flushes, and cuts longer pieces |
+| [three-bytes-a-group](three-bytes-a-group.md) | A bucket implies a byte of its keys, and a slow store's merges begin sooner |
+| [half-the-bill](half-the-bill.md) | A job that waits for its links runs on 1 GB, with a denser table of groups |
 | [exchange-requests](exchange-requests.md) | A reader takes its range of a segment with one request, through levels of mergers if need be |
 | [when-aggregating-early-does-not-pay](when-aggregating-early-does-not-pay.md) | Rows skip the early table where keys hardly repeat |
 | [grouping-below-the-join](grouping-below-the-join.md) | The large side is totalled before it is joined |

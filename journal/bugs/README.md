@@ -445,6 +445,7 @@ An entry may name more tests than this one.
 | [600 Parquet columns exhausted the heap](wide-parquet-runs-out-of-memory.md) | `BoundedWorkTest.aColumnHoldsItsDictionaryOnlyOnce` |
 | [Signs, parentheses and escapes changed an answer, and VALUES rounded one](answers-that-differed-from-trinos.md) | `TrinoDialectTest` |
 | [Unnested text was taken for JSON, and values lost their zones or signs](values-that-changed-on-the-way.md) | `KeptValuesTest` |
+| [A worker that paused to save was given up](a-save-is-taken-for-a-stall.md) | `MergeTest.aPauseForASaveThatWasAskedForIsNoReasonToGiveUp` |
 | [Wide receipts hid an append, which was then applied twice](wide-receipts-crowd-out-an-append.md) | `RecalledKeysTest.wideReceiptsCrowdOutNoAppend` |
 | [After its clock stepped forward, a leader with an unfinished job refused every submit](woken-leader-refuses-every-submit.md) | `AdmissionTest.aClientsClockIsJudgedByTheMachinesWhileTheLeaderHoldsBackAStep` |
 | [The pattern `M/d/y` read `1/5/26` as the year 26](year-of-one-letter-is-not-from-2000.md) | `ValuesTest.reads` |
