@@ -68,6 +68,7 @@ The testers are models.
 | [the-end-of-a-stage](the-end-of-a-stage.md) | Rules for a stage's last tasks. **Superseded** by [slow-and-lost-workers](slow-and-lost-workers.md) |
 | [a-stalled-store](a-stalled-store.md) | Attempts that wait for storage are excused. Its rules for slow workers are **superseded** by the same |
 | [splits-only-between-attempts](splits-only-between-attempts.md) | A task yields in order to be split. **Superseded** by [early-merges](early-merges.md#splits): its own checkpoint carries the cut |
+| [resuming-failed-jobs](resuming-failed-jobs.md) | A new job takes over a failed one's folder, and inherits the tasks whose bytes are the same |
 | [turns-to-write](turns-to-write.md) | The leader admits large writes, and learns how many the store takes |
 | [synchronous-invocations](synchronous-invocations.md) | Workers are invoked with `RequestResponse` |
 | [starting-a-fleet](starting-a-fleet.md) | Invocations go out without the SDK, from the reservation on |
@@ -98,6 +99,7 @@ The testers are models.
 | [one-task-for-each-slot](one-task-for-each-slot.md) | A scan has one long task for each slot. Saving a partial aggregate's table is **superseded** by [early-merges](early-merges.md) |
 | [smaller-partial-results](smaller-partial-results.md) | Buckets are sorted and packed. The early upload is **superseded** by [early-merges](early-merges.md) |
 | [early-merges](early-merges.md) | Checkpoints pass their rows on, and those are merged while the scan runs |
+| [bundles](bundles.md) | A very large shuffle commits one entry for each checkpoint, and keeps its notes in storage |
 | [a-full-store](a-full-store.md) | At a full store the leader asks for fewer flushes, and cuts longer pieces |
 | [three-bytes-a-group](three-bytes-a-group.md) | A bucket implies a byte of its keys, and a slow store's merges begin sooner |
 | [half-the-bill](half-the-bill.md) | A job that waits for its links runs on 1 GB, with a denser table of groups |
