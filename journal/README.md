@@ -72,6 +72,7 @@ The testers are models.
 | [turns-to-write](turns-to-write.md) | The leader admits large writes, and learns how many the store takes |
 | [synchronous-invocations](synchronous-invocations.md) | Workers are invoked with `RequestResponse` |
 | [starting-a-fleet](starting-a-fleet.md) | Invocations go out without the SDK, from the reservation on |
+| [requests-in-turn](requests-in-turn.md) | Publishing and planning overlap their requests, and why reads stay dear |
 | [a-short-jobs-fixed-cost](a-short-jobs-fixed-cost.md) | The floor of a short job, and why its widest stage's workers start with it |
 | [machines-that-fail](machines-that-fail.md) | What outages cost, and why a task whose write hangs counts as standing still |
 | [what-a-job-costs](what-a-job-costs.md) | Time outside leases is billed to a worker's next or last job |
@@ -82,6 +83,7 @@ The testers are models.
 | Entry | Decision |
 |---|---|
 | [worker-start-up](worker-start-up.md) | A start-up cache makes the JVM cheap, and the optimising compiler stays |
+| [compiling-for-batches](compiling-for-batches.md) | Operators are compiled after a few batches, and the cache's profiles are not used |
 | [the-cold-worker](the-cold-worker.md) | A first task loads few classes from outside that cache |
 | [delivering-payloads](delivering-payloads.md) | Payloads come from storage, not over the control connection |
 | [the-storm-floor](the-storm-floor.md) | A storm is measured against a stub that only deals grants |
@@ -214,7 +216,7 @@ The testers are models.
 | Entry | Decision |
 |---|---|
 | [the-gateway](the-gateway.md) | A statement's state is in its client's next URI, and planning is in child processes |
-| [the-gateways-figures](the-gateways-figures.md) | Publishing is half of a small query's time, and Trino is still ahead |
+| [the-gateways-figures](the-gateways-figures.md) | Publishing was half of a small query's time |
 | [dbt-and-airflow](dbt-and-airflow.md) | dbt needed one system table and no transactions, and each layer of retries has its own guard |
 | [trust-and-rights](trust-and-rights.md) | A plan needs a trusted user or a gateway, and errors hide what a view hides |
 | [command-start-up](command-start-up.md) | The command loads little, and has a start-up cache |
