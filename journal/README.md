@@ -109,6 +109,7 @@ The testers are models.
 | [when-aggregating-early-does-not-pay](when-aggregating-early-does-not-pay.md) | Rows skip the early table where keys hardly repeat |
 | [grouping-below-the-join](grouping-below-the-join.md) | The large side is totalled before it is joined |
 | [join-order](join-order.md) | File sizes order the joins, and measured sizes may swap sides |
+| [joins-that-filter-scans](joins-that-filter-scans.md) | Either side's keys filter the other; footers order the joins; TPC-H beside Trino |
 | [sorting-by-ranges](sorting-by-ranges.md) | A large sort stores its rows, samples them and deals them into ranges |
 | [filters-below-joins](filters-below-joins.md) | Each table gets its part of an `OR`, and a semi join moves down to a small input |
 | [joining-hot-keys](joining-hot-keys.md) | Rows with hot keys are joined where they are scanned, and only the rest are shuffled |

@@ -42,4 +42,4 @@ But both then built the hash table from the larger side.
 | Change sides only when both are being partitioned anyway | Chosen, and the only one built. Both exchanges exist by then, so it costs no bytes |
 
 The order of several joins is still fixed before anything runs. Changing it later would mean writing out
-every table before the first join.
+every table before the first join. Large jobs with filters have since come to [read two footers of each table](joins-that-filter-scans.md).
