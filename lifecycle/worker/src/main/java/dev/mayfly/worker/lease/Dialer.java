@@ -102,7 +102,8 @@ final class Dialer {
     Member member = member(leader);
     putFirst(member);
     if (member.connection != NONE) {
-      nextDialAt = now.plus(DurationMath.max(HEAD_START, now.minus(member.dialledAt).dividedBy(2)));
+      nextDialAt =
+          now.plus(DurationMath.max(HEAD_START, DurationMath.part(now.minus(member.dialledAt), 2)));
     }
   }
 

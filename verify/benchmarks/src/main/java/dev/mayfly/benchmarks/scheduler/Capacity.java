@@ -94,7 +94,7 @@ final class Capacity {
       throws IOException {
     SchedulerApi api = cluster.bed.client().api();
     List<Attempt> needless =
-        api.attempts(api.jobs().getFirst().id()).stream()
+        api.attempts(api.jobs().getLast().id()).stream()
             .filter(attempt -> !"FINISHED".equals(attempt.ending()))
             .toList();
     report.atMost("second attempts " + when, 0, needless.size());
