@@ -223,6 +223,7 @@ The testers are models.
 | [command-start-up](command-start-up.md) | The command loads little, and has a start-up cache |
 | [leaving-a-paused-leader](leaving-a-paused-leader.md) | How a client tells a paused leader from a busy one |
 | [python-and-printed-results](python-and-printed-results.md) | The Python package calls the command |
+| [sql-on-the-page](sql-on-the-page.md) | The page is one more client of the gateways, and each member notes refusals and outages |
 | [a-page-that-stays](a-page-that-stays.md) | The page outlives the scheduler that served it |
 | [local-cluster](local-cluster.md) | A cluster is a folder, with no supervisor |
 | [host-agents](host-agents.md) | A host has one link and one loop, and its workers die with it |
