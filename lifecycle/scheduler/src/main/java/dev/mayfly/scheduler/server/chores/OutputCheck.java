@@ -36,10 +36,6 @@ public final class OutputCheck {
    */
   private static final Pattern NEIGHBOURHOOD = Pattern.compile("(.*/\\d+)\\d\\d-[^/]*/[^/]*");
 
-  private interface FileTest {
-    boolean passes(ObjectRef file) throws IOException;
-  }
-
   private final ObjectStore store;
 
   public OutputCheck(ObjectStore store) {
@@ -55,7 +51,7 @@ public final class OutputCheck {
     boolean small =
         files.size() <= WORTH_READING_FILES
             && files.stream().mapToLong(ObjectRef::getSize).sum() <= WORTH_READING_BYTES;
-    List<ObjectRef> lost = small ? failing(files, this::readsWhole) : lostOfMany(files);
+    List<ObjectRef> lost = small ? broken(files, true) : lostOfMany(files);
     return lost.stream().map(ObjectRef::getKey).sorted().toList();
   }
 
@@ -67,15 +63,15 @@ public final class OutputCheck {
       List<ObjectRef> doubtful =
           inParallel(
               neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
-      List<ObjectRef> lost = failing(doubtful, this::isWhole);
+      List<ObjectRef> lost = broken(doubtful, false);
       return lost.isEmpty() ? Lookups.await(rotten) : lost;
     } finally {
       rotten.cancel(true);
     }
   }
 
-  private static List<ObjectRef> failing(List<ObjectRef> files, FileTest test) throws IOException {
-    return inParallel(files, file -> test.passes(file) ? List.of() : List.of(file));
+  private List<ObjectRef> broken(List<ObjectRef> files, boolean mustRead) throws IOException {
+    return inParallel(files, file -> isWhole(file, mustRead) ? List.of() : List.of(file));
   }
 
   /**
@@ -118,34 +114,18 @@ public final class OutputCheck {
   }
 
   /** Some stores give a repeat of a write a new ETag, so only the checksum proves damage. */
-  private boolean isWhole(ObjectRef file) throws IOException {
-    ObjectInfo stored = ofItsSize(file);
-    return stored != null && (looksWhole(file, stored) || hasItsChecksum(file));
-  }
-
-  /** A read does not show bytes beyond the size, so that is asked for beside it. */
-  private boolean readsWhole(ObjectRef file) throws IOException {
-    Future<Boolean> read = Lookups.start(() -> hasItsChecksum(file));
+  private boolean isWhole(ObjectRef file, boolean mustRead) throws IOException {
+    ObjectInfo stored;
     try {
-      return ofItsSize(file) != null && Lookups.await(read);
-    } finally {
-      read.cancel(true);
-    }
-  }
-
-  private @Nullable ObjectInfo ofItsSize(ObjectRef file) throws IOException {
-    try {
-      return store
-          .head(file.getKey())
-          .filter(stored -> stored.size() == file.getSize())
-          .orElse(null);
+      stored = store.head(file.getKey()).orElse(null);
     } catch (DamagedObjectException e) {
-      return null;
+      return false;
     }
-  }
-
-  private boolean hasItsChecksum(ObjectRef file) throws IOException {
-    return Checksums.match(
-        store, file.getKey(), file.getSize(), Integer.toUnsignedLong(file.getCrc32C()));
+    if (stored == null || stored.size() != file.getSize()) {
+      return false;
+    }
+    return (!mustRead && looksWhole(file, stored))
+        || Checksums.match(
+            store, file.getKey(), file.getSize(), Integer.toUnsignedLong(file.getCrc32C()));
   }
 }
