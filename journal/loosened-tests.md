@@ -21,7 +21,7 @@ Most changes follow a new signature or add cases. These accept something that th
 
 | Test | Change | Verdict |
 |---|---|---|
-| The simulator's `Oracle.failed` | Excuses a job that fails while waiting to plan, after a seed failed | The failure is intended, and is in `docs/scheduling.md`. **The excuse was too wide:** it held at any limit. The jobs with stages to plan must now exceed the limit together. It still counts rivals that have ended, since one may end while the failure is on its way to the log. `TaskRoomTest` has the exact rule |
+| The simulator's `Oracle.failed` | Excuses a job that fails while waiting to plan, after a seed failed | The failure is intended, and is in `docs/internals/scheduling.md`. **The excuse was too wide:** it held at any limit. The jobs with stages to plan must now exceed the limit together. It still counts rivals that have ended, since one may end while the failure is on its way to the log. `TaskRoomTest` has the exact rule |
 | `FailureOwnerTest`, `LeaseTest` | Twenty lost workers no longer fail every job | Justified by [that fix](bugs/k25-twenty-lost-workers-fail-a-sound-job.md). Stricter too: it requires the exact count for nine kinds of loss |
 | The simulator's `Accounts` | A retried append may run again once its output is removed | Justified, and narrow: it needs a successful removal of that path at a later version |
 | The simulator's `Submission` | Makes a new try after "the path is busy" | Justified: that refusal is now final for its try. Late copies of the old try are still sent |

@@ -1,6 +1,6 @@
 # Other engines' tables, and their way to ours
 
-Mayfly refused every Iceberg table but its own, and no other engine could find the head of one of those. [The manual](../docs/other-engines.md)
+Mayfly refused every Iceberg table but its own, and no other engine could find the head of one of those. [The manual](../docs/reference/other-engines.md)
 says what it does now. Options that have no figure were weighed, and not built.
 
 ## Where deletes are applied

@@ -79,7 +79,7 @@ really began.
 | `failover` excused any lost lease whose attempt never began | Too loose: it would pass a new leader that never sent a grant again. The lease must now also have no commit, and span a silence of 12 s in the log |
 | Random SQL cast every decimal aggregate to 18 digits | Too loose: no 38-digit value reached a join, a set operation or an expression. Only DuckDB's copy of the query is cast now. 1,200 new seeds agree |
 | 200 random queries in place of 300 | Back to 300 |
-| SQL's hand-written expectations | None has changed since its first commit, and cases were only added. Edits before that left no record, so the values were read against `docs/sql.md`, and agree |
+| SQL's hand-written expectations | None has changed since its first commit, and cases were only added. Edits before that left no record, so the values were read against `docs/reference/sql.md`, and agree |
 | Seed 11372, where DuckDB has 31 rows and Mayfly 7 | Nested loops over the same tables give 7 |
 | `PlannerTest` no longer expects a merge to be split | As strict: its new case fails when readers of an exchange are made unsplittable |
 | `JobLifecycleTest` waits for a snapshot before its restart | As strict: the wait is for its precondition, and it still requires one restore |
@@ -518,7 +518,7 @@ None of the five promises was found broken.
     The second round had the same limits, and a machine with less other work on it.
 29. **One job that can never fit did not end by itself.** Its step makes small reads for ever. A request is allowed
     0.1 s, so on a store that is always slower, seven of its eight lives were put down to storage, and only its deadline
-    ended it. The other nine jobs ended in 3 to 5 lives. This is **open**, and [the manual](../docs/worker.md#running-out-of-time) states it.
+    ended it. The other nine jobs ended in 3 to 5 lives. This is **open**, and [the manual](../docs/internals/worker.md#running-out-of-time) states it.
 30. **A job was charged 2.3% less than the platform billed,** over 248 attempts, while the manual promised slightly
     more. Four runs of small jobs were within 0.3%. The cause was **not traced**. The manual now says that a cost can be on either side.
 

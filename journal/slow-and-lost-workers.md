@@ -11,7 +11,7 @@ its lease, and that has to wait until it is probably dead.
 ## The model
 
 An attempt's doubt is the time that it has lost beyond what is usual in its stage.
-[scheduling.md](../docs/scheduling.md#slow-silent-and-blocked-workers) has the details. Three ideas
+[scheduling.md](../docs/internals/scheduling.md#slow-silent-and-blocked-workers) has the details. Three ideas
 replace the old rules:
 
 - Work is measured by position and by bytes, and the better of the two counts.

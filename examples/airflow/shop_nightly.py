@@ -1,4 +1,4 @@
-"""Loads a day of orders exactly once, and then builds the dbt project. See docs/dbt.md."""
+"""Loads a day of orders exactly once, and then builds the dbt project. See docs/reference/dbt.md."""
 
 from datetime import UTC, datetime, timedelta
 from pathlib import Path

@@ -21,6 +21,6 @@ stands if the layout is safe at that bound. Sets of 7, 9 and 10 are counted for 
 
 **Test.** `MinioNodesTest` on five processes, and `MinioDisksTest`.
 
-**Cost.** Five nodes now stop with two down, where they used to go on and could be wrong. `docs/storage.md` has the
+**Cost.** Five nodes now stop with two down, where they used to go on and could be wrong. `docs/reference/storage.md` has the
 number for each size. A key without `admin:StorageInfo` keeps the old check, and this gap. The key that `up` makes has
 that right.

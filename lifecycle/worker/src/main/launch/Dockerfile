@@ -1,4 +1,4 @@
-# The worker as a Lambda container image: see docs/lambda.md.
+# The worker as a Lambda container image: see docs/reference/lambda.md.
 FROM public.ecr.aws/amazoncorretto/amazoncorretto:25
 COPY lib /var/task/lib
 # The pattern also takes in a private authority's truststore, if there is one.

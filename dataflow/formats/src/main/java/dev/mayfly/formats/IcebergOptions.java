@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How to find another engine's Iceberg table. No option holds a secret, since statements are stored
- * and shown. docs/other-engines.md describes each.
+ * and shown. docs/reference/other-engines.md describes each.
  *
  * @param catalog a REST catalog, or null if the table's location is a metadata file
  */

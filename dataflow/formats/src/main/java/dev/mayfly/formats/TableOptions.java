@@ -9,8 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a table's files are written, where their names and contents don't say. docs/files.md
- * describes each option.
+ * How a table's files are written, where their names and contents don't say.
+ * docs/reference/files.md describes each option.
  *
  * @param format null to take it from each file's extension, as for {@code compression}
  * @param separator null to take it from each file's extension

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
  * quotes.
  */
 class FunctionListTest {
-  private static final Path MANUAL = Path.of("../../docs/functions.md");
+  private static final Path MANUAL = Path.of("../../docs/reference/functions.md");
   private static final List<String> SOURCES =
       List.of(
           "../operators/src/main/java/dev/mayfly/operators",

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The choices that docs/sql.md states, where engines differ. */
+/** The choices that docs/reference/sql.md states, where engines differ. */
 final class SemanticsTest {
   private final JobTester tester = new JobTester();
 

@@ -1,2 +1,4 @@
-/** The worker program. docs/worker.md describes it, and each package below has one part. */
+/**
+ * The worker program. docs/internals/worker.md describes it, and each package below has one part.
+ */
 package dev.mayfly.worker;

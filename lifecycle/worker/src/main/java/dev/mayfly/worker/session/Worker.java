@@ -37,7 +37,7 @@ public final class Worker implements AutoCloseable {
   /** When the process was started, until its first invocation has been charged with that. */
   private long coldSinceMs = Long.MAX_VALUE;
 
-  /** Sets up a worker from the variables that docs/worker.md lists. */
+  /** Sets up a worker from the variables that docs/internals/worker.md lists. */
   public Worker(Map<String, String> environment, ObjectStore store, Console console)
       throws IOException {
     this.console = console;

@@ -26,8 +26,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Reads output as docs/manifest.md tells an outside program to, without the product's own manifest
- * code. Thread-safe.
+ * Reads output as docs/reference/manifest.md tells an outside program to, without the product's own
+ * manifest code. Thread-safe.
  */
 final class Reader {
   private final ObjectStore store;

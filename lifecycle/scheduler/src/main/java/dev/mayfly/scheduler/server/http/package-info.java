@@ -1,2 +1,2 @@
-/** The HTTP/JSON API of docs/http-api.md, and the web page. */
+/** The HTTP/JSON API of docs/reference/http-api.md, and the web page. */
 package dev.mayfly.scheduler.server.http;

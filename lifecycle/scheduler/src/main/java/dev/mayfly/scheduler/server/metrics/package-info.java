@@ -1,2 +1,2 @@
-/** The Prometheus metrics of docs/metrics.md. */
+/** The Prometheus metrics of docs/reference/metrics.md. */
 package dev.mayfly.scheduler.server.metrics;
