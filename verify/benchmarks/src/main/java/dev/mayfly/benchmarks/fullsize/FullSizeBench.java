@@ -63,7 +63,7 @@ public final class FullSizeBench implements Callable<Integer> {
   @Option(
       names = "--timeline",
       paramLabel = "FILE",
-      description = "Save the job's status and attempts as JSON.")
+      description = "Save each job's status and attempts as a line of JSON.")
   private @Nullable Path timeline;
 
   @Option(
@@ -85,6 +85,8 @@ public final class FullSizeBench implements Callable<Integer> {
   @Mixin private StoreSpeed store;
   @Mixin private Options options;
 
+  private final List<String> timelines = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (options.namesCluster() == fronts.isEmpty()) {
@@ -93,11 +95,8 @@ public final class FullSizeBench implements Callable<Integer> {
     if (nights < 0 || nights > Nights.MOST) {
       throw new IllegalArgumentException("--nights can be from 1 to " + Nights.MOST);
     } else if (nights > 0
-        && (workload.shape != Shape.NIGHTLY
-            || workload.clicks(workers).format() != Format.CSV
-            || timeline != null)) {
-      throw new IllegalArgumentException(
-          "--nights takes no --shape, --format, --wide or --timeline");
+        && (workload.shape != Shape.NIGHTLY || workload.clicks(workers).format() != Format.CSV)) {
+      throw new IllegalArgumentException("--nights takes no --shape, --format or --wide");
     }
     options.profileByDefault(ClusterSpec.AWS);
     Report report = options.newReport("full-size");
@@ -143,6 +142,13 @@ public final class FullSizeBench implements Callable<Integer> {
     bed.platform().dropWarm();
   }
 
+  private void save(Timeline stages) throws IOException {
+    if (timeline != null) {
+      timelines.add(JsonMapper.shared().writeValueAsString(stages));
+      Files.write(timeline, timelines);
+    }
+  }
+
   private void measure(Testbed bed, List<URI> counting, Report report)
       throws IOException, InterruptedException {
     int slots = bed.client().api().cluster().slots();
@@ -154,6 +160,7 @@ public final class FullSizeBench implements Callable<Integer> {
               bed,
               counting,
               (job, night) -> setFaults(bed, job, night),
+              this::save,
               (ClickFiles) clicks,
               nights)
           .measure(report);
@@ -178,9 +185,7 @@ public final class FullSizeBench implements Callable<Integer> {
     Bill bill = new Bill(run, before.growth(), slots);
     Timeline stages =
         new Timeline(run.status(), bed.client().api().attempts(run.status().id()), slots);
-    if (timeline != null) {
-      Files.write(timeline, JsonMapper.shared().writeValueAsBytes(stages));
-    }
+    save(stages);
     Report.progress("%.1f s to the manifest; checking the answer", run.seconds());
 
     report.figure("query", shape.toString());

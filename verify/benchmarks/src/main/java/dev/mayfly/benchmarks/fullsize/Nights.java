@@ -34,18 +34,26 @@ final class Nights {
     void set(Ideal job, int night) throws IOException, InterruptedException;
   }
 
+  /** Keeps a job's timeline as soon as it has ended, in case a later night fails. */
+  interface Archive {
+    void save(Timeline stages) throws IOException;
+  }
+
   private final Testbed bed;
   private final List<URI> fronts;
   private final Weather weather;
+  private final Archive archive;
   private final DailyClicks clicks;
   private final int slots;
   private final String schema = "nights_" + UUID.randomUUID().toString().replace("-", "");
 
-  Nights(Testbed bed, List<URI> fronts, Weather weather, ClickFiles week, int nights)
+  Nights(
+      Testbed bed, List<URI> fronts, Weather weather, Archive archive, ClickFiles week, int nights)
       throws IOException {
     this.bed = bed;
     this.fronts = fronts;
     this.weather = weather;
+    this.archive = archive;
     clicks = DailyClicks.like(week, Click.DAYS + nights - 1);
     slots = bed.client().api().cluster().slots();
   }
@@ -120,7 +128,12 @@ final class Nights {
     Bill bill = new Bill(run, before.growth(), slots);
     Report own = report.labelled(label + ": ");
     own.figure("faults fired", bed.platform().faults().byKindSince(faultsBefore));
-    new Timeline(run.status(), bed.client().api().attempts(run.status().id()), slots).addTo(own);
+    Timeline stages =
+        new Timeline(run.status(), bed.client().api().attempts(run.status().id()), slots);
+    archive.save(stages);
+    Report.progress(
+        "%s: %.1f s and $%.2f; checking the answer", label, run.seconds(), bill.dollars());
+    stages.addTo(own);
     bill.addTo(own, ideal);
     own.figure("seconds to plan and submit", run.secondsToSubmit());
     run.addHeadline(own);
