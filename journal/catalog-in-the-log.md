@@ -4,7 +4,7 @@
 
 Mayfly could only replace a whole path, so appending a day rewrote the table, and the scheduler guessed
 from lineage whether a retry would add rows twice. Tables need a catalog that swaps several heads at once,
-spends a key in the same step, and survives the loss of the log. [docs/reference/catalog.md](../docs/reference/catalog.md) has
+spends a key in the same step, and survives the loss of the log. [docs/internals/catalog.md](../docs/internals/catalog.md) has
 the result. Only the chosen design was built; the others lost on reasoning, unless a number is given.
 
 ## Where the transaction travels

@@ -4,7 +4,7 @@
 
 No file of a table was ever deleted, so a user's rows could not be erased. An expiry may release millions of files,
 a query may read them for days, and a log or a bucket may go back in time meanwhile. The scheduler parses no
-Iceberg, and all that it holds needs a bound. [docs/reference/catalog.md](../docs/reference/catalog.md#deleting-files) has the result. Only
+Iceberg, and all that it holds needs a bound. [docs/internals/catalog.md](../docs/internals/catalog.md#deleting-files) has the result. Only
 the chosen designs were built, and the others lost on reasoning.
 
 ## Who names the files

@@ -59,7 +59,7 @@ Before that it was 0 to 27 ms behind 0.4.0, with no one cause.
 ## Why requests can't be 15% of that bill
 
 A read costs as much as 12 ms of a worker, or 0.94 MB of its link. This table is worked out from the files' footers, for one scan of each query's columns at scale 3.
-Its columns differ in the blocks to which [checked reads](../docs/reference/storage.md#checked-reads) are widened.
+Its columns differ in the blocks to which [checked reads](../docs/internals/storage.md#checked-reads) are widened.
 
 | Gaps read through | No blocks: reads, link-seconds | Scale 3's, up to 0.2 MB | Scale 10's, up to 0.7 MB |
 |---|---|---|---|

@@ -22,7 +22,7 @@ import tools.jackson.core.JacksonException;
 @Command(
     name = "platform",
     sortOptions = false,
-    description = "Serve Lambda's Invoke API. docs/internals/platform.md describes the settings.")
+    description = "Serve Lambda's Invoke API. docs/internals/stand-ins.md describes the settings.")
 final class PlatformCommand implements Callable<Integer> {
   @Option(names = "--dir", required = true, description = "For the log of faults.")
   Path folder;

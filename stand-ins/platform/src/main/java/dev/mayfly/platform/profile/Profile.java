@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The platform's limits and faults. docs/internals/platform.md describes each field.
+ * The platform's limits and faults. docs/internals/stand-ins.md describes each field.
  *
  * @param workers how many invocations may run at once
  * @param memoryMb that of every function which {@code functionMemoryMb} does not name

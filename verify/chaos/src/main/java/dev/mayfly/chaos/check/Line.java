@@ -4,7 +4,7 @@ import dev.mayfly.chaos.history.Event;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** One applied record, as a line of an audit trail. docs/reference/http-api.md lists the fields. */
+/** One applied record, as a line of an audit trail. docs/internals/chaos.md lists the fields. */
 record Line(JsonNode json) {
   String record() {
     return text("record");

@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Reads output as docs/reference/manifest.md tells an outside program to, without the product's own
+ * Reads output as docs/reference/outputs.md tells an outside program to, without the product's own
  * manifest code. Thread-safe.
  */
 final class Reader {

@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Says who read and changed what, in a JSON line for the start and the end of each job, as
- * docs/reference/gateway.md describes. Every member writes it as it applies the log, so a replay
+ * docs/reference/rights.md describes. Every member writes it as it applies the log, so a replay
  * makes up for lines that a crash has cost. Owned by the loop.
  */
 public final class AccessLog {

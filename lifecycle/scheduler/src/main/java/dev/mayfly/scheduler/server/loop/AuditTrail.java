@@ -25,7 +25,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Appends a JSON line for every applied record, as docs/reference/http-api.md describes. A batch's
+ * Appends a JSON line for every applied record, as docs/internals/chaos.md describes. A batch's
  * lines are written before its replies are sent. Owned by the loop.
  */
 public final class AuditTrail implements AutoCloseable {
