@@ -21,6 +21,8 @@ The testers are models.
 | [forty-terabytes](forty-terabytes.md) | 0.3.0 at 40 TB, on smaller fleets, and against 0.2.0 |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | 0.4.0 against 0.3.0 |
 | [what-the-features-cost](what-the-features-cost.md) | Tables and types against 0.4.0 |
+| [losing-machines-at-the-peak](losing-machines-at-the-peak.md) | Two of five schedulers and a tenth of the hosts are lost at the peak, on 500 machines |
+| [two-nights-of-forty-terabytes](two-nights-of-forty-terabytes.md) | A first night and a next one at 40 TB, into a table |
 
 ## The log and the schedulers
 
