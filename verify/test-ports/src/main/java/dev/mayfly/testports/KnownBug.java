@@ -36,6 +36,6 @@ public final class KnownBug {
       throw new AssertionError(entry + " did not fail with '" + symptom + "'", failure);
     }
     throw new AssertionError(
-        entry + " no longer shows; remove this mark, and its line in the README's known issues");
+        entry + " no longer shows; remove this mark, and its line in docs/known-issues.md");
   }
 }
