@@ -34,6 +34,13 @@ public final class CatalogContents {
             .map(entry -> entry.name().schema()));
   }
 
+  /** The roles' names. Any other grantee is a user, or everyone. */
+  Stream<String> roles() throws IOException {
+    return reader.list(CatalogRequest.SCHEMAS).stream()
+        .filter(entry -> entry.kind() == EntryKind.ROLE)
+        .map(entry -> entry.name().name());
+  }
+
   /** The stored tables, views and external tables. */
   public Stream<CatalogEntry> relations() throws IOException {
     if (entries == null) {

@@ -1,6 +1,7 @@
 package dev.mayfly.statements.catalog;
 
 import static dev.mayfly.sql.script.TableName.CATALOG;
+import static java.util.stream.Collectors.toSet;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
@@ -9,6 +10,7 @@ import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.sql.script.TableName;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +39,7 @@ final class InformationSchema {
               "grantor VARCHAR, grantor_type VARCHAR, grantee VARCHAR, grantee_type VARCHAR, "
                   + NAME
                   + "privilege_type VARCHAR, is_grantable VARCHAR, with_hierarchy VARCHAR",
-              catalog -> catalog.relations().flatMap(InformationSchema::privileges)));
+              InformationSchema::privileges));
 
   private InformationSchema() {}
 
@@ -91,7 +93,13 @@ final class InformationSchema {
             });
   }
 
-  private static Stream<Row> privileges(CatalogEntry entry) {
+  private static Stream<Row> privileges(CatalogContents catalog) throws IOException {
+    Set<String> roles =
+        Stream.concat(Stream.of(CatalogReader.EVERYONE), catalog.roles()).collect(toSet());
+    return catalog.relations().flatMap(entry -> privileges(entry, roles));
+  }
+
+  private static Stream<Row> privileges(CatalogEntry entry, Set<String> roles) {
     return entry.grants().stream()
         .map(
             grant ->
@@ -99,7 +107,7 @@ final class InformationSchema {
                     null,
                     null,
                     grant.grantee(),
-                    grant.grantee().equals(CatalogReader.EVERYONE) ? "ROLE" : "USER",
+                    roles.contains(grant.grantee()) ? "ROLE" : "USER",
                     CATALOG,
                     entry.name().schema(),
                     entry.name().name(),

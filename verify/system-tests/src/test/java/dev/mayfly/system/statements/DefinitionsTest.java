@@ -59,6 +59,23 @@ class DefinitionsTest {
     assertThat(command("SELECT count(*) AS n FROM web.places").assertSucceeded()).isEqualTo("n\n2");
   }
 
+  @Test
+  void grantsSayWhetherTheyAreToAUserOrARole() throws Exception {
+    command(
+            """
+            CREATE SCHEMA books; CREATE TABLE books.t (a INT); CREATE ROLE Finance;
+            GRANT SELECT ON books.t TO ROLE finance; GRANT SELECT ON books.t TO books;
+            GRANT SELECT ON books.t TO PUBLIC
+            """)
+        .assertSucceeded();
+
+    assertThat(command("SHOW GRANTS ON books.t").assertSucceeded().lines().skip(1))
+        .containsExactly(
+            ",,books,USER,mayfly,books,t,SELECT,NO,",
+            ",,finance,ROLE,mayfly,books,t,SELECT,NO,",
+            ",,public,ROLE,mayfly,books,t,SELECT,NO,");
+  }
+
   private static Command command(String... arguments) throws Exception {
     return Command.run(
         cluster.folder(), Stream.concat(Stream.of("sql"), Stream.of(arguments)).toArray());
