@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 An entry describes the code of its day. [docs/](../docs) describes today's, and
 [performance.md](../docs/performance.md) has today's figures. **Superseded** marks what a later decision replaced.
 
-[bugs/](bugs/README.md) has one file for each bug that was fixed for 0.4.0 or is still open: who found it, its cause, its fix and its test.
+[bugs/](bugs/README.md) has one file for each bug, fixed or open: who found it, its cause, its fix and its test.
 The testers are models.
 
 ## Runs
@@ -126,9 +126,6 @@ The testers are models.
 
 | Entry | Decision |
 |---|---|
-| [table-statements](table-statements.md) | Changes of rows are composed as queries, and values are stored exactly or not at all |
-| [the-next-night](the-next-night.md) | A materialized view keeps each day's partial states, below the joins, as segments of the next night's exchange |
-| [questions-about-the-catalog](questions-about-the-catalog.md) | `information_schema` is queried by the real engine, in the caller's process |
 | [zones-and-other-types](zones-and-other-types.md) | The clock counts as an input, and an instant keeps its zone in a second word |
 | [trinos-dialect](trinos-dialect.md) | Trino's dialect binds only listed names, and is checked against a real Trino |
 | [trinos-functions](trinos-functions.md) | JSON, `try` and statistics; TPC-H and TPC-DS in Trino's text; times beside Trino |
@@ -182,19 +179,30 @@ The testers are models.
 | [listing-minio](listing-minio.md) | MinIO is listed with version 1 of the call, and the kind of store is a setting |
 | [bundled-store-layout](bundled-store-layout.md) | An object is a file named by its key's hash |
 
+## Tables
+
+| Entry | Decision |
+|---|---|
+| [table-statements](table-statements.md) | Changes of rows are composed as queries, and values are stored exactly or not at all |
+| [the-next-night](the-next-night.md) | A materialized view keeps each day's partial states, below the joins, as segments of the next night's exchange |
+| [questions-about-the-catalog](questions-about-the-catalog.md) | `information_schema` is queried by the real engine, in the caller's process |
+| [catalog-in-the-log](catalog-in-the-log.md) | A seal swaps tables' heads and spends a key, and a chain of copies in the bucket can rebuild both |
+| [commits-in-groups](commits-in-groups.md) | Waiting inserts offer their files to the one whose turn it is: 100 take 4 to 7 s, down from 68 s |
+| [committing-with-icebergs-library](committing-with-icebergs-library.md) | Only the commit stage loads the library, which commits to memory |
+| [checksums-of-tables](checksums-of-tables.md) | A data file's checksums are a bound in its manifest, and a manifest's is in its name |
+| [writing-partitions](writing-partitions.md) | Rows are exchanged and sorted by partition, and a change of rows is one plan |
+| [one-day-of-a-million-files](one-day-of-a-million-files.md) | Manifests have 2 MiB, since a scan decodes a whole one |
+| [scripts-and-transactions](scripts-and-transactions.md) | A transaction is one job with several results, and whoever waits makes a detached statement's next try |
+| [table-upkeep](table-upkeep.md) | A writer undoes a compaction, an expiry erases bounds too, and old snapshots leave the head |
+| [deleting-the-files-of-tables](deleting-the-files-of-tables.md) | The log closes versions, the copies name the files, and no rebuild goes back across a release |
+| [other-engines-tables](other-engines-tables.md) | Scans apply delete files, secrets live in the bucket, and the REST catalog gives no keys |
+
 ## Outputs and submits
 
 | Entry | Decision |
 |---|---|
 | [damage-before-the-seal](damage-before-the-seal.md) | Committed ETags are compared with a listing before the seal |
 | [checking-published-input](checking-published-input.md) | A manifest has a checksum for each block |
-| [checksums-of-tables](checksums-of-tables.md) | A data file's checksums are a bound in its manifest, and a manifest's is in its name |
-| [committing-with-icebergs-library](committing-with-icebergs-library.md) | Only the commit stage loads the library, which commits to memory |
-| [other-engines-tables](other-engines-tables.md) | Scans apply delete files, secrets live in the bucket, and the REST catalog gives no keys |
-| [one-day-of-a-million-files](one-day-of-a-million-files.md) | Manifests have 2 MiB, since a scan decodes a whole one |
-| [table-upkeep](table-upkeep.md) | A writer undoes a compaction, an expiry erases bounds too, and old snapshots leave the head |
-| [scripts-and-transactions](scripts-and-transactions.md) | A transaction is one job with several results, and whoever waits makes a detached statement's next try |
-| [writing-partitions](writing-partitions.md) | Rows are exchanged and sorted by partition, and a change of rows is one plan |
 | [tables-and-outputs](tables-and-outputs.md) | An append names the version that it read, and files hide the outputs among them |
 | [owners-of-folders](owners-of-folders.md) | A folder of outputs has an owner, and a removal publishes a tombstone |
 | [manifest-pruning](manifest-pruning.md) | A prune puts a copy of each manifest aside first |
@@ -202,9 +210,6 @@ The testers are models.
 | [tries-of-one-submit](tries-of-one-submit.md) | A leader takes the tries of one key in turn |
 | [a-key-for-retried-tasks](a-key-for-retried-tasks.md) | With `--retry`, the log decides whether a key starts another job. Its loops among paths are **superseded** |
 | [which-versions-made-a-result](which-versions-made-a-result.md) | A retry is judged by the versions that jobs read and published |
-| [catalog-in-the-log](catalog-in-the-log.md) | A seal swaps tables' heads and spends a key, and a chain of copies in the bucket can rebuild both |
-| [deleting-the-files-of-tables](deleting-the-files-of-tables.md) | The log closes versions, the copies name the files, and no rebuild goes back across a release |
-| [commits-in-groups](commits-in-groups.md) | Waiting inserts offer their files to the one whose turn it is: 100 take 4 to 7 s, down from 68 s |
 | [receipts](receipts.md) | Each job leaves its key and sources in the bucket, so that a log that went back can learn them |
 | [what-makes-two-inputs-the-same](what-makes-two-inputs-the-same.md) | **Superseded.** A retry compared files by their bytes, and outputs by how they were made and what they hold |
 | [where-columns-come-from](where-columns-come-from.md) | **Undone.** A record of each result's columns, to tell a harmless late update from one that loses rows |
