@@ -17,7 +17,7 @@ five more in the release. They are models. Each fix had moved a bug, because the
 ## The rule
 
 A success is returned if nothing has changed, and anything else is refused until the caller says `--on-change keep` or `rerun`. A loop must begin at the newest version, and pass
-only through paths of one key, unless the caller says `--allow-loop`. [cli.md](../docs/reference/outputs.md#retried-tasks) has the whole of it. It reads no plan and no file's bytes.
+only through paths of one key, unless the caller says `--allow-loop`. [outputs.md](../docs/reference/outputs.md#retried-tasks) has the whole of it. It reads no plan and no file's bytes.
 
 None of these options was timed.
 

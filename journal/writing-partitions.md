@@ -31,3 +31,19 @@ changed files. That scan is planned before those files are known, so it reads th
 would spare the footers, but needs Iceberg's library there.
 
 The names of the replaced files reach the commit as rows of the same plan. So they are checkpointed, rolled back and counted once, with no mechanism of their own.
+
+## What writes took once tables were built
+
+These are from `mayfly up --profile aws --workers 4`, with warm workers. The cluster and its client shared four cores of a busy machine. The input was 16 million rows in 882 MB of CSV.
+
+| | |
+|---|---|
+| An `INSERT` of one row from Java, the median of ten | 1.1 to 1.3 s, and 1.0 to 1.1 s after 10,000 commits |
+| The same with `mayfly sql`, which starts a JVM | 1.9 to 2.0 s for both |
+| The nightly query, with 194,000 rows in its result | 2.5 s into an output, and 3.1 and 4.1 s into a table of 16 days |
+| All rows into a table | 6.2 s with no partitions, and 8.3 s with 16 |
+| The same with 5,000 partitions, of which one has half the rows | 13.3 s, in 5,021 files of up to 95 MB |
+| The commit stage of 100,000 new files | 4.6 s |
+| `optimize` of 10,025 files of one row | 16 s, for one file |
+
+A worker's first commit took about 0.8 s, to load Iceberg's library, and later ones about 60 ms.
