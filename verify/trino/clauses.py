@@ -30,6 +30,31 @@ QUERIES = [
     f"WITH r AS (SELECT * FROM {MAPS}) SELECT count(*) FROM r WHERE m IN (SELECT m FROM r WHERE i = 1)",
     *(f"SELECT {name}(x) FROM (VALUES -0e0) t(x)" for name in ("min", "max", "sum", "array_agg")),
     *(
+        query.format(f"(VALUES {zero}, {zero}) t(x)")
+        for zero in ("round(-0.2e0)", "0e0", "REAL '-0.0'", "ARRAY[-0e0]")
+        for query in (
+            *("SELECT x FROM {0} GROUP BY x", "SELECT DISTINCT x FROM {0}"),
+            "SELECT x FROM {0} GROUP BY ROLLUP (x) ORDER BY x",
+            *("SELECT x FROM {0} UNION SELECT x FROM {0}", "SELECT array_agg(DISTINCT x) FROM {0}"),
+            "SELECT x FROM {0} INTERSECT SELECT x FROM {0}",
+            "SELECT x FROM {0} EXCEPT SELECT NULL",
+            "SELECT (SELECT DISTINCT x FROM {0} WHERE i = 1) FROM (VALUES 1, 2) u(i) ORDER BY i",
+        )
+    ),
+    *(
+        f"SELECT map_keys({measure}) FROM (VALUES -0e0) t(x)"
+        for measure in ("histogram(x)", "map_agg(x, 1)")
+    ),
+    *(
+        f"SELECT {name}(k, v ORDER BY {order}){more} FROM"
+        " (VALUES ('a', 1, 2), ('a', 2, NULL), ('a', 3, 1), ('b', 4, 4), (NULL, 5, 5)) t(k, v, n)"
+        for name in ("map_agg", "multimap_agg")
+        for order in ("v", "v DESC", "n", "n NULLS FIRST", "(v % 2), n DESC")
+        for more in ("", " FILTER (WHERE v <> 3)")
+    ),
+    "SELECT count(*) FROM (VALUES TIMESTAMP '2027-01-04 01:00 UTC', TIMESTAMP '2027-01-04 02:00 +01:00')"
+    " t(k) GROUP BY k HAVING hour(k) = 2",
+    *(
         f"SELECT {value}"
         for value in (
             *("-(2147483648)", "-2147483648", "-((2147483648))", "-(-2147483648)", "- -2147483648"),

@@ -8,7 +8,6 @@ import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.nested.Canonical;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,19 +26,8 @@ final class NestedKeys {
     this.columns = new ArrayList<>(Plans.identity(input.schema().types()));
   }
 
-  /** A step that has several uses is still one step afterwards. */
   static Plan apply(Plan plan) {
-    IdentityHashMap<Plan, Plan> changed = new IdentityHashMap<>();
-    for (Plan step : Plans.steps(plan)) {
-      if (Plans.inputs(step).stream().anyMatch(changed::containsKey)) {
-        changed.put(step, Plans.mapInputs(step, input -> changed.getOrDefault(input, input)));
-      }
-      Plan rewritten = rewrite(changed.getOrDefault(step, step));
-      if (rewritten != null) {
-        changed.put(step, rewritten);
-      }
-    }
-    return changed.getOrDefault(plan, plan);
+    return Plans.rewriteSteps(plan, NestedKeys::rewrite);
   }
 
   /** Returns null for a step that can stay. */
@@ -61,22 +49,15 @@ final class NestedKeys {
             each.function() == Aggregation.Function.APPROX_COUNT_DISTINCT
                 ? each.withArgument(Canonical.of(each.argument()))
                 : each);
-    List<String> names = new ArrayList<>(groups.names());
-    List<Expr> shown = new ArrayList<>(Plans.identity(groups.schema().types()));
-    for (int at = 0; at < groups.keys().size(); at++) {
-      Expr key = groups.keys().get(at);
-      if (Canonical.hasMap(key.type())
-          || (key.type().isNested() && Canonical.holds(key.type(), Type::isZoned))) {
-        shown.set(at, new Expr.Column(names.size(), key.type()));
-        names.add(names.get(at));
-        measures.add(Aggregation.of(Aggregation.Function.MIN, key));
-      }
-    }
     List<Expr> keys = groups.keys().stream().map(Canonical::of).toList();
-    return keys.equals(groups.keys()) && measures.equals(groups.aggregations())
-        ? null
-        : new Plan.Project(
-            new Plan.Aggregate(groups.input(), keys, measures, names), shown, groups.names());
+    if (keys.equals(groups.keys()) && measures.equals(groups.aggregations())) {
+      return null;
+    }
+    return ShownKeys.of(
+        new Plan.Aggregate(groups.input(), keys, measures, groups.names()),
+        groups.keys(),
+        type -> Canonical.hasMap(type) || (type.isNested() && Canonical.holds(type, Type::isZoned)),
+        Aggregation.Function.MIN);
   }
 
   private @Nullable Plan sort(Plan.Sort sort) {

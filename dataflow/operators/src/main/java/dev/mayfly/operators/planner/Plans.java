@@ -18,10 +18,12 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Small tools for rewriting plans and expressions. */
 public final class Plans {
@@ -79,6 +81,24 @@ public final class Plans {
       done.put(shared, result);
     }
     return result;
+  }
+
+  /**
+   * Replaces steps from the lowest up, except where the change returns null. A step that has
+   * several uses is still one step afterwards.
+   */
+  public static Plan rewriteSteps(Plan plan, Function<Plan, @Nullable Plan> change) {
+    IdentityHashMap<Plan, Plan> changed = new IdentityHashMap<>();
+    for (Plan step : steps(plan)) {
+      if (inputs(step).stream().anyMatch(changed::containsKey)) {
+        changed.put(step, mapInputs(step, input -> changed.getOrDefault(input, input)));
+      }
+      Plan rewritten = change.apply(changed.getOrDefault(step, step));
+      if (rewritten != null) {
+        changed.put(step, rewritten);
+      }
+    }
+    return changed.getOrDefault(plan, plan);
   }
 
   /** Every step of a plan, after its inputs. One that is in several places is listed once. */

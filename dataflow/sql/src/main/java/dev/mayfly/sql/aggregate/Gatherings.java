@@ -24,6 +24,7 @@ final class Gatherings {
   static @Nullable Rule find(String name) {
     return switch (name) {
       case "histogram" -> new Rule(1, 1, (in, _) -> histogram(in.getFirst()));
+      case "trino histogram" -> new Rule(1, 1, (in, _) -> withSignedZeros(in.getFirst()));
       case "approx_most_frequent" ->
           new Rule(
               3,
@@ -59,6 +60,13 @@ final class Gatherings {
   private static Call histogram(Expr value) {
     Call counts = frequencies(value, Integer.MAX_VALUE);
     return value.type().isZoned() ? counts : counts.then(Canonical::of);
+  }
+
+  /** Sorting the keys would take the sign from a zero. */
+  private static Call withSignedZeros(Expr value) {
+    return Canonical.holds(value.type(), Type::isFloating)
+        ? frequencies(value, Integer.MAX_VALUE)
+        : histogram(value);
   }
 
   private static Call anyBits(Expr value) {

@@ -41,6 +41,9 @@ public final class Respellings {
     } else if (token.is("VALUES") && startsRows()) {
       unquoteRows();
       return token.text();
+    } else if (token.is("(")
+        && (tokens.peek(-2).is("map_agg") || tokens.peek(-2).is("multimap_agg"))) {
+      moveOrderOut();
     }
     return inBoth.getOrDefault(token.offset(), usual);
   }
@@ -100,6 +103,16 @@ public final class Respellings {
     Tokens.Token clause = tokens.peek(tokens.distanceTo(this::startsClause));
     if (clause.is("WHERE") || clause.is("GROUP") || clause.is("HAVING")) {
       inBoth.put(clause.offset(), " FROM " + Tokens.quoteName(NO_TABLE) + " " + clause.text());
+    }
+  }
+
+  /** Calcite's grammar has an order among the arguments of only a few aggregates. */
+  private void moveOrderOut() {
+    int distance =
+        tokens.distanceTo(at -> tokens.peek(at).is("ORDER") && tokens.peek(at + 1).is("BY"));
+    Tokens.Token order = tokens.peek(distance);
+    if (order.is("ORDER")) {
+      inBoth.put(order.offset(), ") WITHIN GROUP (" + order.text());
     }
   }
 

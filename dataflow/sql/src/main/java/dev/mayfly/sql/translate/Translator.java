@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.planner.ShownKeys;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.Ordering;
 import dev.mayfly.sql.calcite.Analyzer;
@@ -47,7 +48,7 @@ public final class Translator {
   private final List<Expr> arguments;
   private final int depth;
 
-  /** The plans of the WITH queries, for the whole statement. */
+  /** The plans of the WITH queries and of the tables' uses, for the whole statement. */
   private final IdentityHashMap<RelNode, Plan> named;
 
   private final Allowance allowance;
@@ -75,11 +76,17 @@ public final class Translator {
       Analyzer.Analysis query, Allowance allowance, IntFunction<List<Schema.Column>> targets) {
     RelRoot root = query.root();
     Dialect dialect = query.settings().dialect();
+    IdentityHashMap<RelNode, Plan> named = new IdentityHashMap<>();
     // Trino does round the rows of VALUES to their common type.
     Plan plan =
-        new Translator(List.of(), 0, new IdentityHashMap<>(), allowance, dialect)
+        new Translator(List.of(), 0, named, allowance, dialect)
             .toward(
                 root.rel, dialect == Dialect.TRINO ? List.of() : targets.apply(root.fields.size()));
+    if (dialect == Dialect.TRINO) {
+      // A view keeps the meaning of its own dialect.
+      named.keySet().removeIf(node -> !(node instanceof TableScan));
+      plan = ShownKeys.withSignedZeros(plan, named.values());
+    }
     List<Expr> columns = Relations.columns(plan);
     return new Plan.Project(
         plan,
@@ -123,7 +130,9 @@ public final class Translator {
             .toList();
     return switch (node) {
       case WithUse use -> named(use.query());
-      case TableScan scan -> scan.getTable().unwrapOrThrow(Analyzer.Table.class).rows();
+      case TableScan scan ->
+          named.computeIfAbsent(
+              scan, _ -> scan.getTable().unwrapOrThrow(Analyzer.Table.class).rows());
       case Values values
           when values.getTuples().size() == 1 && values.getRowType().getFieldCount() == 1 ->
           ONE_ROW;
