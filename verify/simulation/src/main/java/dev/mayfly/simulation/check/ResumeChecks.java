@@ -5,6 +5,7 @@ import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLimits;
+import dev.mayfly.proto.StageSpec;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.Merge;
 import dev.mayfly.scheduler.core.state.Merges;
@@ -75,15 +76,26 @@ record ResumeChecks(World world, Accounts accounts, Bucket bucket) {
     }
     Invariant.REUSE_IS_EXACT.require(
         !job.plan.spec().getStagesList().equals(failed.plan.spec().getStagesList())
-            || headsOf(job).equals(headsOf(failed)),
+            || headsOf(job).equals(reusableOf(failed)),
         () -> "job " + job.id + " repeats committed work, though nothing has changed");
   }
 
   private static Set<Checkpoint> headsOf(JobAccount job) {
-    return job.tasks()
+    return headsOf(job.tasks());
+  }
+
+  /** The work of a commit stage, finished or not, rests on heads that may have moved since. */
+  private static Set<Checkpoint> reusableOf(JobAccount job) {
+    List<StageSpec> stages = job.plan.spec().getStagesList();
+    return headsOf(
+        job.tasks()
+            .filter(task -> task.stage >= stages.size() || !stages.get(task.stage).getCommits()));
+  }
+
+  private static Set<Checkpoint> headsOf(Stream<TaskAccount> tasks) {
+    return tasks
         .filter(task -> task.merge == null || task.merge.isDone())
         .flatMap(task -> Stream.ofNullable(task.head))
-        .filter(head -> !head.hasStaged())
         .collect(Collectors.toSet());
   }
 
