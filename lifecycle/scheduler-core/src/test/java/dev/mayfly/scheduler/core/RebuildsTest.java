@@ -9,8 +9,10 @@ import dev.mayfly.proto.CatalogObject;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,12 +68,11 @@ class RebuildsTest {
   void aRebuildReplaysOnlyTheCopiesSinceTheLastSummaryButOne() {
     byte[] oldLog = rig.core.snapshot();
     IntStream.range(0, 1100).forEach(number -> tables.define(ANA, creation("t" + number)));
-    Set<String> read = new HashSet<>();
-    Set<String> readAgain = new HashSet<>();
+    Map<String, Integer> reads = new HashMap<>();
     rig.storageFails =
         work -> {
-          if (work instanceof Effect.Get get && !read.add(get.key())) {
-            readAgain.add(get.key());
+          if (work instanceof Effect.Get get) {
+            reads.merge(get.key(), 1, Integer::sum);
           }
           return work.equals(new Effect.ListKeys(CatalogObjects.COPIES));
         };
@@ -79,8 +80,12 @@ class RebuildsTest {
 
     assertThat(tables.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
     assertThat(rig.core.state().catalog().served().in("s")).hasSize(1101);
-    assertThat(readAgain).hasSizeLessThan(10);
-    assertThat(read).as("each is read for its keys").hasSizeGreaterThan(1100);
+    assertThat(reads.values())
+        .as("a replay takes three reads")
+        .filteredOn(count -> count > 2)
+        .isNotEmpty()
+        .hasSizeLessThan(10);
+    assertThat(reads).as("each is read for its keys and its files").hasSizeGreaterThan(1100);
     assertThat(rig.objects).filteredOn(key -> key.startsWith(CatalogObjects.SUMMARIES)).hasSize(3);
   }
 
@@ -105,5 +110,56 @@ class RebuildsTest {
     rig.markers.clear();
     assertThat(refusalOf(tables.vouch(Kind.GIVE_UP_COMMITS)).message())
         .contains(copy, "later release");
+  }
+
+  @Test
+  void aMissingCopyCostsNoCommitWhoseDeletionIsOnItsWay() {
+    while (rig.objects.stream().noneMatch(key -> key.startsWith(CatalogObjects.SUMMARIES))) {
+      tables.insert("t", 1);
+    }
+    tables.define(ANA, creation("u"));
+    String copy = CatalogObjects.copyKey(tables.entry("u").getHeadFrom());
+    String head = tables.entry("t").getHead().getKey();
+    Set<String> onTheirWay = new HashSet<>();
+    rig.storageFails =
+        work -> {
+          if (work instanceof Effect.Delete(List<String> keys) && keys.contains(head)) {
+            onTheirWay.addAll(keys);
+            return true;
+          }
+          return false;
+        };
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    rig.passSeconds(10);
+    assertThat(onTheirWay).contains(head);
+
+    rig.objects.remove(copy);
+    rig.written.remove(copy);
+    rig.markers.clear();
+    rig.failOver();
+    assertThat(refusalOf(tables.vouch(Kind.ACCEPT_LOSS)).message())
+        .contains(copy.substring(0, copy.lastIndexOf('-')));
+    assertThat(tables.vouch(Kind.GIVE_UP_COMMITS)).isInstanceOf(Effect.Vouched.class);
+
+    assertThat(rig.core.state().catalog().served().in("s"))
+        .extracting("name.name")
+        .containsExactly("u");
+  }
+
+  @Test
+  void aFileFromBeforeTheReplayedCopiesIsMissedUnlessItWasReleased() {
+    List<String> files = tables.insert("t", 2);
+    tables.expire("t", files.subList(0, 1));
+    rig.passSeconds(10);
+    IntStream.range(0, 30).forEach(_ -> tables.insert("t", 1));
+    assertThat(rig.objects).doesNotContain(files.getFirst());
+
+    rig.markers.clear();
+    rig.objects.remove(files.getLast());
+    assertThat(refusalOf(tables.vouch(Kind.ACCEPT_LOSS)).message())
+        .contains(files.getLast(), "s.t would stay damaged");
+
+    rig.objects.add(files.getLast());
+    assertThat(tables.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
   }
 }

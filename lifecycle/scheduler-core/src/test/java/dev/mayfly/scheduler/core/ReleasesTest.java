@@ -118,4 +118,17 @@ class ReleasesTest {
     rig.passSeconds(20);
     assertThat(rig.objects).doesNotContainAnyElementsOf(files);
   }
+
+  @Test
+  void aListCannotReleaseAnotherTablesFile() {
+    tables.define(ANA, creation("u"));
+    String other = tables.insert("u", 1).getFirst();
+    String head = tables.entry("u").getHead().getKey();
+    String own = tables.insert("t", 1).getFirst();
+
+    tables.expire("t", List.of(other, head, own));
+    rig.passSeconds(10);
+
+    assertThat(rig.objects).contains(other, head).doesNotContain(own);
+  }
 }

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ final class CatalogRecovery {
   /** One record must hold the result. The files of any further dropped entries stay for good. */
   private static final int MOST_DROPPED = 20_000;
 
+  /** Of the commits before the start, only so many are named as damaged in that record. */
+  private static final int MOST_DAMAGED = 20_000;
+
   private final LeaderContext context;
   private final Vouching vouching;
   private final DiskWitness witness;
@@ -67,6 +71,9 @@ final class CatalogRecovery {
   private final Map<String, LostObjects.Lost> damagedEntries = new LinkedHashMap<>();
   private final Set<CommitId> damagedCommits = new LinkedHashSet<>();
   private @Nullable String firstLost;
+
+  /** A copy from before the start that can't be read, and whose loss was never accepted. */
+  private @Nullable String unread;
 
   CatalogRecovery(LeaderContext context, Vouching vouching, DiskWitness witness) {
     this.context = context;
@@ -87,7 +94,7 @@ final class CatalogRecovery {
     chain.find(
         () -> {
           LostObjects lost = new LostObjects(witness, chain);
-          lost.find(() -> replay(lost, () -> checkHeads(then)));
+          lost.find(() -> replay(lost, () -> checkEarlier(() -> checkHeads(then))));
         });
   }
 
@@ -133,6 +140,43 @@ final class CatalogRecovery {
         .toList();
   }
 
+  /** No commit from before the start is given up, so what they lack leaves a table damaged. */
+  private void checkEarlier(Runnable then) {
+    List<CatalogRecord> entries =
+        chain.start().getEntriesList().stream()
+            .flatMap(entry -> Stream.ofNullable(rebuilt.served().byId(entry.getId())))
+            .filter(CatalogRecord::hasHead)
+            .toList();
+    chain.findEarlierGap(
+        gap -> {
+          unread = gap.orElse(null);
+          Steps.inBatches(
+              entries,
+              CopyChain.READ_AT_ONCE,
+              (batch, next) -> Steps.forAll(batch, this::checkEarlierOf, next),
+              then);
+        });
+  }
+
+  private void checkEarlierOf(CatalogRecord entry, Runnable then) {
+    Consumer<EarlierObjects.Missing> note =
+        missing -> {
+          damagedEntries.put(
+              entry.getId(),
+              new LostObjects.Lost(missing.key(), entry.getId(), 0, missing.version()));
+          if (damagedCommits.size() < MOST_DAMAGED) {
+            damagedCommits.add(missing.addedBy());
+          }
+        };
+    new EarlierObjects(witness, entry, chain.start().getLast().getSequence(), note)
+        .check(
+            gap -> {
+              gap.filter(commit -> commit.getSequence() > chain.start().getEra())
+                  .ifPresent(commit -> unread = CatalogObjects.copyKey(commit));
+              then.run();
+            });
+  }
+
   /** Heads are deleted first, so this shows the work of a release whose copy is lost. */
   private void checkHeads(Runnable then) {
     List<CatalogRecord> entries =
@@ -175,6 +219,12 @@ final class CatalogRecovery {
                       .or(chain::missingCopy)
                       .orElse("a copy of a commit"),
                   later));
+    }
+    if (unread != null) {
+      costs.add(
+          unread
+              + " is missing or damaged, so its key and its table's earlier files can't be"
+              + " checked");
     }
     damagedEntries.values().stream()
         .findFirst()

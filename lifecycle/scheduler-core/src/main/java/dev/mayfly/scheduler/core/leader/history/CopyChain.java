@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,36 @@ final class CopyChain {
         id -> eras.stream().anyMatch(era -> Spans.holds(era, id.getSequence()));
     Steps.inBatches(
         prefixes, 1, (one, next) -> forEachUnder(one.getFirst(), served, visit, next), then);
+  }
+
+  /** Calls back with the name of the first copy that the disk lacks in the era before the start. */
+  void findEarlierGap(Consumer<Optional<String>> then) {
+    findGapFrom(start.getEra() + 1, then);
+  }
+
+  private void findGapFrom(long first, Consumer<Optional<String>> then) {
+    long last = Math.min(first / 1000 * 1000 + 999, start.getLast().getSequence());
+    if (first > last) {
+      then.accept(Optional.empty());
+      return;
+    }
+    witness.run(
+        new Effect.ListKeys(thousandOf(first)),
+        listed -> {
+          Set<Long> there =
+              ((Event.Listed) listed)
+                  .keys().stream()
+                      .flatMap(key -> CatalogObjects.commitAt(key).stream())
+                      .map(CommitId::getSequence)
+                      .collect(Collectors.toSet());
+          LongStream.rangeClosed(first, last)
+              .filter(sequence -> !there.contains(sequence))
+              .mapToObj(sequence -> CommitId.newBuilder().setSequence(sequence).setJob("*").build())
+              .findFirst()
+              .ifPresentOrElse(
+                  gap -> then.accept(Optional.of(CatalogObjects.copyKey(gap))),
+                  () -> findGapFrom(last + 1, then));
+        });
   }
 
   private void forEachUnder(

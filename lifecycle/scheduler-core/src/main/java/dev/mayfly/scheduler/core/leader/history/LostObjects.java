@@ -5,10 +5,6 @@ import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.EntryObjects;
 import dev.mayfly.proto.ObjectRef;
-import dev.mayfly.protocol.CatalogObjects;
-import dev.mayfly.scheduler.core.Effect;
-import dev.mayfly.scheduler.core.Event;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -102,7 +98,6 @@ final class LostObjects {
       absent = next.absent().get();
       checked++;
     }
-    List<ObjectRef> lists = new ArrayList<>();
     for (EntryObjects added : next.commit().getAddedList()) {
       added.getObjectsList().stream()
           .map(ObjectRef::getKey)
@@ -115,7 +110,6 @@ final class LostObjects {
       if (head != null) {
         unsound.set(head.place() + 1, next.place() + 1);
       }
-      lists.addAll(added.getReleaseListsList());
     }
     Set<String> dropped =
         next.commit().getDroppedList().stream()
@@ -124,17 +118,28 @@ final class LostObjects {
     if (!dropped.isEmpty()) {
       suspects.values().removeIf(lost -> dropped.contains(lost.entry()));
     }
-    Steps.inTurn(suspects.isEmpty() ? List.of() : lists, this::clear, then);
+    List<EntryObjects> releasing =
+        next.commit().getAddedList().stream()
+            .filter(added -> added.getReleaseListsCount() > 0 && !suspects.isEmpty())
+            .toList();
+    Steps.inTurn(releasing, this::clear, then);
   }
 
-  private void clear(ObjectRef list, Runnable then) {
-    witness.run(
-        new Effect.Get(list.getKey(), CatalogObjects.RELEASE_LIST_BYTES),
-        got -> {
-          CatalogObjects.releasedBy(list, ((Event.Got) got).bytes())
-              .ifPresent(keys -> keys.forEach(suspects::remove));
-          then.run();
-        });
+  private void clear(EntryObjects added, Runnable then) {
+    EntryCopies copies = new EntryCopies(added.getId(), witness::run);
+    Steps.inTurn(
+        added.getReleaseListsList(),
+        (list, next) ->
+            copies.read(
+                list,
+                released -> {
+                  for (String key : released.orElse(List.of())) {
+                    suspects.computeIfPresent(
+                        key, (_, lost) -> lost.entry().equals(added.getId()) ? null : lost);
+                  }
+                  next.run();
+                }),
+        then);
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.EntryCopies;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Pins;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
@@ -43,14 +44,16 @@ final class Deletions {
   private final LeaderContext context;
   private final Chores chores;
   private final Vouching vouching;
+  private final Summaries summaries;
   private final Map<String, Wait> waits = new HashMap<>();
   private final Map<String, Run> runs = new LinkedHashMap<>();
   private long roundAtMs;
 
-  Deletions(LeaderContext context, Chores chores, Vouching vouching) {
+  Deletions(LeaderContext context, Chores chores, Vouching vouching, Summaries summaries) {
     this.context = context;
     this.chores = chores;
     this.vouching = vouching;
+    this.summaries = summaries;
   }
 
   void tick() {
@@ -68,7 +71,8 @@ final class Deletions {
         if (runs.size() < MOST_AT_ONCE
             && context.since(wait.sinceMs()) >= wait.forMs()
             && below > release.getDeleted()
-            && !runs.containsKey(release.getId())) {
+            && !runs.containsKey(release.getId())
+            && summaries.reach(release.getBy().getSequence())) {
           new Run(release, below, wait).start();
         }
       }
@@ -76,7 +80,7 @@ final class Deletions {
   }
 
   /** Deletes what only the versions of one entry below some version need. */
-  private final class Run implements ReleasedObjects.Storage {
+  private final class Run implements EntryCopies.Storage {
     private final Catalog catalog = context.state.catalog();
     private final BooleanSupplier unbroken = vouching.unbroken();
     private final EntryRelease release;
@@ -127,7 +131,8 @@ final class Deletions {
 
     /**
      * A request may reach storage at any later time, and another disk. No rebuild gives up a commit
-     * that released objects while it can reach its copy, so they are dead wherever that copy is.
+     * that released objects while it can reach its copy, and a summary leads past any that is
+     * missing before it. So they are dead wherever that copy is.
      */
     @Override
     public void run(Effect.StorageWork work, Consumer<Event.ChoreResult> then) {

@@ -7,11 +7,12 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.core.Effect;
-import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.leader.history.EntryCopies;
 import dev.mayfly.scheduler.core.leader.history.Steps;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -24,25 +25,27 @@ import java.util.stream.Stream;
  * which is how a rebuild knows that a table is whole without checking its oldest files.
  */
 final class ReleasedObjects {
-  /** Work that does not call back has ended the deletion. */
-  interface Storage {
-    void run(Effect.StorageWork work, Consumer<Event.ChoreResult> then);
-  }
-
+  private static final int MOST_LISTED = 100_000;
   private static final int KEYS_AT_ONCE = 1000;
 
   private final EntryRelease release;
   private final long below;
-  private final Storage storage;
+  private final EntryCopies.Storage storage;
   private final boolean everything;
   private final List<String> doomed = new ArrayList<>();
+  private final EntryCopies copies;
+
+  /** Job code wrote the lists, so these may name anything, such as another table's files. */
+  private final Set<String> listed = new HashSet<>();
+
   private boolean foundAll = true;
 
   /** It spares what the version {@code below}, or a later one, needs. */
-  ReleasedObjects(EntryRelease release, long below, Storage storage) {
+  ReleasedObjects(EntryRelease release, long below, EntryCopies.Storage storage) {
     this.release = release;
     this.below = below;
     this.storage = storage;
+    copies = new EntryCopies(release.getId(), storage);
     everything = release.getDropped() && below == release.getReleased();
   }
 
@@ -51,41 +54,31 @@ final class ReleasedObjects {
     if (everything) {
       doomed.add(release.getLastHead());
     }
+    Runnable finish = () -> flush(1, () -> then.accept(foundAll));
     walk(
         release.getHeadFrom(),
         this::deleteHeads,
-        () -> walk(release.getHeadFrom(), this::deleteOthers, () -> then.accept(foundAll)));
+        () -> walk(release.getHeadFrom(), this::deleteOthers, () -> doomOwnListed(finish)));
   }
 
   private void walk(CommitId commit, BiConsumer<EntryObjects, Runnable> visit, Runnable then) {
-    if (commit.getSequence() == 0) {
-      flush(1, then);
-      return;
-    }
-    storage.run(
-        new Effect.Get(CatalogObjects.copyKey(commit), CatalogObjects.MOST_BYTES),
-        got -> {
-          List<EntryObjects> own =
-              CatalogObjects.copy(commit, ((Event.Got) got).bytes()).stream()
-                  .flatMap(copy -> copy.getAddedList().stream())
-                  .filter(added -> added.getId().equals(release.getId()))
-                  .filter(added -> added.getPrevious().getSequence() < commit.getSequence())
-                  .toList();
-          foundAll &= !own.isEmpty();
-          CommitId next =
-              own.isEmpty()
-                      || (!everything && own.getFirst().getVersion() <= release.getDeleted() + 1)
-                  ? CommitId.getDefaultInstance()
-                  : own.getFirst().getPrevious();
-          Steps.inTurn(
-              own.stream().filter(added -> added.getVersion() <= below).toList(),
-              visit,
-              () -> walk(next, visit, then));
+    copies.walk(
+        commit,
+        (_, added, next) -> {
+          if (added.getVersion() <= below) {
+            visit.accept(added, next);
+          } else {
+            next.run();
+          }
+        },
+        added -> !everything && added.getVersion() <= release.getDeleted() + 1,
+        unread -> {
+          foundAll &= unread.isEmpty();
+          flush(1, then);
         });
   }
 
   private void deleteHeads(EntryObjects added, Runnable then) {
-
     doom(Stream.of(added.getReplacedHead()), then);
   }
 
@@ -98,16 +91,33 @@ final class ReleasedObjects {
   }
 
   private void deleteListed(ObjectRef list, Runnable then) {
-    storage.run(
-        new Effect.Get(list.getKey(), CatalogObjects.RELEASE_LIST_BYTES),
-        got -> {
-          Optional<List<String>> keys = CatalogObjects.releasedBy(list, ((Event.Got) got).bytes());
+    copies.read(
+        list,
+        keys -> {
           foundAll &= keys.isPresent();
-          doom(keys.stream().flatMap(List::stream), then);
+          keys.ifPresent(listed::addAll);
+          if (listed.size() < MOST_LISTED) {
+            then.run();
+          } else {
+            doomOwnListed(then);
+          }
         });
   }
 
-  /** Job code wrote the lists, so they may name anything. */
+  /** A listed object goes only if one of this entry's commits added it. */
+  private void doomOwnListed(Runnable then) {
+    copies.walk(
+        listed.isEmpty() ? CommitId.getDefaultInstance() : release.getHeadFrom(),
+        (_, added, next) ->
+            doom(CatalogObjects.allOf(added).map(ObjectRef::getKey).filter(listed::remove), next),
+        _ -> listed.isEmpty(),
+        unread -> {
+          foundAll &= unread.isEmpty();
+          listed.clear();
+          then.run();
+        });
+  }
+
   private void doom(Stream<String> keys, Runnable then) {
     keys.filter(Layout::isOfCatalogJob).forEach(doomed::add);
     flush(KEYS_AT_ONCE, then);

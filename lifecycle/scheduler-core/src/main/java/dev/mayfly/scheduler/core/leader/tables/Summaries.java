@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Now and then writes the whole catalog to the bucket, so that a rebuild need not read every copy.
+ * One also precedes each deletion, so that no missing copy can bring back a table whose files are
+ * going.
  */
 final class Summaries {
   /** A rebuild starts from the last but one, or from the one before if that is damaged. */
@@ -27,10 +29,24 @@ final class Summaries {
   private long newest;
   private boolean busy;
 
+  /** The last commit for which a deletion has asked, and the last that a stored summary has. */
+  private long wanted;
+
+  private long reached;
+
   Summaries(LeaderContext context, Chores chores, Vouching vouching) {
     this.context = context;
     this.chores = chores;
     this.vouching = vouching;
+  }
+
+  /** Whether a stored summary has a served commit. If not, one is on its way. */
+  boolean reach(long sequence) {
+    if (sequence > reached) {
+      wanted = Math.max(wanted, sequence);
+      advance();
+    }
+    return sequence <= reached;
   }
 
   /** Call when a commit has been served. */
@@ -45,12 +61,11 @@ final class Summaries {
     }
   }
 
-  /**
-   * A rebuild then checks the objects of about as many commits as the history has jobs, or more.
-   */
+  /** A rebuild then replays about as many commits as the history has jobs, unless files went. */
   private boolean isDue() {
-    return served() - newest
-        >= Math.clamp(context.settings.maxHistory(), FEWEST_COMMITS_APART, MOST_COMMITS_APART);
+    return wanted > reached
+        || served() - newest
+            >= Math.clamp(context.settings.maxHistory(), FEWEST_COMMITS_APART, MOST_COMMITS_APART);
   }
 
   private long served() {
@@ -61,6 +76,7 @@ final class Summaries {
     NavigableMap<Long, String> stored =
         CatalogObjects.summariesAmong(listed).headMap(served(), true);
     newest = stored.isEmpty() ? 0 : stored.lastKey();
+    reached = newest;
     if (!isDue()) {
       busy = false;
       return;
@@ -72,7 +88,10 @@ final class Summaries {
         new Effect.Put(
             CatalogObjects.summaryKey(newest, context.uniqueNumber()),
             CatalogObjects.encode(catalog)),
-        _ -> onThisDisk(new Effect.Delete(old), _ -> busy = false));
+        _ -> {
+          reached = catalog.getLast().getSequence();
+          onThisDisk(new Effect.Delete(old), _ -> busy = false);
+        });
   }
 
   /** On an older disk, a summary would vouch for objects that are not there. */

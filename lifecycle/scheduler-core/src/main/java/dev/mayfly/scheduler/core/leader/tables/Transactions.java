@@ -78,7 +78,7 @@ public final class Transactions {
     keys = new SpentKeys(context, chores);
     copies = new Copies(context, chores, vouching);
     summaries = new Summaries(context, chores, vouching);
-    deletions = new Deletions(context, chores, vouching);
+    deletions = new Deletions(context, chores, vouching, summaries);
     if (catalog().rightsChanged() > catalog().lastServed().getSequence()) {
       judgeRunningJobs();
     }
