@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.catalog;
 
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.RowSource;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
@@ -38,6 +39,12 @@ public record CatalogView(Entries entries) implements Rights.Catalog {
   public @Nullable CatalogEntry byName(EntryName name) {
     CatalogRecord entry = entries.byName(ApiForms.logged(name));
     return entry == null ? null : ApiForms.of(entry);
+  }
+
+  @Override
+  public List<RowSource> rowSourcesOf(String id) {
+    CatalogRecord entry = entries.byId(id);
+    return entry == null ? List.of() : entry.getRowSourcesList();
   }
 
   public Rights rightsOf(Event.Caller caller) {

@@ -1,8 +1,10 @@
 package dev.mayfly.scheduler.core.rights;
 
+import dev.mayfly.proto.RowSource;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,5 +26,10 @@ final class RememberedCatalog implements Rights.Catalog {
   @Override
   public @Nullable CatalogEntry byName(EntryName name) {
     return names.computeIfAbsent(name, key -> source.byName(key));
+  }
+
+  @Override
+  public List<RowSource> rowSourcesOf(String id) {
+    return source.rowSourcesOf(id);
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.rights;
 
+import dev.mayfly.proto.RowSource;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -31,6 +32,11 @@ public final class Rights {
     @Nullable CatalogEntry byId(String id);
 
     @Nullable CatalogEntry byName(EntryName name);
+
+    /** What a materialized view's stored rows were made from. */
+    default List<RowSource> rowSourcesOf(String id) {
+      return List.of();
+    }
   }
 
   /**
@@ -64,7 +70,9 @@ public final class Rights {
 
   /** Why the user may not run a transaction, if they may not. */
   public Optional<String> denial(Transaction transaction) {
-    return denialToRead(transaction.reads())
+    List<Write> writes = transaction.writes();
+    return denialToRead(
+            transaction.reads(), writes.size() == 1 ? renewedBy(writes.getFirst()) : null)
         .or(
             () ->
                 transaction.writes().stream()
@@ -74,6 +82,12 @@ public final class Rights {
                                 .or(() -> denialToStore(write, transaction.reads()))
                                 .stream())
                     .findFirst());
+  }
+
+  private static @Nullable String renewedBy(Write write) {
+    return write.action() == Write.Action.COMMIT || write.action() == Write.Action.ALTER
+        ? write.id()
+        : null;
   }
 
   /** Whoever refreshes a materialized view, its owner gets the rows. */
@@ -86,7 +100,9 @@ public final class Rights {
       return Optional.empty();
     }
     return unless(
-        new Rights(catalog, new Caller(view.owner(), false)).denialToRead(reads).isEmpty(),
+        new Rights(catalog, new Caller(view.owner(), false))
+            .denialToRead(reads, view.id())
+            .isEmpty(),
         "can't refresh %s, since its owner has not been granted all that it reads"
             .formatted(view.name()));
   }
@@ -115,7 +131,7 @@ public final class Rights {
   private Optional<String> denialToCreate(Write write) {
     return denialToTake(write.name())
         .or(() -> denialToSpeakFor(write.kind(), write.user()))
-        .or(() -> denialToRead(named(write.viewReads()).stream().map(Read::of).toList()));
+        .or(() -> denialToRead(named(write.viewReads()).stream().map(Read::of).toList(), null));
   }
 
   /** A role gets the rights of any user of its name, so only an administrator names one. */
@@ -152,22 +168,30 @@ public final class Rights {
                         user.name(), toGrant ? "may not grant" : "lacks", privilege, entry.name()));
   }
 
-  private Optional<String> denialToRead(List<Read> reads) {
+  /** A refresh counts its own view as read. That one, {@code renewed}, shows it no old rows. */
+  private Optional<String> denialToRead(List<Read> reads, @Nullable String renewed) {
     Set<String> reached = new HashSet<>();
     Set<String> opened = new HashSet<>();
     boolean allFound = true;
     for (Read read : reads) {
       CatalogEntry entry = catalog.byId(read.id());
       allFound &= entry != null;
-      if (entry != null && !read.indirect() && !user.admin() && !mayRead(entry, reached, opened)) {
+      if (entry != null
+          && !read.indirect()
+          && !user.admin()
+          && !mayRead(entry, entry.id().equals(renewed), reached, opened)) {
         // What a view reads may itself be a secret.
         return denialToUse(entry, List.of(Privilege.SELECT), false)
             .or(
                 () ->
                     unless(
                         false,
-                        "can't read %s, since a view's owner may not pass on all that it reads"
-                            .formatted(entry.name())));
+                        "can't read %s, since a view's owner may not pass on all that it reads%s"
+                            .formatted(
+                                entry.name(),
+                                entry.kind() == EntryKind.MATERIALIZED_VIEW
+                                    ? ", or that its last refresh read"
+                                    : "")));
       }
     }
     // If an entry has gone since the admission, it may be the view that led to the others.
@@ -181,9 +205,10 @@ public final class Rights {
   }
 
   /** It does not recurse, since users choose how deep their views go. */
-  private boolean mayRead(CatalogEntry first, Set<String> reached, Set<String> opened) {
+  private boolean mayRead(
+      CatalogEntry first, boolean renews, Set<String> reached, Set<String> opened) {
     Deque<Reading> pending = new ArrayDeque<>(List.of(new Reading(user, first, false, false)));
-    while (!pending.isEmpty()) {
+    for (boolean showsRows = !renews; !pending.isEmpty(); showsRows = true) {
       Reading step = pending.pop();
       CatalogEntry entry = step.entry();
       if (!step.reader().has(Privilege.SELECT, entry, step.passedOn())) {
@@ -198,12 +223,47 @@ public final class Rights {
         if (stored && passedOn && sources.size() < entry.viewReads().size()) {
           return false;
         }
-        Principal owner =
-            owners.computeIfAbsent(entry.owner(), name -> new Principal(catalog, name, false));
-        sources.forEach(inner -> pending.push(new Reading(owner, inner, passedOn, stored)));
+        sources.forEach(
+            inner -> pending.push(new Reading(ownerOf(entry), inner, passedOn, stored)));
+      }
+      if (showsRows
+          && opened.add(entry.id() + " rows " + passedOn)
+          && !mayShowRows(entry, passedOn)) {
+        return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Once a name on the way has changed its meaning, the query no longer leads to where the stored
+   * rows came from. Until the next refresh, the owner then needs the right on each of those tables.
+   */
+  private boolean mayShowRows(CatalogEntry view, boolean passedOn) {
+    List<RowSource> sources = catalog.rowSourcesOf(view.id());
+    return sources.stream().noneMatch(this::hasMoved)
+        || sources.stream()
+            .filter(source -> !source.getReadsOthers())
+            .allMatch(
+                source ->
+                    Optional.ofNullable(catalog.byId(source.getId()))
+                        .or(() -> Optional.ofNullable(catalog.byName(nameOf(source))))
+                        .map(table -> ownerOf(view).has(Privilege.SELECT, table, passedOn))
+                        .orElse(!passedOn));
+  }
+
+  /** A table that is replaced leaves its name and its grants to its successor. */
+  private boolean hasMoved(RowSource source) {
+    CatalogEntry entry = catalog.byId(source.getId());
+    return entry == null ? source.getReadsOthers() : !entry.name().equals(nameOf(source));
+  }
+
+  private static EntryName nameOf(RowSource source) {
+    return new EntryName(source.getName().getSchema(), source.getName().getName());
+  }
+
+  private Principal ownerOf(CatalogEntry entry) {
+    return owners.computeIfAbsent(entry.owner(), name -> new Principal(catalog, name, false));
   }
 
   private List<CatalogEntry> named(List<EntryName> viewReads) {

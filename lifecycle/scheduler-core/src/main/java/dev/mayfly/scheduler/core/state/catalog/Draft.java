@@ -8,6 +8,7 @@ import dev.mayfly.proto.EntryObjects;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ReadSpec;
+import dev.mayfly.proto.RowSource;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.TransactionSpec;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -236,10 +238,37 @@ public final class Draft {
       added.setPrevious(earlier.getHeadFrom());
     }
     entry.setHeadFrom(summary.getId());
+    if (entry.getKind() == Kind.MATERIALIZED_VIEW && refreshes(write)) {
+      entry.clearRowSources().addAllRowSources(sourcesOf(entry.getId()));
+    }
     commit.addAdded(added.setVersion(entry.getVersion()));
     if (write.getStaged()) {
       summary.addWritten(ReadSpec.newBuilder().setId(entry.getId()).setVersion(entry.getVersion()));
     }
+  }
+
+  /** A refresh that finds the rows unchanged has no stage. Unlike a comment, it reads entries. */
+  private boolean refreshes(WriteSpec write) {
+    TransactionSpec transaction = proposal.transaction();
+    return write.getStaged()
+        || (transaction.getWritesCount() == 1 && transaction.getReadsCount() > 0);
+  }
+
+  private List<RowSource> sourcesOf(String view) {
+    Set<RowSource> sources = new LinkedHashSet<>();
+    for (ReadSpec read : proposal.transaction().getReadsList()) {
+      CatalogRecord entry = base.byId(read.getId());
+      RowSource.Builder source = RowSource.newBuilder().setId(read.getId());
+      if (entry == null) {
+        // It has gone in mid-job, and may have been a view.
+        sources.add(source.setReadsOthers(true).build());
+      } else if (!entry.getId().equals(view)) {
+        sources.add(
+            source.setName(entry.getName()).setReadsOthers(entry.getViewReadsCount() > 0).build());
+        sources.addAll(entry.getRowSourcesList());
+      }
+    }
+    return List.copyOf(sources);
   }
 
   private void takeStaged(CatalogRecord.Builder entry, EntryObjects.Builder added) throws Obstacle {

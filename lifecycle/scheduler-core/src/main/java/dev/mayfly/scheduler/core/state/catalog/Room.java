@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state.catalog;
 
 import dev.mayfly.proto.CatalogCommit;
+import dev.mayfly.proto.RowSource;
 import dev.mayfly.proto.SealCommit;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
@@ -32,8 +33,9 @@ public record Room(Catalog catalog, SealCommit bounds, String user, boolean admi
     String entries = bounds.getMaxEntries() + " entries";
     require(now.count, after.count.total() - before.count.total(), bounds.getMaxEntries(), entries);
     if (transaction.getWritesList().stream()
-        .anyMatch(
-            write -> write.getAction() != WriteSpec.Action.COMMIT || write.hasRolledBackTo())) {
+            .anyMatch(
+                write -> write.getAction() != WriteSpec.Action.COMMIT || write.hasRolledBackTo())
+        || bytesOfSources(after) > bytesOfSources(before)) {
       require(
           now.bytes,
           after.bytes.total() - before.bytes.total(),
@@ -48,6 +50,13 @@ public record Room(Catalog catalog, SealCommit bounds, String user, boolean admi
           bounds.getMaxEntries(),
           entries + " that are dropped and whose files are not yet deleted");
     }
+  }
+
+  private static long bytesOfSources(Entries entries) {
+    return entries.all().stream()
+        .flatMap(entry -> entry.getRowSourcesList().stream())
+        .mapToLong(RowSource::getSerializedSize)
+        .sum();
   }
 
   private void require(Shares held, long more, long bound, String what) throws Obstacle {
