@@ -45,7 +45,7 @@ public final class AttemptChecks {
     final long grantedInTerm;
 
     /** No fault can reach it. */
-    final boolean healthy;
+    boolean healthy;
 
     int accepted;
 
@@ -101,6 +101,14 @@ public final class AttemptChecks {
       task.fruitlessInStorm = !world.isHealthy();
     }
     attempts.put(token, new Attempt(task, grant.getWorker(), term, world.isHealthy()));
+  }
+
+  /**
+   * An upgrade has killed a member. That is a fault for the attempts under way, also in a run that
+   * has no other: one whose worker's life ends before the next election can't hand off.
+   */
+  public void memberKilled() {
+    attempts.values().forEach(attempt -> attempt.healthy = false);
   }
 
   /** A worker is about to run a grant. */

@@ -30,6 +30,7 @@ public final class Member {
 
   private void leaveTheOldRelease() {
     if (!process.release.equals(Upgrade.NEW)) {
+      around.oracle().attempts().memberKilled();
       crash(around.world().between(100, 1000));
     }
   }
