@@ -95,22 +95,14 @@ public final class TableLosses implements Bucket.Watcher {
     losses.leader.stop();
   }
 
-  /**
-   * A copy of a bucket is taken to hold the copies and files of a whole period of summaries
-   * earlier.
-   */
+  /** The checks read a table's history from its copies, so those before a summary are all there. */
   private static void keepWhatIsSummarized(Bucket whole, Bucket partial) {
     long summarized =
         CatalogObjects.summariesAmong(partial.list(CatalogObjects.SUMMARIES)).keySet().stream()
             .reduce(0L, Math::max);
     copiesIn(whole)
         .filter(copy -> copy.getSummary().getId().getSequence() <= summarized)
-        .flatMap(
-            copy ->
-                Stream.of(
-                        Stream.of(CatalogObjects.copyKey(copy.getSummary().getId())),
-                        CatalogObjects.addedBy(copy).stream().map(ObjectRef::getKey))
-                    .flatMap(keys -> keys))
+        .map(copy -> CatalogObjects.copyKey(copy.getSummary().getId()))
         .forEach(key -> whole.get(key).ifPresent(bytes -> partial.put(key, bytes)));
   }
 
@@ -128,6 +120,7 @@ public final class TableLosses implements Bucket.Watcher {
     int copies = bucket.list(CatalogObjects.COPIES).size();
     long highest =
         copiesIn(bucket).mapToLong(copy -> copy.getSummary().getId().getSequence()).max().orElse(0);
+    boolean summarized = !bucket.list(CatalogObjects.SUMMARIES).isEmpty();
     restart(log);
     Catalog logged = new Catalog(leader.core.state().catalog().save());
     int jobs = leader.core.state().jobs().size();
@@ -157,7 +150,7 @@ public final class TableLosses implements Bucket.Watcher {
     int kept = (int) catalog.eras().getFirst().getLast();
     if (asked
         && history.get(kept).hasNamesOf(catalog.served())
-        && named.stream().anyMatch(key -> isReleased(key, history.size()))) {
+        && (summarized || named.stream().anyMatch(key -> isReleased(key, history.size())))) {
       damaged.addAll(history.get(kept).damagedAmong(catalog.served(), bucket));
       // A file that only an older snapshot names counts too.
       copiesIn(bucket)
@@ -229,12 +222,22 @@ public final class TableLosses implements Bucket.Watcher {
         history.subList(1, history.indexOf(model) + 1).stream()
             .flatMap(each -> each.jobs().stream())
             .toList();
+    List<String> hurt =
+        copiesIn(bucket)
+            .filter(
+                copy ->
+                    copy.getAddedList().stream().anyMatch(added -> damaged.contains(added.getId())))
+            .flatMap(copy -> CatalogObjects.summariesOf(copy).stream())
+            .map(CatalogObjects::jobOf)
+            .toList();
     for (Job job : leader.core.state().jobs().stream().filter(Job::changesCatalog).toList()) {
       Invariant.ALL_OR_NOTHING.require(
           (job.state() == JobState.SUCCEEDED)
                   == (committed.contains(job.id())
                       || committed.contains(CatalogObjects.jobOf(job.commit())))
-              || (job.state() == JobState.FAILED && !damaged.isEmpty()),
+              || (job.state() == JobState.FAILED
+                  && (hurt.contains(job.id())
+                      || hurt.contains(CatalogObjects.jobOf(job.commit())))),
           () ->
               "after a loss, job "
                   + job.id()
