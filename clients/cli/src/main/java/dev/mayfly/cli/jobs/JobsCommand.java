@@ -4,6 +4,7 @@ import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.cli.text.Table;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
 import java.util.Comparator;
@@ -20,6 +21,9 @@ public final class JobsCommand extends ReportingCommand {
     Table table =
         new Table().row("JOB", "NAME", "ANALYST", "STATE", "STARTED", "TIME", "COST", "OUTPUT");
     for (JobStatus job : jobs) {
+      if (removesAPrintedResult(job)) {
+        continue;
+      }
       table.row(
           job.id(),
           job.name(),
@@ -33,5 +37,10 @@ public final class JobsCommand extends ReportingCommand {
     }
     report(jobs, table.lines());
     return true;
+  }
+
+  /** One follows every query that prints its rows, and tells its user nothing. */
+  private static boolean removesAPrintedResult(JobStatus job) {
+    return job.name().equals("rm") && job.output().startsWith(Layout.PRINTED);
   }
 }
