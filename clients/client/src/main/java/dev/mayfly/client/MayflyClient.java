@@ -125,12 +125,13 @@ public final class MayflyClient implements AutoCloseable {
     }
   }
 
-  /** The last of the jobs that have resumed one another from this one on, or else itself. */
+  /** The last of the jobs that have gone on with this one's very request, or else itself. */
   public JobStatus lastHeir(String job) throws IOException {
     JobStatus status = api.status(job);
     // An accepted loss may leave two jobs that each name the other.
     Set<String> met = new HashSet<>(Set.of(job));
-    while (status.resume() instanceof JobStatus.Resume(_, _, _, String by)
+    while (status.resume() instanceof JobStatus.Resume(_, _, _, String by, boolean same)
+        && same
         && by != null
         && met.add(by)) {
       status = api.status(by);

@@ -25,9 +25,7 @@ public final class PreparedChange {
   private final String type;
   private final @Nullable CommitKey key;
   private final Submission submission;
-
-  /** That of a later statement of its file, which drops the table that this one writes. */
-  private final @Nullable CommitKey dropKey;
+  private final @Nullable OwnDrops drops;
 
   /** Stays with a job until it has ended. */
   @FunctionalInterface
@@ -45,8 +43,8 @@ public final class PreparedChange {
       String type,
       @Nullable CommitKey key,
       Submission submission,
-      @Nullable CommitKey dropKey) {
-    this.dropKey = dropKey;
+      @Nullable OwnDrops drops) {
+    this.drops = drops;
     this.client = client;
     this.type = type;
     this.key = key;
@@ -55,7 +53,7 @@ public final class PreparedChange {
 
   /** As {@link Submission#repeatable}. */
   public PreparedChange repeatable(boolean declared) {
-    return new PreparedChange(client, type, key, submission.repeatable(declared), dropKey);
+    return new PreparedChange(client, type, key, submission.repeatable(declared), drops);
   }
 
   /** Its first words, such as INSERT. */
@@ -104,9 +102,7 @@ public final class PreparedChange {
     try {
       known = client.api().catalog().key(key);
     } catch (RefusedException e) {
-      if (dropKey != null
-          && e.refusal().message().endsWith(CommitKeyStatus.TABLE_GONE)
-          && client.api().catalog().key(dropKey).repeat() != null) {
+      if (drops != null && drops.explain(e, client.api())) {
         return Optional.of(new Outcome.Finished(type, null, null, true));
       }
       throw e;

@@ -1,6 +1,8 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.submit.ClassOrigin;
 import dev.mayfly.client.submit.Recipe;
 import dev.mayfly.client.submit.Submission;
@@ -8,7 +10,9 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
@@ -48,7 +52,22 @@ public record PreparedResume(
    * of that line as a repeat, or resumes it if it has failed too.
    */
   public JobStatus start() throws IOException {
-    return run(started -> started);
+    JobStatus last = client.lastHeir(job);
+    if (!last.id().equals(job) && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
+      return last.asRepeat();
+    }
+    try {
+      return startOf(last).with(plain -> plain.resuming(last.id()));
+    } catch (UnavailableException | InterruptedIOException e) {
+      throw e;
+    } catch (IOException | SqlException | BadInputException e) {
+      // The scheduler lets a job have one heir. A rival's can stop this one at any step.
+      JobStatus winner = client.lastHeir(last.id());
+      if (winner.id().equals(last.id())) {
+        throw e;
+      }
+      return winner.asRepeat();
+    }
   }
 
   /** The same, and returns once it has ended in whichever way. */
@@ -58,22 +77,19 @@ public record PreparedResume(
 
   /** The same. After a conflict it is planned again, as any statement is. */
   public JobStatus run(PreparedChange.Follower follower) throws IOException {
-    JobStatus last = client.lastHeir(job);
-    if (!last.id().equals(job) && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
-      return follower.follow(last.asRepeat()).asRepeat();
+    for (int tries = 1; ; tries++) {
+      JobStatus heir = start();
+      JobStatus ended = follower.follow(heir);
+      if (!PreparedSql.isTriedAgain(ended, tries)) {
+        return heir.repeat() ? ended.asRepeat() : ended;
+      }
     }
-    Start start = startOf(last);
-    JobStatus ended = follower.follow(start.with(plain -> plain.resuming(last.id())));
-    for (int tries = 1; PreparedSql.isTriedAgain(ended, tries); tries++) {
-      ended = follower.follow(start.with(plain -> plain));
-    }
-    return ended;
   }
 
   private Start startOf(JobStatus failed) throws IOException {
     Optional<Recipe> kept = Recipe.read(client.api(), client.store(), failed.id());
     if (kept.isEmpty()) {
-      throw refusal(failed, whyNoRecipe(failed));
+      throw refusal(failed, whyNoRecipe(client.api().status(failed.id())));
     }
     Recipe recipe = kept.get();
     Start plain = plainStart(failed, recipe.origin());
@@ -85,6 +101,9 @@ public record PreparedResume(
             limits.maxDollars() == null ? old.maxDollars() : limits.maxDollars(),
             limits.priority() == null ? old.priority() : limits.priority());
     boolean keyed = !recipe.key().isEmpty();
+    boolean publishes = !failed.output().equals(Submission.NO_OUTPUT);
+    // Under one key, rivals share the path's reservation, and one can finish a killed one's submit.
+    String key = keyed ? recipe.key() : "resuming " + failed.id();
     return changes ->
         plain.with(
             submission ->
@@ -95,10 +114,10 @@ public record PreparedResume(
                     .limitedTo(all)
                     .repeatable(repeatable || recipe.repeatable())
                     .replacing(recipe.replace())
-                    .withKey(keyed ? recipe.key() : null)
-                    .retrying(keyed)
+                    .withKey(publishes ? key : null)
+                    .retrying(publishes)
                     .onChange(recipe.onChange())
-                    .allowingLoop(recipe.allowLoop()));
+                    .allowingLoop(recipe.allowLoop() || (publishes && !keyed)));
   }
 
   private Start plainStart(JobStatus failed, Map<String, String> origin) throws IOException {
@@ -150,11 +169,21 @@ public record PreparedResume(
       return "it belongs to " + failed.analyst();
     } else if (failed.output().startsWith(Layout.PRINTED)) {
       return "no work is kept for a result that is only printed; run it with --output";
-    } else if (failed.canBeResumed()) {
-      return "its recipe is lost, or is not one that this release reads; submit it again";
+    } else if (failed.resume() instanceof JobStatus.Resume(_, _, _, String by, _) && by != null) {
+      return "its work went to job " + by + ", which is another request; see what that has written";
     }
-    return "none of its work is kept, since it had committed none, failed in a way that keeps none,"
-        + " or has given it up; submit it again";
+    return whyNoneIsKept(failed)
+        + "; unless `mayfly jobs` shows a later try, submit it again, under its key if it had one";
+  }
+
+  private static String whyNoneIsKept(JobStatus failed) {
+    if (failed.canBeResumed()) {
+      return "its recipe is lost, or is not one that this release reads";
+    }
+    return failed.needsANewPlan()
+        ? "it needed a new plan, which its client may have run as another job"
+        : "none of its work is kept, since it had committed none, failed in a way that keeps none,"
+            + " or has given it up";
   }
 
   private static IOException refusal(JobStatus failed, String why) {

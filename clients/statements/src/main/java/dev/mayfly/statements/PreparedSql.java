@@ -188,20 +188,15 @@ public final class PreparedSql {
         };
     String name = change.type().toLowerCase(Locale.ROOT);
     Submission plain = Submission.transacting(name, List.of(hash()), work, Submission.NO_OUTPUT);
-    return new PreparedChange(
-        client, change.type(), commitKey(), inSession(plain), keyOfDrop(change));
+    return new PreparedChange(client, change.type(), commitKey(), inSession(plain), ownDrops());
   }
 
-  private @Nullable CommitKey keyOfDrop(Statement.Change change) {
-    return later.stream()
-        .filter(_ -> !(change instanceof Statement.Transaction))
-        .filter(
-            each ->
-                each.script.statement() instanceof Statement.Drop drop
-                    && drop.target().name().equals(change.target().name()))
-        .findFirst()
-        .map(PreparedSql::commitKey)
-        .orElse(null);
+  /** Null unless it is a change with a key. */
+  @Nullable OwnDrops ownDrops() {
+    CommitKey key = commitKey();
+    return key != null && script.statement() instanceof Statement.Change change
+        ? new OwnDrops(change, key, later)
+        : null;
   }
 
   private Submission inSession(Submission plain) {

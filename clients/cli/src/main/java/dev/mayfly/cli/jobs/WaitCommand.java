@@ -5,6 +5,7 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.PreparedResume;
 import dev.mayfly.statements.PreparedSql;
 import java.io.IOException;
 import java.util.List;
@@ -23,8 +24,8 @@ public final class WaitCommand extends FollowingCommand {
   protected boolean run() throws IOException {
     try (MayflyClient client = connectPatiently()) {
       JobStatus job = await(client, id);
-      while (true) {
-        switch (nextTry(client, job)) {
+      for (int tries = 0; ; tries++) {
+        switch (nextTry(client, job, tries)) {
           case Outcome.Change(_, JobStatus next) -> job = await(client, next.id());
           case Outcome.Query(JobStatus next, _) -> job = await(client, next.id());
           case Outcome.Finished done -> {
@@ -43,8 +44,10 @@ public final class WaitCommand extends FollowingCommand {
    * Null unless the job is one's own detached statement, which has met a conflict and has tries
    * left.
    */
-  private @Nullable Outcome nextTry(MayflyClient client, JobStatus ended) throws IOException {
-    if (!PreparedSql.isTriedAgain(ended, 0) || !ended.analyst().equals(client.api().me().name())) {
+  private @Nullable Outcome nextTry(MayflyClient client, JobStatus ended, int tries)
+      throws IOException {
+    if (!PreparedSql.isTriedAgain(ended, tries)
+        || !ended.analyst().equals(client.api().me().name())) {
       return null;
     }
     JobSource source = client.api().source(ended.id());
@@ -53,6 +56,10 @@ public final class WaitCommand extends FollowingCommand {
       return null;
     }
     terminal().note("job " + ended.id() + " has met a conflict, so its statement is tried again");
+    if (ended.resume() != null) {
+      // `mayfly resume` may be doing the same, and the two must start one job between them.
+      return new Outcome.Query(PreparedResume.of(client, ended.id()).start(), null);
+    }
     return CommandLine.populateCommand(new SqlCommand(), last.options().toArray(String[]::new))
         .startAfter(ended, last, last.fileIn(source), client);
   }

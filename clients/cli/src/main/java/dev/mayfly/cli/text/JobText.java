@@ -187,14 +187,14 @@ public final class JobText {
     if (failure.stackTrace() != null) {
       failure.stackTrace().lines().map(line -> "  " + line).forEach(lines::add);
     }
-    if (job.resume() instanceof JobStatus.Resume(_, _, long keptUntil, String by)) {
+    if (job.resume() instanceof JobStatus.Resume(_, _, long keptUntil, String by, boolean same)) {
       if (keptUntil > 0) {
         lines.add(
             format(
                 "its work is kept until %s: `mayfly resume %s` goes on from there",
                 Instant.ofEpochMilli(keptUntil).truncatedTo(ChronoUnit.SECONDS), job.id()));
       } else if (by != null) {
-        lines.add("resumed by job " + by);
+        lines.add((same ? "resumed by job " : "its work went to another request, job ") + by);
       }
     }
     return lines;
@@ -214,7 +214,8 @@ public final class JobText {
    */
   public static List<String> account(JobStatus job) {
     List<String> lines = new ArrayList<>();
-    if (job.resume() instanceof JobStatus.Resume(String from, long tasks, _, _) && from != null) {
+    if (job.resume() instanceof JobStatus.Resume(String from, long tasks, _, _, _)
+        && from != null) {
       lines.add("resumes job " + from + ", with the work of " + count(tasks, "task"));
     }
     if (job.counts().inputBytes() > 0) {

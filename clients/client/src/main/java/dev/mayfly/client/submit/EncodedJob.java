@@ -137,6 +137,10 @@ final class EncodedJob {
         : stage.tasks().size();
   }
 
+  boolean hasCommitKey() {
+    return planned.transaction().key() != null;
+  }
+
   void upload(ObjectStore store, String job) throws IOException {
     parts.upload(store, job);
     Parallel.map(

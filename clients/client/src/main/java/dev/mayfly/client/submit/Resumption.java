@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * How a submit goes on from a failed job, and how a later one can go on from it.
  *
  * @param job the id of the failed job. Without one, a retry resumes the last job of its key
- * @param required whether the submit is refused, and not run anew, if that job's work is gone
+ * @param required whether the submit is refused, and not run anew, if that job's work is gone, or
+ *     if it would undo what has been written since
  * @param repeatable declares that the code in its JAR reads no clock, no chance and nothing but its
  *     inputs. A job with code of its own inherits nothing without that
  * @param origin what its {@link Submission.Work} can be made from again, or nothing if only the

@@ -183,11 +183,14 @@ public final class Submitter {
   private static ReserveRequest.Builder request(Submission submission, String key, String hash) {
     long firstTriedAt =
         Objects.requireNonNullElse(submission.firstTriedAt(), System.currentTimeMillis());
+    Resumption resumption = submission.resumption();
     return ReserveRequest.of(key, hash, firstTriedAt, submission.output())
         .replace(submission.replace())
         .retry(submission.retry())
         .onChange(submission.retry() ? submission.onChange() : null)
-        .allowLoop(submission.allowLoop());
+        .allowLoop(submission.allowLoop())
+        .resumes(resumption.required() ? resumption.job() : null)
+        .goesOn(resumption.required());
   }
 
   /** The key's job, if it has started, and shows without a plan that it is this submit's. */
@@ -295,14 +298,26 @@ public final class Submitter {
     } catch (UnavailableException e) {
       // Nobody is there to take a release, and a repeat of the key can still finish this submit.
       throw new UnavailableException(
-          "%s; the job may have been accepted, so submit it again with the key '%s'"
-              .formatted(e.getMessage(), key));
+          "%s; the job may have been accepted, so %s"
+              .formatted(e.getMessage(), safeRepeat(submission, key, encoded)));
     } catch (InterruptedIOException e) {
       releaseAfter(e, reservation);
       throw e;
     } finally {
       openTries.remove(tryId);
     }
+  }
+
+  /** A change of tables has a key of another kind, and its user can't give it a submit key. */
+  private static String safeRepeat(Submission submission, String key, EncodedJob encoded) {
+    if (submission.resumption().required()) {
+      return "resume job " + submission.resumption().job() + " again";
+    } else if (!submission.output().equals(Submission.NO_OUTPUT)) {
+      return "submit it again with the key '" + key + "'";
+    }
+    return encoded.hasCommitKey()
+        ? "send it again under the same key"
+        : "look for it with `mayfly jobs` before you send it again, since it has no key";
   }
 
   private JobStatus start(

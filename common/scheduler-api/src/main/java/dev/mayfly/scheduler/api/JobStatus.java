@@ -131,9 +131,15 @@ public record JobStatus(
    * @param inheritedTasks how many of its tasks began with that job's committed work
    * @param keptUntil until when it can be resumed, or zero if it can't
    * @param by the id of the job that has resumed it
+   * @param bySameRequest whether that job is known to run this one's statement or class. A retry
+   *     may have another, and its success is then not this job's
    */
   public record Resume(
-      @Nullable String from, long inheritedTasks, long keptUntil, @Nullable String by) {}
+      @Nullable String from,
+      long inheritedTasks,
+      long keptUntil,
+      @Nullable String by,
+      boolean bySameRequest) {}
 
   /**
    * An estimate for the whole job.

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param unplanned why the client has no plan, if it has none. The request can then only be
  *     answered with an earlier success, and is refused as not found if its key needs a plan
  * @param resumes the id of a failed job, whose kept work this one takes over
+ * @param goesOn declares that this is that job going on, and no new request that only reuses its
+ *     work. It is then refused if it would undo what has been written since
  */
 public record ReserveRequest(
     String key,
@@ -51,7 +53,8 @@ public record ReserveRequest(
     @Nullable OnChange onChange,
     boolean allowLoop,
     @Nullable String unplanned,
-    @Nullable String resumes) {
+    @Nullable String resumes,
+    boolean goesOn) {
   public static final int MOST_READS = 4096;
 
   /** The most bytes of a request's JSON. */
@@ -96,6 +99,7 @@ public record ReserveRequest(
     private boolean allowLoop;
     private @Nullable String unplanned;
     private @Nullable String resumes;
+    private boolean goesOn;
 
     private Builder(String key, String requestHash, long firstTriedAt, String output) {
       this.key = key;
@@ -184,6 +188,11 @@ public record ReserveRequest(
       return this;
     }
 
+    public Builder goesOn(boolean goesOn) {
+      this.goesOn = goesOn;
+      return this;
+    }
+
     public ReserveRequest build() {
       return new ReserveRequest(
           key,
@@ -205,7 +214,8 @@ public record ReserveRequest(
           onChange,
           allowLoop,
           unplanned,
-          resumes);
+          resumes,
+          goesOn);
     }
   }
 }

@@ -278,7 +278,7 @@ public final class SchedulerCore {
 
   private JobStatus report(Job job) {
     return leader == null
-        ? Reports.job(job, LiveView.NONE, settings.slots(), lastRecordAtMs)
+        ? Reports.job(job, state, LiveView.NONE, settings.slots(), lastRecordAtMs)
         : leader.report(job);
   }
 }

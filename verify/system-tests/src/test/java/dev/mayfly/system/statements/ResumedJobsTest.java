@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.PreparedResume;
 import dev.mayfly.statements.StatementFailedException;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,6 +144,92 @@ class ResumedJobsTest {
     setRate("clocks", "3");
     assertThat(inheritedStages(PreparedResume.of(cluster.client(), first).run())).contains("uses");
     assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrder("1 32", "2 48");
+  }
+
+  @Test
+  void anotherStatementsSuccessUnderItsKeyIsNotReportedAsItsOwn() throws Exception {
+    Analyst sql = withABadRate("spent").withKey("spent/due");
+    String failed = failureOf(sql, "CREATE TABLE due AS " + QUERY);
+    String other = sql.run("INSERT INTO uses VALUES (9, 9)").job();
+
+    mayfly("resume", failed).assertFailedWith(other, "another request");
+  }
+
+  private static String failedOutput(String schema, String... options) throws Exception {
+    withABadRate(schema);
+    Stream<String> query =
+        Stream.of("sql", QUERY, "--schema=" + schema, "--output=of-" + schema, "--no-header");
+    mayfly(Stream.concat(query, Stream.of(options)).toArray()).assertFailedWith("its work is kept");
+    return cluster.client().api().failedJobs(100).stream()
+        .filter(job -> job.output().equals("of-" + schema))
+        .findFirst()
+        .orElseThrow()
+        .id();
+  }
+
+  @Test
+  void aResumeDoesNotReplaceANewerOutput() throws Exception {
+    String failed = failedOutput("late", "--replace", "--key=old", "--retry");
+    setRate("late", "3");
+    mayfly("sql", "SELECT 555", "--output=of-late", "--no-header", "--key=new").assertSucceeded();
+
+    mayfly("resume", failed).assertFailedWith("version 1 of 'of-late' has been published since");
+
+    assertThat(cluster.lines("of-late")).containsExactly("555");
+  }
+
+  private static void resumeAtOnce(String failed) throws IOException {
+    List<JobStatus> ended =
+        Parallel.map(List.of(1, 2, 3), 3, _ -> PreparedResume.of(cluster.client(), failed).run());
+    assertThat(ended).map(JobStatus::state).containsOnly(JobState.SUCCEEDED);
+    assertThat(ended).map(JobStatus::id).containsOnly(cluster.client().lastHeir(failed).id());
+  }
+
+  @Test
+  void racingResumesOfAnOutputAllFollowOneJob() throws Exception {
+    String failed = failedOutput("raced");
+    setRate("raced", "3");
+
+    resumeAtOnce(failed);
+
+    assertThat(cluster.lines("of-raced")).containsExactlyInAnyOrder("1,16", "2,24");
+  }
+
+  @Test
+  void racingResumesOfAnInsertWithNoKeyWriteItsRowsOnce() throws Exception {
+    Analyst sql = withABadRate("twice");
+    sql.run("CREATE TABLE due (k BIGINT, due BIGINT)");
+    String failed = failureOf(sql, "INSERT INTO due " + QUERY);
+    setRate("twice", "3");
+
+    resumeAtOnce(failed);
+
+    assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrderElementsOf(DUE);
+  }
+
+  @Test
+  void aKeyedFileGoesOnPastTheTablesThatItHasItselfTakenAwayButNoOthers() throws Exception {
+    Analyst sql = Analyst.inNewSchema(cluster, "staging");
+    sql.run("CREATE TABLE total (x BIGINT)");
+    String file =
+        """
+        CREATE TABLE staged AS SELECT 1 AS x;
+        CREATE OR REPLACE TABLE staged (x BIGINT);
+        START TRANSACTION; INSERT INTO staged VALUES (2); INSERT INTO total VALUES (3); COMMIT;
+        ALTER TABLE staged RENAME TO used;
+        START TRANSACTION; DROP TABLE used; COMMIT;
+        INSERT INTO later VALUES (4)
+        """;
+    Analyst keyed = sql.withKey("staging");
+    keyed.assertRefused(file, "later");
+    sql.run("CREATE TABLE later (x BIGINT)");
+
+    assertThat(keyed.run(file).repeat()).isFalse();
+
+    assertThat(sql.rows("SELECT x FROM total UNION ALL SELECT x FROM later"))
+        .containsExactlyInAnyOrder("3", "4");
+    sql.run("DROP TABLE total");
+    keyed.assertRefused(file, "2 of whose tables", "only what is missing");
   }
 
   @Test

@@ -12,7 +12,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record CommitKeyStatus(
     @Nullable CommitStatus repeat, @Nullable String running, @Nullable String resumable) {
-  /** How the refusal of a key ends if it was spent on this very statement, whose table has gone. */
-  public static final String TABLE_GONE =
-      ", whose table has since been dropped or replaced; give a new key to write its rows again";
+  /** A new key for a whole file or transaction would write the rest of it twice. */
+  public static final String ADVICE = "; send only what is missing, under a new key";
+
+  /**
+   * How the refusal of a key ends if it was spent on this very statement, so many of whose tables
+   * have gone, while its rows stand in any others.
+   */
+  public static String tablesGone(long count) {
+    return (count == 1 ? ", whose table has" : ", " + count + " of whose tables have")
+        + " since been dropped or replaced"
+        + ADVICE;
+  }
 }

@@ -333,7 +333,7 @@ public final class Leader {
 
   /** The job's status, with what only the leader knows. */
   public JobStatus report(Job job) {
-    return Reports.job(job, outlook, context.settings.slots(), context.wallMs());
+    return Reports.job(job, context.state, outlook, context.settings.slots(), context.wallMs());
   }
 
   /** What the log or the bucket has lost, if anything. */

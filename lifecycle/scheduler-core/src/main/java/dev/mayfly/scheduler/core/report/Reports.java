@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.catalog.ApiForms;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.KeptWork;
 import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.Tally;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ public final class Reports {
   private Reports() {}
 
   /** Reports on a job as of {@code nowMs}. */
-  public static JobStatus job(Job job, LiveView live, int slots, long nowMs) {
+  public static JobStatus job(Job job, State state, LiveView live, int slots, long nowMs) {
     List<JobStatus.Stage> stages =
         job.stages().stream().map(stage -> stage(stage, live, nowMs)).toList();
     LiveView.Wait wait = live.waitOf(job);
@@ -58,16 +59,21 @@ public final class Reports {
         counts(job),
         JobCosts.of(job, nowMs),
         ApiForms.outcomeOf(job),
-        resume(job));
+        resume(job, state.job(job.heir())));
   }
 
-  private static JobStatus.@Nullable Resume resume(Job job) {
+  private static JobStatus.@Nullable Resume resume(Job job, @Nullable Job heir) {
     String from = job.resumes().isEmpty() ? null : job.resumes();
     String by = job.heir().isEmpty() ? null : job.heir();
     long keptUntil = job.resumableWork().map(KeptWork::untilMs).orElse(0L);
     return from == null && by == null && keptUntil == 0
         ? null
-        : new JobStatus.Resume(from, job.tally(Tally.INHERITED), keptUntil, by);
+        : new JobStatus.Resume(
+            from,
+            job.tally(Tally.INHERITED),
+            keptUntil,
+            by,
+            heir != null && heir.requestHash().equals(job.requestHash()));
   }
 
   private static JobLimits limits(JobSpec spec) {

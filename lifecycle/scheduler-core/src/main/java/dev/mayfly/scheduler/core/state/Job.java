@@ -110,6 +110,11 @@ public final class Job {
     return reservation.getOutput();
   }
 
+  /** The newest version that the leader saw at its path before it was reserved. */
+  public long versionSeen() {
+    return reservation.getSeen().getVersion();
+  }
+
   public String requestHash() {
     return reservation.getRequestHash();
   }

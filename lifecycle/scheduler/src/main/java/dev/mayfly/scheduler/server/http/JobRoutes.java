@@ -173,6 +173,7 @@ final class JobRoutes {
         body.retry() || (body.onChange() == null && !body.allowLoop()),
         "onChange and allowLoop need retry");
     Json.check(!"".equals(body.resumes()), "resumes is empty");
+    Json.check(!body.goesOn() || body.resumes() != null, "goesOn needs resumes");
     Json.check(!body.retry() || !body.remove(), "a removal can't have retry");
     InputListing listing = body.inputListing();
     Json.check(
@@ -202,6 +203,7 @@ final class JobRoutes {
         .onChange(body.onChange())
         .allowLoop(body.allowLoop())
         .resumes(optional(body.resumes(), "resumes", KEY_CHARACTERS))
+        .goesOn(body.goesOn())
         .unplanned(optional(body.unplanned(), "unplanned", ReserveRequest.MOST_REASON))
         .build();
   }

@@ -53,7 +53,32 @@ public final class KeyPolicy {
   public static ReserveJob decide(
       State state, ReserveJob request, ReserveRequest asked, KeyMarks marks) {
     KeyPolicy policy = new KeyPolicy(state, request, asked, marks);
-    return (request.getRetry() ? policy.retry() : policy.plain()).build();
+    return (asked.goesOn() ? policy.goOn() : policy.byKey()).build();
+  }
+
+  private ReserveJob.Builder byKey() {
+    return request.getRetry() ? retry() : plain();
+  }
+
+  /** A failed job goes on only over what it found, so the decision and the seal rest on that. */
+  private ReserveJob.Builder goOn() {
+    Optional<String> overtaken = laterSuccess().or(() -> Overtaking.of(state, request));
+    if (overtaken.isPresent()) {
+      return refuse(
+          Reason.CONFLICT,
+          "job %s can't be resumed: %s. Submit it anew only if its rows are still missing"
+              .formatted(request.getResumes(), overtaken.get()));
+    }
+    ReserveJob.Builder record = byKey().setJudgedVersion(state.newestAt(request).getVersion());
+    return record.setDecision(record.getDecision().toBuilder().setBasis(state.basisOf(request)));
+  }
+
+  /** Only a rerun can have started after its key had succeeded. */
+  private Optional<String> laterSuccess() {
+    return history
+        .lastSuccess()
+        .filter(_ -> asked.onChange() != OnChange.RERUN)
+        .map(success -> "job " + success.mark().getJob() + " has since succeeded under its key");
   }
 
   /** Without a retry, a key stands for its job, also once that has left the history. */
@@ -72,7 +97,8 @@ public final class KeyPolicy {
     if (!request.hasPlannedAfter()) {
       return refuse(
           Reason.EXPIRED,
-          since(success.get(), "it has left the job history") + "; give a new key to run again");
+          since(success.get(), "it has left the job history")
+              + "; give a new key only if its rows are missing");
     }
     if (success.get().lost()) {
       return refuse(

@@ -15,7 +15,9 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Steps;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -115,19 +117,23 @@ record SpentKeys(LeaderContext context, Chores chores) {
     String spent = "the key '%s' was spent by job %s".formatted(key.key(), commit.getId().getJob());
     if (!commit.getStatementHash().equals(key.statementHash())) {
       return new Refused(
-          spent + " on another statement; give this one a key of its own", commit.getAnalyst());
+          spent + " on another statement" + CommitKeyStatus.ADVICE, commit.getAnalyst());
     }
+    Set<String> gone = new HashSet<>();
     for (ReadSpec written : commit.getWrittenList()) {
       CatalogRecord table = context.state.catalog().served().byId(written.getId());
-      if (table == null || Spans.isUndone(table, written.getVersion())) {
+      if (table == null) {
+        gone.add(written.getId());
+      } else if (Spans.isUndone(table, written.getVersion())) {
         return new Refused(
             spent
-                + (table == null
-                    ? CommitKeyStatus.TABLE_GONE
-                    : ", whose table has since been rolled back or has lost files; give a new key"
-                        + " to write its rows again"),
+                + ", whose table has since been rolled back or has lost files"
+                + CommitKeyStatus.ADVICE,
             commit.getAnalyst());
       }
+    }
+    if (!gone.isEmpty()) {
+      return new Refused(spent + CommitKeyStatus.tablesGone(gone.size()), commit.getAnalyst());
     }
     return new Repeat(commit);
   }
