@@ -64,10 +64,11 @@ function replacement(successor) {
   );
 }
 
-function resumption({ id, resume: { from, inheritedTasks, keptUntil, by } }, trusted) {
+function resumption({ id, resume: { from, inheritedTasks, keptUntil, by, bySameRequest } }, trusted) {
   const how = trusted
     ? ['To go on from there:', el('pre', { className: 'command' }, `mayfly resume ${id}`)]
     : ['To go on from there, send the statement again under the same mayfly.key.'];
+  const went = bySameRequest ? 'It was resumed by ' : 'Its work went to another request, ';
   return el(
     'div',
     { id: 'resumption' },
@@ -77,7 +78,7 @@ function resumption({ id, resume: { from, inheritedTasks, keptUntil, by } }, tru
         jobLink(from, from),
         `, whose work ${count(inheritedTasks)} of its tasks began with.`,
       ),
-    by && notice('It was resumed by ', jobLink(by, by), '.'),
+    by && notice(went, jobLink(by, by), '.'),
     keptUntil > 0 && notice(`Its committed work is kept until ${moment(keptUntil)}. `, how),
   );
 }

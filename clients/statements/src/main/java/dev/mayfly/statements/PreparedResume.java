@@ -52,22 +52,7 @@ public record PreparedResume(
    * of that line as a repeat, or resumes it if it has failed too.
    */
   public JobStatus start() throws IOException {
-    JobStatus last = client.lastHeir(job);
-    if (!last.id().equals(job) && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
-      return last.asRepeat();
-    }
-    try {
-      return startOf(last).with(plain -> plain.resuming(last.id()));
-    } catch (UnavailableException | InterruptedIOException e) {
-      throw e;
-    } catch (IOException | SqlException | BadInputException e) {
-      // The scheduler lets a job have one heir. A rival's can stop this one at any step.
-      JobStatus winner = client.lastHeir(last.id());
-      if (winner.id().equals(last.id())) {
-        throw e;
-      }
-      return winner.asRepeat();
-    }
+    return run(started -> started);
   }
 
   /** The same, and returns once it has ended in whichever way. */
@@ -77,16 +62,73 @@ public record PreparedResume(
 
   /** The same. After a conflict it is planned again, as any statement is. */
   public JobStatus run(PreparedChange.Follower follower) throws IOException {
-    for (int tries = 1; ; tries++) {
-      JobStatus heir = start();
-      JobStatus ended = follower.follow(heir);
-      if (!PreparedSql.isTriedAgain(ended, tries)) {
-        return heir.repeat() ? ended.asRepeat() : ended;
+    JobStatus last = lastOfLine(job);
+    if (!last.id().equals(job) && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
+      return followAnothers(last, follower);
+    }
+    Tries tries;
+    JobStatus started;
+    try {
+      tries = triesOf(last);
+      started = tries.first();
+    } catch (UnavailableException | InterruptedIOException e) {
+      throw e;
+    } catch (IOException | SqlException | BadInputException e) {
+      // The scheduler lets a job have one heir. A rival's can stop this one at any step.
+      JobStatus winner = lastOfLine(last.id());
+      if (winner.id().equals(last.id())) {
+        throw e;
       }
+      return followAnothers(winner, follower);
+    }
+    JobStatus ended = follower.follow(started);
+    for (int made = 1; PreparedSql.isTriedAgain(ended, made); made++) {
+      started = tries.after(ended);
+      ended = follower.follow(started);
+    }
+    return started.repeat() ? ended.asRepeat() : ended;
+  }
+
+  /** The last job that has gone on with this one's request, as its heir or after a conflict. */
+  private JobStatus lastOfLine(String first) throws IOException {
+    JobStatus heir = client.lastHeir(first);
+    JobStatus next = NextTry.last(client.api(), heir);
+    return next.id().equals(heir.id()) ? heir : lastOfLine(next.id());
+  }
+
+  /** The recipe went with the work, so only the command that took it can plan again. */
+  private JobStatus followAnothers(JobStatus heir, PreparedChange.Follower follower)
+      throws IOException {
+    JobStatus ended = follower.follow(heir.asRepeat());
+    return ended.needsANewPlan() ? run(follower) : ended.asRepeat();
+  }
+
+  /** The submits of a resume: the failed job's heir, and those that follow a conflict. */
+  private record Tries(JobStatus failed, Recipe recipe, Start start) {
+    JobStatus first() throws IOException {
+      return start.with(plain -> keyed(plain).resuming(failed.id()));
+    }
+
+    JobStatus after(JobStatus ended) throws IOException {
+      return start.with(
+          plain -> recipe.key().isEmpty() ? NextTry.after(ended, plain) : keyed(plain));
+    }
+
+    private Submission keyed(Submission plain) {
+      if (failed.output().equals(Submission.NO_OUTPUT)) {
+        return plain;
+      }
+      // Under one key, rivals share the path's reservation, and one can finish a killed submit.
+      boolean hadKey = !recipe.key().isEmpty();
+      return plain
+          .withKey(hadKey ? recipe.key() : "resuming " + failed.id())
+          .retrying(true)
+          .onChange(recipe.onChange())
+          .allowingLoop(recipe.allowLoop() || !hadKey);
     }
   }
 
-  private Start startOf(JobStatus failed) throws IOException {
+  private Tries triesOf(JobStatus failed) throws IOException {
     Optional<Recipe> kept = Recipe.read(client.api(), client.store(), failed.id());
     if (kept.isEmpty()) {
       throw refusal(failed, whyNoRecipe(client.api().status(failed.id())));
@@ -100,24 +142,18 @@ public record PreparedResume(
             limits.deadlineMs() == null ? old.deadlineMs() : limits.deadlineMs(),
             limits.maxDollars() == null ? old.maxDollars() : limits.maxDollars(),
             limits.priority() == null ? old.priority() : limits.priority());
-    boolean keyed = !recipe.key().isEmpty();
-    boolean publishes = !failed.output().equals(Submission.NO_OUTPUT);
-    // Under one key, rivals share the path's reservation, and one can finish a killed one's submit.
-    String key = keyed ? recipe.key() : "resuming " + failed.id();
-    return changes ->
-        plain.with(
-            submission ->
-                changes
-                    .apply(submission)
-                    .named(failed.name())
-                    .describedAs(description)
-                    .limitedTo(all)
-                    .repeatable(repeatable || recipe.repeatable())
-                    .replacing(recipe.replace())
-                    .withKey(publishes ? key : null)
-                    .retrying(publishes)
-                    .onChange(recipe.onChange())
-                    .allowingLoop(recipe.allowLoop() || (publishes && !keyed)));
+    Start asBefore =
+        changes ->
+            plain.with(
+                submission ->
+                    changes
+                        .apply(submission)
+                        .named(failed.name())
+                        .describedAs(description)
+                        .limitedTo(all)
+                        .repeatable(repeatable || recipe.repeatable())
+                        .replacing(recipe.replace()));
+    return new Tries(failed, recipe, asBefore);
   }
 
   private Start plainStart(JobStatus failed, Map<String, String> origin) throws IOException {
@@ -181,7 +217,7 @@ public record PreparedResume(
       return "its recipe is lost, or is not one that this release reads";
     }
     return failed.needsANewPlan()
-        ? "it needed a new plan, which its client may have run as another job"
+        ? "it needed a new plan, which its client may be running as another job"
         : "none of its work is kept, since it had committed none, failed in a way that keeps none,"
             + " or has given it up";
   }

@@ -6,6 +6,7 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.NextTry;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -38,7 +39,7 @@ public final class CancelCommand extends ReportingCommand {
   private JobStatus cancel() throws IOException {
     try (MayflyClient client = connectPatiently()) {
       JobStatus job = client.api().cancel(id);
-      JobStatus last = DetachedSql.lastTry(client.api(), job);
+      JobStatus last = NextTry.last(client.api(), job);
       return last.id().equals(job.id()) ? job : client.api().cancel(last.id());
     } catch (UnavailableException e) {
       throw new IOException(

@@ -1,12 +1,7 @@
 package dev.mayfly.cli.jobs;
 
-import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobSource;
-import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.statements.PreparedSql;
-import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
@@ -40,18 +35,5 @@ record DetachedSql(int tries, List<String> options, int characters, long clockMs
 
   String fileIn(JobSource source) {
     return source.text().substring(source.text().length() - characters);
-  }
-
-  /** The submit key of the try after a job, so that any number of waiters start only one. */
-  static String keyAfter(JobStatus job) {
-    return "after a conflict of " + job.id();
-  }
-
-  /** The latest try that has followed a job. It starts none. */
-  static JobStatus lastTry(SchedulerApi api, JobStatus job) throws IOException {
-    JobStatus next = PreparedSql.isTriedAgain(job, 0) ? api.key(keyAfter(job)).job() : null;
-    return next == null || next.state() == JobState.ABANDONED || next.state() == JobState.RESERVED
-        ? job
-        : lastTry(api, next);
   }
 }

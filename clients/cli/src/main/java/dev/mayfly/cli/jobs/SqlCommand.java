@@ -15,6 +15,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.statements.NextTry;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.ResultFiles;
@@ -169,8 +170,7 @@ public final class SqlCommand extends SubmittingCommand {
         new Statements(client)
             .prepareAll(file, session().at(Instant.ofEpochMilli(last.clockMs())))
             .getLast();
-    UnaryOperator<Submission> following =
-        plain -> plain.withKey(DetachedSql.keyAfter(ended)).firstTriedAt(ended.endedAt());
+    UnaryOperator<Submission> following = plain -> NextTry.after(ended, plain);
     if (sql.changeType().isPresent()) {
       return sql.asChange()
           .start(plain -> following.apply(detached(plain).named(ended.name())), _ -> {});

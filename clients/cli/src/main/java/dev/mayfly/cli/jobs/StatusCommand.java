@@ -3,6 +3,7 @@ package dev.mayfly.cli.jobs;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.NextTry;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -15,7 +16,7 @@ public final class StatusCommand extends ReportingCommand {
 
   @Override
   protected boolean run() throws IOException {
-    JobStatus job = DetachedSql.lastTry(api(), api().status(id));
+    JobStatus job = NextTry.last(api(), api().status(id));
     report(job, JobText.full(job));
     return true;
   }

@@ -5,7 +5,6 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.Outcome;
-import dev.mayfly.statements.PreparedResume;
 import dev.mayfly.statements.PreparedSql;
 import java.io.IOException;
 import java.util.List;
@@ -56,10 +55,6 @@ public final class WaitCommand extends FollowingCommand {
       return null;
     }
     terminal().note("job " + ended.id() + " has met a conflict, so its statement is tried again");
-    if (ended.resume() != null) {
-      // `mayfly resume` may be doing the same, and the two must start one job between them.
-      return new Outcome.Query(PreparedResume.of(client, ended.id()).start(), null);
-    }
     return CommandLine.populateCommand(new SqlCommand(), last.options().toArray(String[]::new))
         .startAfter(ended, last, last.fileIn(source), client);
   }

@@ -208,6 +208,35 @@ class ResumedJobsTest {
   }
 
   @Test
+  void aResumeThatMeetsAConflictIsPlannedAgainAndItsRepeatFindsThatTry() throws Exception {
+    Analyst sql = withABadRate("rival");
+    sql.run("CREATE TABLE due (k BIGINT, due BIGINT)");
+    String failed = failureOf(sql, "INSERT INTO due (k, due) " + QUERY);
+    setRate("rival", "3");
+    cluster.nodes().pause("platform");
+    Eventually.until("no worker is left", () -> cluster.client().api().workers().isEmpty());
+
+    JobStatus ended =
+        PreparedResume.of(cluster.client(), failed)
+            .run(
+                started -> {
+                  if (started.resume() != null) {
+                    try {
+                      sql.run("ALTER TABLE due ADD COLUMN note VARCHAR");
+                    } finally {
+                      cluster.nodes().resume("platform");
+                    }
+                  }
+                  return cluster.client().await(started.id());
+                });
+
+    assertThat(cluster.client().lastHeir(failed).needsANewPlan()).isTrue();
+    assertThat(ended.state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(PreparedResume.of(cluster.client(), failed).run().id()).isEqualTo(ended.id());
+    assertThat(sql.rows("SELECT k, due FROM due")).containsExactlyInAnyOrderElementsOf(DUE);
+  }
+
+  @Test
   void aKeyedFileGoesOnPastTheTablesThatItHasItselfTakenAwayButNoOthers() throws Exception {
     Analyst sql = Analyst.inNewSchema(cluster, "staging");
     sql.run("CREATE TABLE total (x BIGINT)");
