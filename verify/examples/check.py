@@ -96,7 +96,7 @@ class Trial:
     def running(self, scheduler: dict[str, Any]) -> str:
         """The texts of the jobs that have started and not ended."""
         lines = Path(scheduler["dir"], "access.jsonl").read_text().split("\n")[:-1]
-        last = {event["job"]: event for event in map(json.loads, lines)}
+        last = {event.get("job"): event for event in map(json.loads, lines)}
         return " ".join(each.get("text", "") for each in last.values() if each["event"] == "start")
 
     def night(self, day: int, killing: tuple[str, str] | None = None) -> None:

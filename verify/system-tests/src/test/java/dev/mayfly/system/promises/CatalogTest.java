@@ -94,6 +94,9 @@ class CatalogTest {
     assertThat(insert("cut", 1).repeat()).isTrue();
     assertThat(insert("cut", 10).repeat()).isFalse();
     assertThat(sum("cut")).isEqualTo(11L);
+    assertThat(cluster.nodes().folder(TestCluster.SCHEDULER).resolve("access.jsonl"))
+        .content()
+        .contains("\"event\":\"loss\"");
   }
 
   @Test

@@ -37,7 +37,8 @@ record SpendingRoutes(Api.Services services, Users users) {
     SpendingStatus.Cap asked = call.json(SpendingStatus.Cap.class);
     String analyst = Json.text(asked.analyst(), "analyst", NAME_CHARACTERS);
     Double dollars = asked.dollars();
-    SpendingCap.Builder cap = SpendingCap.newBuilder().setAnalyst(analyst);
+    SpendingCap.Builder cap =
+        SpendingCap.newBuilder().setAnalyst(analyst).setSetBy(call.caller().analyst());
     if (dollars != null) {
       Json.check(Double.isFinite(dollars) && dollars >= 0, "a cap must be zero dollars or more");
       Json.check(

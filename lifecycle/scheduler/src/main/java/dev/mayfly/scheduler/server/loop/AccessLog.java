@@ -6,8 +6,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.mayfly.http.LogRotation;
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.NameSpec;
+import dev.mayfly.proto.RaiseLimits;
 import dev.mayfly.proto.ReadSpec;
+import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
@@ -17,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,9 +32,10 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Says who read and changed what, in a JSON line for the start and the end of each job, as
- * docs/reference/rights.md describes. Every member writes it as it applies the log, so a replay
- * makes up for lines that a crash has cost. Owned by the loop.
+ * Says who read and changed what, in a JSON line for the start and the end of each job, for each
+ * change of a limit or a cap, and for each accepted loss, as docs/reference/rights.md describes.
+ * Every member writes it as it applies the log, so a replay makes up for lines that a crash has
+ * cost. Owned by the loop.
  */
 public final class AccessLog {
   private static final Logger LOG = LoggerFactory.getLogger(AccessLog.class);
@@ -63,7 +68,36 @@ public final class AccessLog {
     index = entryIndex;
   }
 
-  void started(Job job, State state) {
+  /** Takes each record that has changed the state. */
+  void applied(LogRecord record, State state) {
+    if (record.hasSubmit()) {
+      started(Objects.requireNonNull(state.job(record.getSubmit().getJob())), state);
+    } else if (record.hasRaiseLimits()) {
+      raised(record.getRaiseLimits(), line("limits", record.getAtMs()));
+    } else if (record.hasSetCap()) {
+      SpendingCap cap = record.getSetCap();
+      add(
+          line("cap", record.getAtMs())
+              .put("user", cap.getSetBy())
+              .put("analyst", cap.getAnalyst())
+              .put("dollars", cap.hasDollars() ? Double.valueOf(cap.getDollars()) : null));
+    } else if (record.getVouch().hasAcceptLoss()) {
+      add(line("loss", record.getAtMs()));
+    }
+  }
+
+  private void raised(RaiseLimits limits, ObjectNode line) {
+    line.put("job", limits.getJob()).put("user", limits.getAnalyst());
+    if (limits.getDeadlineMs() > 0) {
+      line.put("deadlineMs", limits.getDeadlineMs());
+    }
+    if (limits.getMaxDollars() > 0) {
+      line.put("maxDollars", limits.getMaxDollars());
+    }
+    add(line);
+  }
+
+  private void started(Job job, State state) {
     running.add(job);
     String text = job.spec().getSource();
     ObjectNode line =
@@ -97,6 +131,7 @@ public final class AccessLog {
     for (Job job : running.stream().filter(each -> each.state().ended()).toList()) {
       running.remove(job);
       ObjectNode line = line("end", job, job.endedAtMs()).put("state", job.state().name());
+      putUnlessEmpty(line, "cancelledBy", job.cancelledBy());
       CommitStatus commit = ApiForms.outcomeOf(job);
       if (commit != null) {
         line.put("outcome", commit.outcome().name()).put("rows", commit.rows());
@@ -112,12 +147,11 @@ public final class AccessLog {
   }
 
   private ObjectNode line(String event, Job job, long atMs) {
-    return JSON.createObjectNode()
-        .put("at", atMs)
-        .put("index", index)
-        .put("event", event)
-        .put("job", job.id())
-        .put("user", job.analyst());
+    return line(event, atMs).put("job", job.id()).put("user", job.analyst());
+  }
+
+  private ObjectNode line(String event, long atMs) {
+    return JSON.createObjectNode().put("at", atMs).put("index", index).put("event", event);
   }
 
   /** The time tells a replay from another log whose indexes are as low. */

@@ -386,9 +386,10 @@ public final class Driver implements AutoCloseable {
           sealedJobs.add(applied.record().getSeal().getJob());
         }
         if (applied.record().hasSubmit() && applied.outcome() == Outcome.DONE) {
-          String job = applied.record().getSubmit().getJob();
-          startedJobs.add(job);
-          accessLog.started(Objects.requireNonNull(core.state().job(job)), core.state());
+          startedJobs.add(applied.record().getSubmit().getJob());
+        }
+        if (applied.outcome() == Outcome.DONE) {
+          accessLog.applied(applied.record(), core.state());
         }
       }
       case Effect.JobEnded(var job) -> endedJobs.add(job);
