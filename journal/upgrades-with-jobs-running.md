@@ -59,8 +59,8 @@ One JDBC client inserted a row every 1.5 s, with no key and no retry of its own.
 
 Nine of the task's 15 yields were of no use: the same worker got the task back. They came just after the platform had restarted, probably for an insert that had no worker and could not use that one.
 
-The first run of `chaos upgrade` passed its five minutes for a series of faults, since the next release trained its start-up cache under the load, for 119 s. The scenario now
-does that as it installs the release, and the same seed passed.
+The first run of `chaos upgrade` passed its five minutes for a series of faults, since the next release trained its start-up cache under the load, for 119 s. The scenario was
+changed to train it first, which hid a fault. [That is undone, and the fault is fixed](training-beside-the-workers.md).
 
 ## Not built
 

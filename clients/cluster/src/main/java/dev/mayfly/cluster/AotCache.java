@@ -48,6 +48,13 @@ public final class AotCache {
     return Optional.of(cache).filter(Files::exists);
   }
 
+  /**
+   * Where the cache is, or will be once it is trained. A JVM that does not find it starts slower.
+   */
+  static Optional<Path> expected(List<String> jvm, Path jar, String name) throws IOException {
+    return Optional.of(path(jvm, jar, name)).filter(cache -> isDue(cache) || Files.exists(cache));
+  }
+
   /** Whether {@link #ensure} would have to train the cache, which takes several seconds. */
   public static boolean isDue(List<String> jvm, Path jar, String name) throws IOException {
     return isDue(path(jvm, jar, name));

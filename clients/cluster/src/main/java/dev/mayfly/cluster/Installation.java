@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Mayfly's programs on this machine: a built checkout, or an unpacked release.
@@ -16,6 +18,8 @@ import java.util.List;
 public record Installation(Path home) {
   /** As in the root pom. */
   public static final String VERSION = "0.5.0";
+
+  private static final String WORKER_CACHE = "cache";
 
   /** The folders of a checkout that hold modules. The other modules are at its top. */
   private static final List<String> MODULE_GROUPS =
@@ -67,11 +71,15 @@ public record Installation(Path home) {
 
   /** A module's JAR, which must have been built. */
   public Path jar(String module) throws IOException {
-    Path jar = folder(module).resolve("mayfly-" + module + "-" + VERSION + ".jar");
+    Path jar = pathOf(module);
     if (!Files.exists(jar)) {
       throw new IOException(jar + " is missing; build it with 'mvn package -DskipTests'");
     }
     return jar;
+  }
+
+  private Path pathOf(String module) {
+    return folder(module).resolve("mayfly-" + module + "-" + VERSION + ".jar");
   }
 
   /** The command that runs a role, up to its own options. */
@@ -87,21 +95,43 @@ public record Installation(Path home) {
     return command;
   }
 
-  /** The last arguments of a host agent that runs this installation's workers. */
+  /**
+   * The last arguments of a host agent that runs this installation's workers. If their cache is
+   * missing the host trains it while they run, since that takes minutes on a busy machine.
+   */
   public List<String> workerArguments() throws IOException {
     List<String> arguments = new ArrayList<>();
     arguments.add("--alias=" + Release.aliasOf(Release.CURRENT.level()));
+    if (AotCache.isDue(workerJvm(), jar("worker"), WORKER_CACHE)) {
+      List<String> jvm = List.of(jdkTool("java"), "-XX:+UseSerialGC", "-Dmayfly.home=" + home);
+      List<String> program = List.of("-jar", pathOf("cli").toString(), "prepare", "--workers");
+      Stream.concat(jvm.stream(), program.stream())
+          .forEach(word -> arguments.add("--prepare=" + word));
+    }
     arguments.add("--");
-    arguments.addAll(workerCommand());
+    arguments.addAll(workerCommandNow());
     return arguments;
+  }
+
+  /** Returns when the workers have their start-up cache, if this installation can hold one. */
+  public Optional<Path> prepareWorkers() throws IOException {
+    return AotCache.ensure(workerJvm(), jar("worker"), WORKER_CACHE, "--train");
+  }
+
+  private List<String> workerJvm() {
+    return List.of(jdkTool("java"), "@" + folder("worker").resolve("worker.args"));
   }
 
   /** The command that a host agent runs for each sandbox. The first call after a build is slow. */
   public List<String> workerCommand() throws IOException {
+    var _ = prepareWorkers();
+    return workerCommandNow();
+  }
+
+  private List<String> workerCommandNow() throws IOException {
     Path jar = jar("worker");
-    List<String> jvm = List.of(jdkTool("java"), "@" + jar.resolveSibling("worker.args"));
-    List<String> command = new ArrayList<>(jvm);
-    AotCache.ensure(jvm, jar, "cache", "--train")
+    List<String> command = new ArrayList<>(workerJvm());
+    AotCache.expected(workerJvm(), jar, WORKER_CACHE)
         .ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
     command.add("-XX:MaxRAM={memory}m");
     command.addAll(

@@ -188,6 +188,10 @@ record Launch(Path folder, ClusterSpec spec) {
                   var _ = StorageNodes.requireSyncing(storage);
                 }
                 cluster.leader(stillRunning);
+                if (spec.worker() == null) {
+                  // Jobs already run, but only now as fast as they will.
+                  var _ = Installation.find().prepareWorkers();
+                }
               });
     } catch (IOException | RuntimeException e) {
       cluster.detach();

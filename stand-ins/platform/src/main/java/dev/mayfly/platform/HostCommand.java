@@ -9,14 +9,19 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "host", description = "Join a platform and run its workers on this machine.")
 final class HostCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(HostCommand.class);
+
   @Option(names = "--name", required = true, description = "What reports call this host.")
   String name;
 
@@ -39,6 +44,14 @@ final class HostCommand implements Callable<Integer> {
       names = "--alias",
       description = "The functions' alias that WORKER serves. Default: every alias.")
   String alias = "";
+
+  @Option(
+      names = "--prepare",
+      paramLabel = "WORD",
+      description =
+          "The next word of a command that runs once, beside the first workers, such as one that"
+              + " trains their start-up cache.")
+  List<String> preparation = new ArrayList<>();
 
   @Parameters(
       arity = "1..*",
@@ -69,9 +82,31 @@ final class HostCommand implements Callable<Integer> {
         throw new IOException("another host is using " + folder);
       }
       Programs programs = Programs.deploy(folder, new Programs.Program(alias, worker));
+      if (!preparation.isEmpty()) {
+        prepare();
+      }
       var settings = new HostSettings(name, folder, slots, startsAtOnce, programs, System.getenv());
       new Uplink(platform, settings, () -> System.out.println("ready " + name)).run();
     }
     return 0;
+  }
+
+  /** Workers do without its result, so nothing waits for it, and its failure is only logged. */
+  private void prepare() {
+    ProcessBuilder command = new ProcessBuilder(preparation).inheritIO();
+    command.environment().keySet().removeIf(variable -> variable.startsWith("MAYFLY_"));
+    LOG.info("Workers may start slowly until this has ended: {}", String.join(" ", preparation));
+    try {
+      var _ =
+          command
+              .start()
+              .onExit()
+              .thenAccept(
+                  ended ->
+                      LOG.info(
+                          "The workers' preparation has ended with status {}", ended.exitValue()));
+    } catch (IOException e) {
+      LOG.warn("The workers' preparation can't start: {}", e.getMessage());
+    }
   }
 }

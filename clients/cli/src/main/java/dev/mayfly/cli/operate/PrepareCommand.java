@@ -9,16 +9,20 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code mayfly prepare}. */
 @Command(description = "Train the caches that make workers and this command start fast.")
 public final class PrepareCommand extends Subcommand {
+  @Option(names = "--workers", description = "Train only the workers' cache.")
+  private boolean onlyWorkers;
+
   @Override
   protected boolean run() throws IOException {
     Parallel.map(
-        List.of(true, false),
+        onlyWorkers ? List.of(true) : List.of(true, false),
         2,
-        worker -> worker ? Installation.find().workerCommand() : cacheCommands());
+        worker -> worker ? Installation.find().prepareWorkers() : cacheCommands());
     return true;
   }
 

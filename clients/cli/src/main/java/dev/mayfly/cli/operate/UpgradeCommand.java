@@ -1,7 +1,6 @@
 package dev.mayfly.cli.operate;
 
 import dev.mayfly.cli.ReportingCommand;
-import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.scheduler.api.LevelStatus;
 import java.io.IOException;
@@ -17,8 +16,6 @@ public final class UpgradeCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     LocalCluster cluster = LocalCluster.open(folder());
-    // This trains the workers' start-up cache, for which no stopped host should wait.
-    var _ = Installation.find().workerCommand();
     cluster.upgrade(terminal()::note);
     LevelStatus status = api().level();
     report(status, LevelCommand.describe(status));

@@ -22,8 +22,6 @@ public record UpgradeFaults(Path next) {
           "this scenario builds a second release, and so runs only in a checkout");
     }
     run(script, "" + folder);
-    // Under the load, training its workers' start-up cache would take minutes.
-    var _ = new Installation(folder).workerCommand();
     return new UpgradeFaults(folder);
   }
 

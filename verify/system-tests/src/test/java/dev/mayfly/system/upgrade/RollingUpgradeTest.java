@@ -1,5 +1,7 @@
 package dev.mayfly.system.upgrade;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +20,8 @@ import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.CrawlingTotalsJob;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,8 +56,14 @@ class RollingUpgradeTest {
       RunningJob crawling = submit(totals, brake);
 
       try (Inserts inserts = new Inserts(cluster)) {
-        upgradeAndGoBack(inserts);
-        withNext("upgrade").assertSucceeded();
+        // The next release can't train its workers' start-up cache, and must do without it.
+        Path training = next.folder("worker").resolve("cache.lock");
+        try (FileChannel file = FileChannel.open(training, CREATE, WRITE);
+            FileLock _ = file.lock()) {
+          upgradeAndGoBack(inserts);
+          withNext("upgrade").assertSucceeded();
+          assertThat(workersHaveACache()).isFalse();
+        }
         raise().assertFailedWith("job " + held.id() + " of an earlier release has not ended");
         // The new leader must now get workers of the old release.
         withNext("drain", "host-1").assertSucceeded();
@@ -69,6 +79,7 @@ class RollingUpgradeTest {
         inserts.awaitMore();
         inserts.endAndCheck();
       }
+      Eventually.until("the host has trained the cache", this::workersHaveACache);
       Audit log = cluster.audit();
       assertThat(log.done("raise_level")).hasSize(1);
       assertThat(log.done("fail")).isEmpty();
@@ -92,6 +103,12 @@ class RollingUpgradeTest {
         "a newer job is refused",
         this::reserveANewerJob,
         answer -> answer.contains("upgrade the schedulers first"));
+  }
+
+  private boolean workersHaveACache() throws IOException {
+    try (Stream<Path> files = Files.list(next.folder("worker"))) {
+      return files.anyMatch(file -> file.toString().endsWith(".aot"));
+    }
   }
 
   private String reserveANewerJob() throws Exception {
