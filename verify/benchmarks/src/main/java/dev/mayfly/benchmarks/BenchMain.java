@@ -60,6 +60,8 @@ public final class BenchMain {
   private BenchMain() {}
 
   public static void main(String[] arguments) {
+    // It would say that it has no Parquet reader of its own, which Mayfly does not use.
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.iceberg", "warn");
     CommandLine command =
         new CommandLine(new BenchMain())
             .setCaseInsensitiveEnumValuesAllowed(true)

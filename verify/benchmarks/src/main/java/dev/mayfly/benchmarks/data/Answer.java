@@ -86,6 +86,17 @@ public final class Answer implements Testbed.Check {
         in.lines().filter(Answer::isData).forEach(line -> checkRow(line, seen));
       }
     }
+    return requireAll(seen);
+  }
+
+  /** As {@link #check}, for the lines of such a file. */
+  public synchronized int checkLines(Stream<String> lines) {
+    BitSet seen = new BitSet();
+    lines.forEach(line -> checkRow(line, seen));
+    return requireAll(seen);
+  }
+
+  private int requireAll(BitSet seen) {
     long expected = Arrays.stream(clicks).filter(count -> count > 0).count();
     if (seen.cardinality() != expected) {
       throw new IllegalStateException(

@@ -13,10 +13,13 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** A first look: the main job under faults on a temporary cluster, checked and cleaned up. */
+/** A first look: the main job under faults on a temporary cluster, and then night after night. */
 @Command(
     name = "demo",
-    description = "Starts a cluster, runs the main job under faults, checks it, and stops.")
+    description = {
+      "Starts a cluster, runs the main job under faults, checks it, and stops.",
+      "It also keeps that job as a materialized view, for a first night and a next one."
+    })
 public final class Demo implements Callable<Integer> {
   private static final int WORKERS = 12;
   private static final int TASKS = 30;
@@ -41,7 +44,7 @@ public final class Demo implements Callable<Integer> {
       Run run = Run.time(bed, workload.submission(), new ProgressLines(Duration.ofSeconds(2)));
       int rows = bed.check(run.status().output(), workload.data().answer());
       JobStatus.Counts counts = run.status().counts();
-      report.figure("output", "exact: all " + rows + " rows equal a single-machine computation");
+      report.figure("output", exact(rows));
       report.figure("invocations", bed.platform().meter().invocations());
       report.figure("faults fired", bed.platform().faults().byKind());
       report.figure("hand-offs", counts.handoffs());
@@ -49,8 +52,13 @@ public final class Demo implements Callable<Integer> {
       report.figure("workers lost", counts.lost());
       report.figure("dollars", run.dollars());
       run.addHeadline(report);
+      new TwoNights(bed, options.seed()).show(report);
     }
     report.print();
     return 0;
+  }
+
+  static String exact(int rows) {
+    return "exact: all " + rows + " rows equal a single-machine computation";
   }
 }
