@@ -79,12 +79,11 @@ final class Releases {
   synchronized List<String> obstaclesTo(int level) {
     return older.values().stream()
         .filter(seen -> nanos.getAsLong() - seen.atNanos() < WINDOW.toNanos())
-        .flatMap(
+        .filter(seen -> !seen.release().supports(level))
+        .map(
             seen ->
-                seen
-                    .release()
-                    .problemAt(level, "a client or gateway that calls as " + seen.user())
-                    .stream())
+                "a client or gateway of Mayfly %s called as %s in the last %d s; upgrade it if it still runs"
+                    .formatted(seen.release().version(), seen.user(), WINDOW.toSeconds()))
         .toList();
   }
 }
