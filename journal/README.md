@@ -86,6 +86,7 @@ The testers are models.
 |---|---|
 | [worker-start-up](worker-start-up.md) | A start-up cache makes the JVM cheap, and the optimising compiler stays |
 | [compiling-for-batches](compiling-for-batches.md) | Operators are compiled after a few batches, and the cache's profiles are not used |
+| [training-beside-the-workers](training-beside-the-workers.md) | A host trains its workers' start-up cache while they run |
 | [the-cold-worker](the-cold-worker.md) | A first task loads few classes from outside that cache |
 | [delivering-payloads](delivering-payloads.md) | Payloads come from storage, not over the control connection |
 | [the-storm-floor](the-storm-floor.md) | A storm is measured against a stub that only deals grants |
