@@ -29,3 +29,11 @@ The simulator sets and removes caps in a seventh of its runs, and keeps its own 
 
 The new draws took seed 2775 to a gap in the simulator's oracle. It did not know that a try which takes a reservation over brings the version on which it was judged,
 and so called a correct refusal at the seal causeless.
+
+## An outage that looked like spending
+
+A model that read the code found that a live lease counted from its grant until now. After an hour with no leader, the new one charged that hour for
+every lease that it inherited, and failed all jobs of an analyst with a cap, new ones too. `--max-cost` already waited for such leases to end.
+
+Waiting in the same way would have needed the workers' proxies, which do not exist yet when a new leader opens its first stages. Instead a lease now counts
+until its last checkpoint, and then for at most as long as this leader has listened. A worker that outlived the failover is counted in full from its next checkpoint.

@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.scheduler.api.JobState;
@@ -50,6 +51,22 @@ class SpendingCapTest {
     assertThat(rig.status(own).failure().message()).contains("daily spending cap of $0.001");
     rig.passSeconds(30);
     assertThat(rig.status(other).state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void anOutageOfTheSchedulersSpendsNothing() {
+    cap("ana", 0.001);
+    String running = rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    rig.passSeconds(3);
+    worker.commit(Commit.Kind.PERIODIC, 10);
+    rig.now = rig.now.plus(Duration.ofHours(1));
+    rig.failOver();
+    String late = rig.submit(ANA, stage(1));
+    rig.passSeconds(15);
+
+    assertThat(rig.status(running).state()).isEqualTo(JobState.RUNNING);
+    assertThat(rig.status(late).state()).isEqualTo(JobState.RUNNING);
   }
 
   @Test

@@ -38,7 +38,10 @@ record SpendingWatch(LeaderContext context, FairQueue queue) {
         .state
         .spending()
         .capOf(analyst)
-        .filter(cap -> DailyCosts.dollarsOf(context.state, analyst, context.wallMs()) >= cap);
+        .filter(
+            cap ->
+                DailyCosts.dollarsOf(context.state, analyst, context.wallMs(), context.nowMs())
+                    >= cap);
   }
 
   private void fail(Job job, double cap) {

@@ -16,10 +16,18 @@ public final class DailyCosts {
 
   /** What the log has counted, and what the analyst's live leases have used until now. */
   public static double dollarsOf(State state, String analyst, long nowMs) {
+    return dollarsOf(state, analyst, nowMs, Long.MAX_VALUE);
+  }
+
+  /**
+   * The same, if a lease is known to have run for at most so long since its last checkpoint. A new
+   * leader can't tell yet which workers have outlived the outage before it.
+   */
+  public static double dollarsOf(State state, String analyst, long nowMs, long watchedMs) {
     SavedAccount used = state.spending().usedBy(analyst, nowMs);
     double megabyteMillis = (double) used.getMegabyteMillis();
     for (Job job : state.activeJobsOf(analyst)) {
-      megabyteMillis += (double) JobCosts.live(job.stages(), nowMs, Lease::memoryMb);
+      megabyteMillis += (double) JobCosts.live(job.stages(), nowMs, watchedMs, Lease::memoryMb);
     }
     return JobStatus.Cost.of(
             0,

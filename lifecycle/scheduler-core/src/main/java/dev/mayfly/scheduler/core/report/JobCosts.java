@@ -21,17 +21,24 @@ public final class JobCosts {
   }
 
   /** The weighted milliseconds of the leases that have yet to end. */
-  static long live(List<Stage> stages, long nowMs, ToLongFunction<Lease> weight) {
+  static long live(List<Stage> stages, long nowMs, long watchedMs, ToLongFunction<Lease> weight) {
     return stages.stream()
         .flatMap(Stage::attempts)
-        .mapToLong(lease -> Math.max(0, nowMs - lease.grantedAtMs()) * weight.applyAsLong(lease))
+        .mapToLong(lease -> heldMs(lease, nowMs, watchedMs) * weight.applyAsLong(lease))
         .sum();
   }
 
+  private static long heldMs(Lease lease, long nowMs, long watchedMs) {
+    long untilMs = lease.savedAtMs() + Math.min(nowMs - lease.savedAtMs(), watchedMs);
+    return Math.max(0, untilMs - lease.grantedAtMs());
+  }
+
   private static JobStatus.Cost of(ToLongFunction<Tally> tally, List<Stage> stages, long nowMs) {
-    long millis = tally.applyAsLong(Tally.WORKER_MILLIS) + live(stages, nowMs, _ -> 1);
+    long millis =
+        tally.applyAsLong(Tally.WORKER_MILLIS) + live(stages, nowMs, Long.MAX_VALUE, _ -> 1);
     long megabyteMillis =
-        tally.applyAsLong(Tally.MEGABYTE_MILLIS) + live(stages, nowMs, Lease::memoryMb);
+        tally.applyAsLong(Tally.MEGABYTE_MILLIS)
+            + live(stages, nowMs, Long.MAX_VALUE, Lease::memoryMb);
     return JobStatus.Cost.of(
         (double) millis / 1000,
         (double) megabyteMillis / 1024 / 1000,
