@@ -7,6 +7,13 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.protocol.Limits;
+import java.util.Collections;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The cluster holds 6 jobs and 10,000 tasks, and an analyst 4 jobs. */
@@ -37,6 +44,21 @@ class FairAdmissionTest {
     assertThat(refusalOf(rig.plan(ANA, second, stage(5000))).retryAfterSeconds()).isPositive();
     idOf(rig.plan(ANA, second, stage(2500)));
     rig.submit(CY, stage(2500));
+  }
+
+  @Test
+  void theLastRoomForPlansIsKeptForAnAnalystWithNone() {
+    Blob payload =
+        Blob.newBuilder().setInline(ByteString.copyFrom(new byte[Limits.INLINE_BLOB])).build();
+    StageSpec.Builder large =
+        stage(0)
+            .addAllTasks(
+                Collections.nCopies(750, TaskSpec.newBuilder().setPayload(payload).build()));
+    Stream.of(ANA, ANA, ANA, BO).forEach(who -> rig.submit(who, large));
+    String second = idOf(rig.reserve(BO, "second"));
+
+    assertThat(refusalOf(rig.plan(BO, second, large)).message()).contains("kept for analysts");
+    rig.submit(CY, large);
   }
 
   @Test

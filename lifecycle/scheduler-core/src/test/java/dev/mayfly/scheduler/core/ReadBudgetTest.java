@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.BO;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.StageSpec;
@@ -13,6 +14,7 @@ import dev.mayfly.scheduler.api.JobState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans whose every position is one read, on a store that serves 5,500 a second. */
@@ -88,6 +90,28 @@ class ReadBudgetTest {
     String job = rig.submit(ANA, scan(20, least));
     assertThat(runToEnd(job)).isLessThan(least * 11 / 10);
     assertThat(workerSeconds).isLessThan((long) (1.25 * least * real / READS_EACH));
+  }
+
+  /** Trying a higher rate costs most where many tasks are ready to use it. */
+  @ParameterizedTest
+  @CsvSource({"10, 1.25", "60, 1.25", "500, 1.3"})
+  void aScanFindsTheRateHoweverItWasPlanned(int tasks, double mostBill) {
+    rig = new Rig(SLOTS);
+    String job = rig.submit(ANA, scan(tasks, 200));
+    assertThat(runToEnd(job)).isLessThan(220);
+    assertThat(workerSeconds).isLessThan((long) (mostBill * 20 * 200));
+  }
+
+  @Test
+  void twoScansShareARateThatNobodyToldThem() {
+    rig = new Rig(SLOTS);
+    String first = rig.submit(ANA, scan(20, 200));
+    run(10);
+    String second = rig.submit(BO, scan(20, 30));
+    run(30);
+    assertThat(workersOf(second)).isCloseTo(workersOf(first), within(3L));
+    assertThat(40 + runToEnd(first)).isLessThan(230 * 11 / 10);
+    assertThat(workerSeconds).isLessThan((long) (1.25 * 20 * 230));
   }
 
   @Test
