@@ -31,7 +31,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** One tab of headless Chromium, driven through its DevTools protocol. */
 public final class Browser implements AutoCloseable, WebSocket.Listener {
   private static final String HOST = "127.0.0.1";
-  private static final Duration PATIENCE = Duration.ofSeconds(Long.getLong("mayfly.deadline", 180));
   private static final JsonMapper JSON = JsonMapper.shared();
 
   /** Uncaught exceptions, and what the page's security policy blocked. */
@@ -44,6 +43,7 @@ public final class Browser implements AutoCloseable, WebSocket.Listener {
   private final StringBuilder partial = new StringBuilder();
   private WebSocket socket;
   private String session;
+  private Duration patience = Duration.ofSeconds(30);
 
   static Optional<Path> find() {
     return Pattern.compile(File.pathSeparator)
@@ -95,7 +95,7 @@ public final class Browser implements AutoCloseable, WebSocket.Listener {
       request.put("sessionId", session);
     }
     socket.sendText(request.toString(), true).join();
-    JsonNode answer = reply.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    JsonNode answer = reply.get(patience.toSeconds(), TimeUnit.SECONDS);
     assertThat(answer.has("result")).as(answer.toString()).isTrue();
     return answer.get("result");
   }
@@ -117,6 +117,11 @@ public final class Browser implements AutoCloseable, WebSocket.Listener {
     }
     from.request(1);
     return null;
+  }
+
+  /** For a page that waits for real workers. */
+  public void waitUpTo(Duration longer) {
+    patience = longer;
   }
 
   public void open(String url) throws Exception {
@@ -208,9 +213,9 @@ public final class Browser implements AutoCloseable, WebSocket.Listener {
     eventually(script, () -> evaluate("Boolean(" + script + ")").asBoolean());
   }
 
-  private static void eventually(String what, Callable<Boolean> condition) throws Exception {
+  private void eventually(String what, Callable<Boolean> condition) throws Exception {
     for (long start = System.nanoTime(); !condition.call(); Thread.sleep(20)) {
-      assertThat(Duration.ofNanos(System.nanoTime() - start)).as(what).isLessThan(PATIENCE);
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).as(what).isLessThan(patience);
     }
   }
 

@@ -29,6 +29,7 @@ class AnalystsPageTest extends InBrowser {
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
+    browser.waitUpTo(Eventually.DEADLINE);
     cluster = TestCluster.start(dir, spec -> spec.gateways(2).schedulers(1));
     ana = Analyst.untrusted(cluster, "ana");
     new Analyst(cluster, "admin", cluster.nodes().profile().token())
