@@ -17,6 +17,7 @@ import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.incidents.IncidentBook;
 import dev.mayfly.scheduler.server.loop.Driver;
+import dev.mayfly.scheduler.server.loop.Proposals;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
 import dev.mayfly.scheduler.server.members.Peers;
@@ -73,10 +74,7 @@ public final class Api implements RequestHandler, AutoCloseable {
      */
     boolean append(long term, LogRecord.Builder record) {
       LogEntry entry =
-          LogEntry.newBuilder()
-              .setFormatVersion(driver.level())
-              .addRecords(record.setAtMs(driver.now().toEpochMilli()))
-              .build();
+          Proposals.alone(record.setAtMs(driver.now().toEpochMilli()).build(), driver.level());
       return Call.await(log.append(term, entry.toByteArray())) == AppendOutcome.DONE;
     }
   }

@@ -12,7 +12,7 @@ import java.util.Queue;
  * <p>The core bounds the backlog's count: a few records for each worker and each open request. Its
  * bytes are bounded by turning large frames away.
  */
-final class Proposals {
+public final class Proposals {
   private static final int MAX_IN_FLIGHT = 4;
 
   /** An entry passes this only when one record does, as a large job's plan can. */
@@ -23,6 +23,13 @@ final class Proposals {
   private final Queue<LogRecord> waiting = new ArrayDeque<>();
   private long waitingBytes;
   private int inFlight;
+
+  /** An entry of one record. Only this class builds entries, so that a level has one format. */
+  public static LogEntry alone(LogRecord record, int level) {
+    Proposals one = new Proposals();
+    one.add(record);
+    return one.next(level);
+  }
 
   void add(LogRecord record) {
     waiting.add(record);
