@@ -273,6 +273,19 @@ class AdmissionTest {
   }
 
   @Test
+  void anAbandonedRetryFreesNoKeyForALateCopyOfTheFirstSubmit() {
+    var request = ReserveRequest.of("key", "hash", rig.now.toEpochMilli(), "daily");
+    ReserveRequest plain = request.tryId("first").build();
+    String first = idOf(rig.plan(ANA, idOf(rig.reserve(ANA, plain)), stage(1)));
+    rig.request(number -> new Event.Cancel(number, ANA, first));
+    String retry = idOf(rig.reserve(ANA, request.tryId("second").retry(true).build()));
+    release(retry, "second");
+
+    assertThat(rig.status(retry).state()).isEqualTo(JobState.ABANDONED);
+    assertThat(idOf(rig.reserve(ANA, plain))).isEqualTo(first);
+  }
+
+  @Test
   void aKeyMeansTheSameAfterASnapshotThoughItsLaterJobWasForgottenFirst() {
     long ahead = rig.now.plus(Duration.ofMinutes(14)).toEpochMilli();
     ReserveRequest terminated =

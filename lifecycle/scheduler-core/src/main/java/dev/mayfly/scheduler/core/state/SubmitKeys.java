@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The jobs of each submit key. */
 final class SubmitKeys {
@@ -17,18 +18,18 @@ final class SubmitKeys {
     return jobs.getOrDefault(key, List.of());
   }
 
-  /** The key's unfinished job, or else the last to enter the history. */
+  /**
+   * The key's unfinished job, or else the last to enter the history. An abandoned job never ran, so
+   * it does not hide an earlier one, and frees no key that stood for that.
+   */
   Optional<Job> last(SubmitKey key) {
-    List<Job> newestFirst = jobs(key).reversed();
-    return newestFirst.stream()
-        .filter(job -> !job.state.ended())
-        .findFirst()
-        .or(() -> newestFirst.stream().filter(job -> !isAbandonedHeir(job)).findFirst());
+    return newest(key, job -> !job.state.ended())
+        .or(() -> newest(key, job -> job.state != JobState.ABANDONED))
+        .or(() -> newest(key, job -> job.resumes().isEmpty()));
   }
 
-  /** Such a job frees no key, which still stands for the job that it was to resume. */
-  private static boolean isAbandonedHeir(Job job) {
-    return job.state == JobState.ABANDONED && !job.resumes().isEmpty();
+  private Optional<Job> newest(SubmitKey key, Predicate<Job> wanted) {
+    return jobs(key).reversed().stream().filter(wanted).findFirst();
   }
 
   void add(Job job) {
