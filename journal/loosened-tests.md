@@ -271,3 +271,23 @@ A model that wrote none of these changes read them.
 | `PruningTest` draws from more types | Wider, with fewer trials for each old type |
 | `check_tables.py` skips infinite `REAL` filters, and expects no bounds for a `UUID` | Only new types are affected |
 | `ReadBudgetTest`'s first three tests set the rate | **Weaker for the default.** Trying a higher rate costs some workers, and the new tests allow the bill 1.25 times its least |
+
+## The last reading for 0.5.0
+
+A model that wrote none of these changes read them. A verdict rests on reading, unless it names a run. Nobody else has read the tests that it added.
+
+| Change | Verdict |
+|---|---|
+| `TableLosses`, for summaries, released files and groups | Justified in most: a half-copied bucket is completed only as far as the catalog's manual requires, and marks are no longer put back, which is stricter. A named file may now be deleted only if the log goes on and no head needs it. **Weaker** in one clause: once any table was left damaged, any committed job could show as failed. It now excuses only the jobs that added objects to a damaged table |
+| `ReadBudgetTest`'s first three tests set the rate | **Weaker for the default,** as said above. New cases run the default on scans of 10, 60 and 500 tasks, and on two scans at once. All keep the old limit on time, and all but one the old limit on the bill. With 500 tasks the bill is 5,179 worker-seconds, or 1.29 times its least, so that case allows 1.3. That is a real cost of trying higher rates. The bound of 22 workers holds only with the rate set |
+| `ExactOutputTest.aNodeDiesAndComesBack` | As the reading above says. The exact count is kept with remedies off, and the output must be exact both ways. No exact count can hold with them on |
+| The pipeline's DuckDB reference stores its `MERGE`'s source first | As strict, and the reference was what was wrong. The statement was run for 30 days in DuckDB 1.5.1 beside a plain loop, which gave 4,081 rows. The old form gave 3,522, and the new form exactly the loop's. Mayfly still runs the statement as written |
+| `AdmissionTest.largePlansWaitUntilOthersHaveEnded` gives its fifth plan to a third analyst | As strict about the limit, since an analyst who holds nothing is refused. The old order is now refused by the room that is kept for others, and no test required that for plans. `FairAdmissionTest` now does. The other changes follow new signatures |
+| `CleanUpTest` cancels its failed job | Justified, since a failed job now keeps its work. It still requires an empty folder, and also that the job could be resumed. That the work goes when its time is over is shown only without real processes, by `ResumeTest` and the simulator |
+| `EarlyExtractionTest` expects 3,009 shuffled rows, not 3,300 | As strict. The count is still exact, and so are the result's rows and the bound on bytes. The bound is a little easier to meet, but one whole text would still break it |
+| `ExtremesTest`, `RecalledKeysTest` fail `ListPage` in place of `ListKeys` | As strict. Sweeps now list by pages, so the same requests fail. Receipts are still listed the old way, so their exception is not needed |
+| `KeyFiltersTest` has longer files and a tuning ten times as large | Stricter. No assertion changed, and its scans can now be split |
+| The browser's waits went from 30 s to 180 s | **Weaker** for the scheduler's tests of the page, which got the system tests' patience when the two came to share `Browser`. They have 30 s again |
+| The check of dbt and Airflow gives each kill a night of its own | As strict about what it claims: each of eight kills must meet its write, or the check fails, and the rows are checked after each. It does not kill twice in one run of dbt. The first form was never committed, so only its description was read |
+| `ResumeChecks` expects an heir to inherit nothing of a commit stage | Stricter on the whole. The product never inherits one, and the oracle now also refuses an heir that does |
+| `AttemptChecks` excuses the leases that are live when an upgrade kills a member | **Slightly weaker,** and left so. That kill is a fault, but the excuse also covers workers with life to spare. `FailoverTest` still requires that a failover ends no lease |
