@@ -129,14 +129,17 @@ class AdmissionTest {
     idOf(rig.reserve(BO, "fifth"));
   }
 
-  @Test
-  void largePlansWaitUntilOthersHaveEnded() {
+  /** Five of them fit in the room for plans. */
+  static StageSpec.Builder largeStage() {
     Blob payload =
         Blob.newBuilder().setInline(ByteString.copyFrom(new byte[Limits.INLINE_BLOB])).build();
-    StageSpec.Builder large =
-        stage(0)
-            .addAllTasks(
-                Collections.nCopies(750, TaskSpec.newBuilder().setPayload(payload).build()));
+    return stage(0)
+        .addAllTasks(Collections.nCopies(750, TaskSpec.newBuilder().setPayload(payload).build()));
+  }
+
+  @Test
+  void largePlansWaitUntilOthersHaveEnded() {
+    StageSpec.Builder large = largeStage();
     List<String> running =
         Stream.of(ANA, ANA, ANA, ANA, new Event.Caller("cy", false))
             .map(who -> rig.submit(who, large))

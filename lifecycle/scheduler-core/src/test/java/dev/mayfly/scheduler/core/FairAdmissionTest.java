@@ -7,12 +7,7 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.StageSpec;
-import dev.mayfly.proto.TaskSpec;
-import dev.mayfly.protocol.Limits;
-import java.util.Collections;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -48,12 +43,7 @@ class FairAdmissionTest {
 
   @Test
   void theLastRoomForPlansIsKeptForAnAnalystWithNone() {
-    Blob payload =
-        Blob.newBuilder().setInline(ByteString.copyFrom(new byte[Limits.INLINE_BLOB])).build();
-    StageSpec.Builder large =
-        stage(0)
-            .addAllTasks(
-                Collections.nCopies(750, TaskSpec.newBuilder().setPayload(payload).build()));
+    StageSpec.Builder large = AdmissionTest.largeStage();
     Stream.of(ANA, ANA, ANA, BO).forEach(who -> rig.submit(who, large));
     String second = idOf(rig.reserve(BO, "second"));
 
