@@ -269,13 +269,17 @@ final class Attempts {
     if (attempt != null) {
       writes.ended(attempt);
       budgets.ended(attempt, end.ending());
-      stragglers.attemptEnded(attempt, end.ending(), workforce.spareByJob());
+      stragglers.attemptEnded(attempt, end.ending());
     }
     placement.requeue(lease.task());
     if (end.ending() == Ending.FINISHED) {
       queue.finished(lease.task().job());
       compaction.taskFinished(lease.task().stage());
     }
+  }
+
+  void entryApplied() {
+    stragglers.splitReturned(workforce.spareByJob());
   }
 
   void jobEnded(Job job) {

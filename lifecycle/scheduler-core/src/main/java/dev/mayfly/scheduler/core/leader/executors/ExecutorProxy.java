@@ -298,7 +298,7 @@ public final class ExecutorProxy implements Executor {
             context.nowMs(),
             context.settings.heartbeat().toMillis(),
             invocation == 0);
-    attempt = new LiveAttempt(lease, context.nowMs(), headway, fresh);
+    attempt = new LiveAttempt(lease, this, context.nowMs(), headway, fresh);
     return attempt;
   }
 

@@ -29,6 +29,7 @@ public final class LiveAttempt {
   private static final long LEAST_PRICE_MS = 250;
 
   public final Lease lease;
+  public final ExecutorProxy holder;
   public final long startedAtMs;
   public final Headway headway;
   public final RecentEffort effort;
@@ -64,8 +65,10 @@ public final class LiveAttempt {
   /** Checkpoints that wait for the log, which is not the worker's fault. */
   private int commitsInLog;
 
-  public LiveAttempt(Lease lease, long nowMs, Headway headway, boolean hadFreshWorker) {
+  LiveAttempt(
+      Lease lease, ExecutorProxy holder, long nowMs, Headway headway, boolean hadFreshWorker) {
     this.lease = lease;
+    this.holder = holder;
     this.hadFreshWorker = hadFreshWorker;
     this.headway = headway;
     effort = new RecentEffort(nowMs);

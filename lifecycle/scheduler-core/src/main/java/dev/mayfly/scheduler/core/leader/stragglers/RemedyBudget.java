@@ -24,6 +24,8 @@ final class RemedyBudget {
   /** For each task that has not run well since, its leases and their doubt at the last remedy. */
   private final Map<Task, Map<Lease, Long>> open = new HashMap<>();
 
+  private int openLeases;
+
   RemedyBudget(int slots) {
     allowance = FEW + SHARE_OF_SLOTS * slots;
   }
@@ -35,18 +37,19 @@ final class RemedyBudget {
     }
     Long lastMs = open.getOrDefault(lease.task(), Map.of()).get(lease);
     // Slow tasks cannot use up what is allowed for silent workers.
-    return lastMs == null
-        ? open.values().stream().mapToInt(Map::size).sum() < allowance * (silent ? 2 : 1)
-        : doubtMs >= 2 * lastMs;
+    return lastMs == null ? openLeases < allowance * (silent ? 2 : 1) : doubtMs >= 2 * lastMs;
   }
 
   void place(Lease lease, long doubtMs) {
     tries.merge(lease.task(), 1, Integer::sum);
-    open.computeIfAbsent(lease.task(), _ -> new HashMap<>()).put(lease, doubtMs);
+    if (open.computeIfAbsent(lease.task(), _ -> new HashMap<>()).put(lease, doubtMs) == null) {
+      openLeases++;
+    }
   }
 
   /** The task runs well, or has finished. */
   void settle(Task task) {
-    open.remove(task);
+    Map<Lease, Long> settled = open.remove(task);
+    openLeases -= settled == null ? 0 : settled.size();
   }
 }

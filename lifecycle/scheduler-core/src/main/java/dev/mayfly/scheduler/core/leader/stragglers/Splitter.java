@@ -4,7 +4,6 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SplitTask;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
-import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
@@ -29,16 +28,14 @@ final class Splitter {
   private static final double MARGIN = 0.15;
 
   private final LeaderContext context;
-  private final Executors executors;
   private final Placement placement;
   private final WriteAdmission writes;
 
   /** The cuts that each attempt has been asked for, and has yet to make or to pass. */
   private final Map<LiveAttempt, List<Long>> asked = new HashMap<>();
 
-  Splitter(LeaderContext context, Executors executors, Placement placement, WriteAdmission writes) {
+  Splitter(LeaderContext context, Placement placement, WriteAdmission writes) {
     this.context = context;
-    this.executors = executors;
     this.placement = placement;
     this.writes = writes;
   }
@@ -51,6 +48,9 @@ final class Splitter {
             each ->
                 each.getKey().lease.task().end() <= each.getValue().getLast()
                     || each.getKey().headway.position() > each.getValue().getFirst());
+    if (of.spec().getMinSplit() == 0 || !stage.lastWave()) {
+      return;
+    }
     // The pieces exist only once a checkpoint is durable.
     double notice = 1.5 * stage.pace().moveSeconds();
     double even = stage.evenSeconds();
@@ -62,11 +62,7 @@ final class Splitter {
         (starting ? 0 : vacant) + Arrays.stream(left).filter(seconds -> seconds <= notice).count();
     // Far above its share, the slots that come free go to other jobs.
     boolean keepsSlots = stage.spare() + stage.waiting().size() >= -left.length / 2;
-    if (of.spec().getMinSplit() == 0
-        || !stage.lastWave()
-        || !keepsSlots
-        || soonFree == 0
-        || Double.isInfinite(even)) {
+    if (!keepsSlots || soonFree == 0 || Double.isInfinite(even)) {
       return;
     }
     // Pieces fill the time that early slots would idle, and are at most one for each other slot.
@@ -87,7 +83,7 @@ final class Splitter {
       return;
     }
     for (LiveAttempt attempt : stage.running()) {
-      ExecutorProxy holder = executors.holder(attempt.lease);
+      ExecutorProxy holder = attempt.holder;
       Task task = attempt.lease.task();
       double seconds = stage.secondsLeft(attempt);
       if (seconds > late

@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ public final class Stragglers {
   private final StragglerPolicy policy;
   private final Splitter splitter;
   private final Map<Stage, Watch> watches = new HashMap<>();
+  private final List<Task> returned = new ArrayList<>();
 
   public Stragglers(
       LeaderContext context,
@@ -52,7 +54,7 @@ public final class Stragglers {
     this.recalls = recalls;
     this.placement = placement;
     this.policy = policy;
-    splitter = new Splitter(context, executors, placement, writes);
+    splitter = new Splitter(context, placement, writes);
   }
 
   public Headway.Pace usualPace(Stage stage) {
@@ -102,8 +104,9 @@ public final class Stragglers {
     forecast.running().forEach(each -> each.noteSilence(silenceMs(each)));
     forecast.pace().update(forecast.running());
     double even = forecast.evenSeconds();
+    RemedyBudget bets = watch(stage).bets();
     for (LiveAttempt attempt : forecast.running()) {
-      tend(attempt, forecast, even);
+      tend(attempt, forecast, even, bets);
       Lease backup = attempt.lease.task().backup();
       LiveAttempt rival = backup == null ? null : executors.holder(backup).attempt();
       if (rival != null && rival.running() && attempt.running()) {
@@ -113,8 +116,8 @@ public final class Stragglers {
     splitter.review(stage, forecast);
   }
 
-  private long silenceMs(LiveAttempt attempt) {
-    return executors.holder(attempt.lease).silenceMs();
+  private static long silenceMs(LiveAttempt attempt) {
+    return attempt.holder.silenceMs();
   }
 
   /** The time that an attempt has lost beyond what is usual. Zero or less if it is healthy. */
@@ -134,9 +137,8 @@ public final class Stragglers {
         && silenceMs(attempt) <= 0;
   }
 
-  private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
+  private void tend(LiveAttempt attempt, StageForecast forecast, double even, RemedyBudget bets) {
     Lease lease = attempt.lease;
-    RemedyBudget bets = watch(lease.task().stage()).bets();
     long doubtMs = doubtMs(attempt, forecast.pace());
     boolean silent = doubtMs == forecast.pace().unusualSilenceMs(silenceMs(attempt));
     if (runsWell(attempt)) {
@@ -156,9 +158,9 @@ public final class Stragglers {
       Remedy remedy = urgent ? policy.choose(estimate) : Remedy.WAIT;
       if (apply(remedy, attempt, silent)) {
         bets.place(lease, doubtMs);
-        if (remedy == Remedy.BACK_UP && silent && executors.holder(lease).invocation() != 0) {
-          executors.holder(lease).lapse();
-          placement.update(executors.holder(lease));
+        if (remedy == Remedy.BACK_UP && silent && attempt.holder.invocation() != 0) {
+          attempt.holder.lapse();
+          placement.update(attempt.holder);
         } else if (remedy == Remedy.BACK_UP && estimate.crowded()) {
           recalls.makeRoom(forecast.running().stream().filter(this::runsWell));
         }
@@ -189,7 +191,7 @@ public final class Stragglers {
             sign == Estimate.Sign.SLOW ? (double) attempt.priceMs() / 1000 : 0);
     double redo = forecast.secondsLeft(task);
     // A lease that this leader inherited may only be slow to find it.
-    boolean mayEnd = executors.holder(attempt.lease).invocation() != 0;
+    boolean mayEnd = attempt.holder.invocation() != 0;
     double shared = move + even + (redo - forecast.secondsLeft(attempt)) / forecast.slots();
     boolean shares = forecast.lastWave() && task.canBeCut() && Double.isFinite(shared);
     // Once it has read its input, its peers are about to free their slots.
@@ -251,8 +253,8 @@ public final class Stragglers {
             > context.settings.heartbeat().toMillis();
   }
 
-  /** Learns from an attempt that has ended, and splits its task if that is due. */
-  public void attemptEnded(LiveAttempt attempt, Ending ending, ToIntFunction<Job> spare) {
+  /** Learns from an attempt that has ended. */
+  public void attemptEnded(LiveAttempt attempt, Ending ending) {
     Task task = attempt.lease.task();
     placement.cancelBackup(attempt.lease);
     splitter.attemptEnded(attempt);
@@ -260,9 +262,24 @@ public final class Stragglers {
     if (ending == Ending.FINISHED) {
       watch.pace().finished(attempt, context.nowMs());
       watch.bets().settle(task);
-    } else if (ending != Ending.YIELDED && task.runnable()) {
-      // The task is about to be granted again, and its pieces could all start now.
-      splitter.review(task.stage(), forecast(task.stage(), spare.applyAsInt(task.job()) - 1));
+    } else if (ending != Ending.YIELDED && task.stage().spec().getMinSplit() > 0) {
+      returned.add(task);
+    }
+  }
+
+  /**
+   * Splits the tasks that have come back, where that is due. They are about to be granted again,
+   * and their pieces could all start now. A forecast visits every attempt of a stage, and losses
+   * come in crowds, so this is called once for a whole entry of the log.
+   */
+  public void splitReturned(ToIntFunction<Job> spare) {
+    List<Stage> stages =
+        returned.stream().filter(Task::runnable).map(Task::stage).distinct().toList();
+    returned.clear();
+    for (Stage stage : stages) {
+      context.serve(
+          stage.job(),
+          () -> splitter.review(stage, forecast(stage, spare.applyAsInt(stage.job()))));
     }
   }
 
