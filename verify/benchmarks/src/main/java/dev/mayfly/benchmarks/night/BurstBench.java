@@ -63,6 +63,14 @@ public final class BurstBench implements Callable<Integer> {
       description = "How many leaders are killed for good, one after another.")
   private int lose;
 
+  @Option(
+      names = "--upgrade-to",
+      paramLabel = "DIR",
+      description =
+          "Before any loss, upgrade the cluster to this installation, such as scripts/next-release"
+              + " makes. That needs a window of some minutes.")
+  private @Nullable Path nextRelease;
+
   @Option(names = "--storage-outage", description = "For how long the store then stands still.")
   private Duration outage = Duration.ZERO;
 
@@ -130,6 +138,7 @@ public final class BurstBench implements Callable<Integer> {
         for (Done each : run(cluster.bed(), plan, null, report)) {
           cluster.check(each.status().id(), each.job().tasks().size());
         }
+        cluster.reportStrain("in the burst", report);
       }
     }
     report.print();
@@ -223,6 +232,9 @@ public final class BurstBench implements Callable<Integer> {
   private boolean strike(Testbed bed, double idealSeconds)
       throws IOException, InterruptedException {
     long gapMs = (long) (1000 * idealSeconds / (lose + 2));
+    if (nextRelease != null) {
+      upgrade(bed, nextRelease);
+    }
     for (int lost = 0; lost < lose; lost++) {
       Thread.sleep(gapMs);
       String leader = bed.local().leader();
@@ -237,6 +249,17 @@ public final class BurstBench implements Callable<Integer> {
       bed.local().resume("storage-1");
     }
     return true;
+  }
+
+  private static void upgrade(Testbed bed, Path release) throws IOException, InterruptedException {
+    Process command =
+        new ProcessBuilder("" + release.resolve("mayfly"), "upgrade", "--cluster=" + bed.folder())
+            .redirectErrorStream(true)
+            .start();
+    command.inputReader().lines().forEach(line -> Report.progress("Upgrade: %s", line));
+    if (command.waitFor() != 0) {
+      throw new IOException("the upgrade failed");
+    }
   }
 
   private static void requirePublishedOnce(Testbed bed, List<Done> all) throws IOException {
@@ -278,7 +301,7 @@ public final class BurstBench implements Callable<Integer> {
         "seconds for a job of 0.2 s whose analyst has no other, p95", 2, p95(lone, Done::seconds));
     report.atMost(
         "the burst against its ideal",
-        real || lose > 0 || outage.isPositive() ? 1.3 : 1.15,
+        real || lose > 0 || nextRelease != null || outage.isPositive() ? 1.3 : 1.15,
         seconds / plan.idealSeconds(slots));
     report.figure("such jobs", lone.size());
     report.figure(

@@ -98,6 +98,7 @@ final class Capacity {
             .filter(attempt -> !"FINISHED".equals(attempt.ending()))
             .toList();
     report.atMost("second attempts " + when, 0, needless.size());
+    cluster.reportStrain(when, report);
     if (!needless.isEmpty()) {
       Report.progress("Second attempts, by ending: %s", Endings.count(needless));
     }

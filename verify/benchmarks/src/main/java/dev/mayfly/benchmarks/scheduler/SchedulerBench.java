@@ -16,12 +16,16 @@ import picocli.CommandLine.Option;
 public final class SchedulerBench implements Callable<Integer> {
   enum Part {
     CAPACITY,
+    LOSSES,
     LAUNCH,
     SCALING,
     HISTORY,
     SHUFFLE,
     REAL
   }
+
+  /** The goal for losses is stated for this many. */
+  private static final int LOSSES_WORKERS = 10_000;
 
   @Mixin private Options options;
 
@@ -46,7 +50,7 @@ public final class SchedulerBench implements Callable<Integer> {
       names = "--parts",
       split = ",",
       paramLabel = "NAME",
-      description = "Default: capacity, launch, scaling, history, shuffle and real.")
+      description = "Default: capacity, losses, launch, scaling, history, shuffle and real.")
   private List<Part> parts = List.of(Part.values());
 
   @Override
@@ -63,6 +67,7 @@ public final class SchedulerBench implements Callable<Integer> {
     for (Part part : parts) {
       switch (part) {
         case CAPACITY -> Capacity.measure(options, workers, tasks, report);
+        case LOSSES -> PeakLosses.measure(options, Math.min(workers, LOSSES_WORKERS), report);
         case LAUNCH -> Launch.measure(options, report);
         case SCALING -> Scaling.measure(options, tasks, report);
         case HISTORY -> History.measure(options, pastJobs, report);

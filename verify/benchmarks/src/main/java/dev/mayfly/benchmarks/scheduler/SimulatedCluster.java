@@ -3,6 +3,7 @@ package dev.mayfly.benchmarks.scheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.Installation;
@@ -37,6 +38,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private static final Duration JVM_START = Duration.ofMillis(300);
 
   final Tally tally = new Tally();
+  final SimulatedHosts hosts = new SimulatedHosts();
   final Testbed bed;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
@@ -94,7 +96,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
   private SimulatedWorker workerFor(Exchange call, Runnable ended) {
     return new SimulatedWorker(
-        Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tally, ended);
+        Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tally, hosts, ended);
   }
 
   public Testbed bed() {
@@ -109,6 +111,18 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Fails unless each task of a paced job was covered exactly once. */
   public void check(String job, int tasks) throws IOException {
     tally.checkResults(job, tasks);
+  }
+
+  /**
+   * Simulated workers share a few threads and one limit on descriptors, and each dials every member
+   * while the leader is slow. If they run late or out of sockets, they lose their leases together,
+   * which says nothing of the schedulers.
+   */
+  public void reportStrain(String when, Report report) {
+    report.figure(
+        "ms by which simulated workers ran late " + when + ", at most",
+        tally.takeLateness().toMillis());
+    report.figure("their dials that had no socket " + when, tally.takeLackedSockets());
   }
 
   long leaderPid() throws IOException {

@@ -20,6 +20,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -29,8 +30,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -53,10 +52,8 @@ final class SimulatedWorker {
   private final Tally tally;
   private final Runnable ended;
   private final LeaseKeeper keeper;
-
-  /** Past 14,000 connections from one address, Linux takes 30 times as long to find a port. */
-  private final InetSocketAddress source;
-
+  private final SimulatedHosts hosts;
+  private final int host;
   private final long began = System.nanoTime();
   private final Map<Integer, Channel> connections = new HashMap<>();
   private @Nullable Future<?> timer;
@@ -67,7 +64,9 @@ final class SimulatedWorker {
   private String bundledJob = "";
   private long progress;
 
-  SimulatedWorker(Invocation invocation, EventLoop loop, Tally tally, Runnable ended) {
+  SimulatedWorker(
+      Invocation invocation, EventLoop loop, Tally tally, SimulatedHosts hosts, Runnable ended) {
+    this.hosts = hosts;
     this.ended = ended;
     this.loop = loop;
     this.tally = tally;
@@ -75,11 +74,9 @@ final class SimulatedWorker {
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     random.nextBytes(secret);
     workerId = WorkerIds.of(secret);
-    int host = random.nextInt(1000);
-    source =
-        new InetSocketAddress(
-            InetAddress.ofLiteral("127.1.%d.%d".formatted(host / 100, host % 100 + 1)), 0);
-    var identity = new Identity(invocation, ByteString.copyFrom(secret), "simulated-" + host, 2048);
+    host = hosts.pick(random);
+    var identity =
+        new Identity(invocation, ByteString.copyFrom(secret), SimulatedHosts.name(host), 2048);
     keeper = new LeaseKeeper(identity, LIFETIME, random, this::perform);
   }
 
@@ -88,6 +85,7 @@ final class SimulatedWorker {
   }
 
   private void wake() {
+    tally.wokeLate(now().minus(wakeAt));
     wakeAt = LIFETIME;
     if (paced != null) {
       paced.report(now());
@@ -103,6 +101,9 @@ final class SimulatedWorker {
   }
 
   private void tell(Consumer<Duration> news) {
+    if (hosts.isSilent(host)) {
+      return;
+    }
     Duration now = now();
     news.accept(now);
     if (keeper.nextTick().compareTo(wakeAt) < 0 && !loop.isShuttingDown()) {
@@ -191,7 +192,7 @@ final class SimulatedWorker {
     ChannelFuture dial =
         new Bootstrap()
             .group(loop)
-            .localAddress(source)
+            .localAddress(SimulatedHosts.address(host))
             .channel(NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(
@@ -207,6 +208,12 @@ final class SimulatedWorker {
                   }
                 })
             .connect(address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+    if (dial.cause() instanceof ChannelException) {
+      // It has no socket, so Netty would call a listener on another thread.
+      tally.lackedASocket();
+      tell(now -> keeper.closed(id, String.valueOf(dial.cause()), now));
+      return;
+    }
     dial.addListener(
         outcome ->
             tell(

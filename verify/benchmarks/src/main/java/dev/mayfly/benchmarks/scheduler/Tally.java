@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
@@ -24,12 +26,32 @@ final class Tally {
   private IntPredicate holding = _ -> false;
   private boolean holdsLastStage;
   private long wrong;
+  private final LongAccumulator latestWakeMs = new LongAccumulator(Math::max, 0);
+  private final LongAdder lackedSockets = new LongAdder();
 
   /** Those of each bundle of a {@link LargeShuffle}. At zero, tasks commit no segments. */
   volatile int segmentsEach;
 
   /** How long a position takes. Zero for the tasks of {@link NoOpJob}. */
   volatile Duration step = Duration.ZERO;
+
+  void wokeLate(Duration by) {
+    latestWakeMs.accumulate(by.toMillis());
+  }
+
+  void lackedASocket() {
+    lackedSockets.increment();
+  }
+
+  /** The dials for which the process had no descriptor, since the last call. */
+  long takeLackedSockets() {
+    return lackedSockets.sumThenReset();
+  }
+
+  /** The most that a worker's timer has been late since the last call. */
+  Duration takeLateness() {
+    return Duration.ofMillis(latestWakeMs.getThenReset());
+  }
 
   /** Takes how many positions a task's attempts have covered between them, by its saved state. */
   synchronized void covered(Grant grant, long positions) {
