@@ -245,6 +245,7 @@ The testers are models.
 | [loosened-tests](loosened-tests.md) | Tests that had been loosened or changed are judged by a model that wrote none of them |
 | [chaos-checker](chaos-checker.md) | The promises are checked from outside, on real processes |
 | [promise-check](promise-check.md) | A second check of the promises, by a model that wrote none of the code |
+| [checking-tables-under-faults](checking-tables-under-faults.md) | The promises of 0.5.0 are checked with real clients while nodes fail |
 | [checking-the-upkeep-of-tables](checking-the-upkeep-of-tables.md) | Expiry, groups and transactions are checked by a model that wrote none of them |
 | [checking-merges](checking-merges.md) | Early merges, removals and retries are checked on real processes |
 | [review-findings](review-findings.md) | What a reading of the code found |
