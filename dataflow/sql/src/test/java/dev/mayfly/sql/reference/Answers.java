@@ -93,7 +93,8 @@ public final class Answers {
       if (expected.stream().anyMatch(row -> row.get(column) instanceof Double)) {
         inexact =
             inexact.thenComparing(
-                row -> row.get(column) instanceof Number number ? number.floatValue() : Float.NaN);
+                row -> row.get(column) instanceof Number number ? number.floatValue() : null,
+                Comparator.nullsLast(Float::compare));
       } else {
         exact = exact.thenComparing(row -> row.get(column) == null ? "" : "=" + row.get(column));
       }
