@@ -64,3 +64,33 @@ Mayfly's times include a job's fixed cost, which was 0.25 s or more, and so this
 | extremes | 0.08 | 0.44 |
 
 The worst gap was `max(price, 5)`, at 1.53 s. It was first the last five rows of a window, which needed no new state but sorted every row. A heap for each group takes 0.44 s.
+
+## Casts
+
+On 15 million rows, the worst gaps were casts that the first families had not tried. Each went through a string and a `BigDecimal`, and Trino's dialect
+also matched a pattern. Now plain digits are read from their bytes by the parser of files. A double is scaled and rounded in binary, unless it is
+large or within 0.01 of a half, where its printed digits could decide otherwise.
+
+The figures are medians of three runs of `families.py` on each build in turn, each on a cluster that had just started. Both engines had the same four cores of a busy machine.
+A query that only sums took Trino 0.2 s, and Mayfly 0.2 to 0.7 s as its workers warmed up.
+
+| Family | Trino, s | Before, s | After, s | What changed |
+|---|---|---|---|---|
+| texts to doubles | 0.60 | 1.95 | 0.91 | The parser, and no pattern |
+| texts to decimals | 0.67 | 1.62 | 0.81 | The same |
+| doubles to integers | 0.24 | 0.91 | 0.44 | Rounding in binary, a table of powers, and one loop for a function of two doubles |
+| doubles to decimals | 0.92 | 0.97 | 0.48 | Rounding in binary |
+| rounding | 0.28 | 0.56 | 0.51 | The table and the loop, which gained nothing clear here |
+| casts | 0.31 | 0.56 | 0.69 | Nothing that these digits meet. The runs differ by more than this |
+| maths | 0.40 | 0.62 | 0.69 | One loop for a function of one double gained nothing, and was dropped |
+| statistics | 0.37 | 0.68 | 0.68 | The loop for the errors of products gained nothing |
+
+So Mayfly is still slower than Trino in all of these but one, by about its fixed cost. These runs can't tell how the two compare for each core on a long scan.
+
+## A zero's sign in a key
+
+Keys are hashed by their bits, so a negative zero became zero, and `GROUP BY round(x)` showed `0.0` where Trino shows `-0.0`. Hashing the two alike would have
+changed every table of keys. Instead Trino's dialect shows the greatest form among a group's rows, which costs one more aggregate for each floating key, and keeps a filter
+on that key above the grouping. The default dialect keeps its answers.
+
+Two other listed differences were none. Trino too applies `HAVING hour(k) = 2` before it groups, and its maps from aggregates are in the order of a hash table.

@@ -3,8 +3,18 @@
 MAPS = """(VALUES (1, MAP(ARRAY['b', 'a'], ARRAY[1, 2])), (2, MAP(ARRAY['a', 'b'], ARRAY[2, 1])),
 (3, MAP(ARRAY['z', 'c', 'k'], ARRAY[3, 4, 5]))) t(i, m)"""
 ZEROS = """(VALUES (1, ARRAY[-0e0, 5e0]), (2, ARRAY[0e0, 1e0]), (3, ARRAY[0e0, 5e0])) t(i, a)"""
+# Texts in the forms that are read from their bytes, and just outside those.
+NEARLY_PLAIN = (
+    "0 -0 5. -5. - -1.5 2.5 007 127 128 -128 -129 1.005 99.995 123456789012345678 1.2.3 1- --1 .5"
+    " 1234567890123456789 9007199254740993 16777217 -0.00 2027-01-04 2027-02-30 0999-01-01"
+    " 2027-13-01 2027-1-004 2027-01-0x 9999-12-31 2027-00-10"
+)
 
 QUERIES = [
+    *(
+        f"SELECT transform(split('{NEARLY_PLAIN}', ' '), x -> TRY_CAST(x AS {kind}))"
+        for kind in ("TINYINT", "BIGINT", "DECIMAL(4,2)", "DECIMAL(30,1)", "DOUBLE", "REAL", "DATE")
+    ),
     *(
         f"SELECT {value} FROM {MAPS} ORDER BY i"
         for value in (

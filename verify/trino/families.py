@@ -14,7 +14,8 @@ from benchmarks import Rows, connect, load, run, same
 EVENTS = """SELECT orderkey AS id, CAST(totalprice AS DOUBLE) AS price, comment AS note,
 if(custkey % 10 = 0, 'n/a', CAST(custkey AS VARCHAR)) AS digits, split(comment, ' ') AS words,
 format('https://shop.example/p/%d?c=%d&s=%s', orderkey, custkey, orderstatus) AS url,
-format('{"note":"%s","user":{"id":%d},"items":[%d,7,8]}', comment, custkey, orderkey) AS props
+format('{"note":"%s","user":{"id":%d},"items":[%d,7,8]}', comment, custkey, orderkey) AS props,
+format('%.2f', totalprice) AS amount, CAST(orderdate AS VARCHAR) AS day
 FROM tpch.sf1.orders"""
 
 FAMILIES = {
@@ -28,6 +29,13 @@ FAMILIES = {
     "JSON parsing": "max(json_format(json_parse(props)))",
     "JSON casts": "sum(CAST(json_extract(props, '$.items') AS ARRAY(BIGINT))[1])",
     "casts": "sum(TRY_CAST(digits AS BIGINT))",
+    "texts to doubles": "max(CAST(amount AS DOUBLE))",
+    "texts to decimals": "sum(CAST(amount AS DECIMAL(12, 2)))",
+    "texts to dates": "max(CAST(day AS DATE))",
+    "integers to texts": "max(CAST(id AS VARCHAR))",
+    "doubles to integers": "sum(CAST(price AS BIGINT))",
+    "doubles to decimals": "sum(CAST(price AS DECIMAL(12, 2)))",
+    "rounding": "max(round(price / 7, 2) + floor(price))",
     "try": "sum(try(CAST(digits AS BIGINT)))",
     "maths": "sum(width_bucket(ln(price), 0, 20, 99) + bitwise_and(id, 255))",
     "arrays": "sum(cardinality(filter(array_distinct(words), w -> length(w) > 4)))",

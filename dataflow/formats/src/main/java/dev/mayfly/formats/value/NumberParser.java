@@ -57,7 +57,7 @@ final class NumberParser extends ValueParser {
   }
 
   @Override
-  boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+  public boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
     long value = floating || scale > 0 ? -1 : wholeNumber(bytes, from, to);
     if (value < 0 || value > largest) {
       return appendSigned(bytes, from, to, vector);

@@ -24,7 +24,7 @@ final class PlainParser extends ValueParser {
 
   /** No bytes are a value, and not a null. */
   @Override
-  boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+  public boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
     boolean empty = from == to && column.type().equals(Type.VARBINARY);
     if (empty) {
       vector.appendEmpty(1);

@@ -62,7 +62,7 @@ final class TimeParser extends ValueParser {
   }
 
   @Override
-  boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+  public boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
     if (pattern != null
         || to - from < DATE_LENGTH
         || bytes[from + 4] != '-'

@@ -111,7 +111,7 @@ public abstract sealed class ValueParser
   }
 
   /** Appends a value in the usual spelling, or does nothing and returns false. */
-  abstract boolean appendUsual(byte[] bytes, int from, int to, Vector vector);
+  public abstract boolean appendUsual(byte[] bytes, int from, int to, Vector vector);
 
   /** Appends a value in any spelling, or throws. */
   abstract void appendOther(String text, Vector vector);
@@ -135,7 +135,7 @@ public abstract sealed class ValueParser
     }
 
     @Override
-    boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+    public boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
       boolean valid = Utf8.isValid(bytes, from, to);
       if (valid) {
         vector.appendUtf8(bytes, from, to - from);
@@ -158,7 +158,7 @@ public abstract sealed class ValueParser
     }
 
     @Override
-    boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+    public boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
       return json.append(bytes, from, to, vector);
     }
 
@@ -174,7 +174,7 @@ public abstract sealed class ValueParser
     }
 
     @Override
-    boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+    public boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
       return false;
     }
 

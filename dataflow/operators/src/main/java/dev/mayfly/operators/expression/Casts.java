@@ -1,6 +1,5 @@
 package dev.mayfly.operators.expression;
 
-import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.ValueException.Reason;
@@ -77,7 +76,7 @@ public final class Casts {
     } else if (to.equals(Type.VARCHAR)) {
       return (in, row, out) -> out.appendString(format(in[0], row));
     } else if (from.equals(Type.VARCHAR)) {
-      return to.isNumeric() ? Casts::parseNumber : asInFiles(to);
+      return to.isNumeric() ? toNumber(to) : asInFiles(to);
     } else if ((from.isExact() || from.equals(Type.BOOLEAN)) && to.isNumeric()) {
       return (in, row, out) -> fromExact(in[0], row, out);
     } else if (from.isFloating() && to.isExact()) {
@@ -112,11 +111,18 @@ public final class Casts {
     if (!Double.isFinite(value)) {
       throw Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(value + " does not fit in " + out.type());
     }
-    Numbers.append(
-        out,
-        out.type().isIntegral()
-            ? new BigDecimal(Math.rint(value))
-            : new BigDecimal(format(in, row)));
+    Type to = out.type();
+    double near = to.isIntegral() ? Math.rint(value) : value;
+    // The digits of a REAL are not those of the double that holds it.
+    long unscaled =
+        to.isIntegral() || in.type().equals(Type.DOUBLE)
+            ? Numbers.roundQuickly(near, to.scale())
+            : Numbers.UNSURE;
+    if (unscaled != Numbers.UNSURE && Numbers.fits(unscaled, to)) {
+      out.appendLong(unscaled);
+    } else {
+      Numbers.append(out, to.isIntegral() ? new BigDecimal(near) : new BigDecimal(format(in, row)));
+    }
   }
 
   private static String format(Vector in, int row) {
@@ -132,11 +138,7 @@ public final class Casts {
   /** Reads a flag or a time as a file's column would. A date is that of the timestamp. */
   private static ScalarFunction.OfRow asInFiles(Type to) {
     Vector read = new Vector(to.equals(Type.DATE) ? Type.TIMESTAMP : to);
-    ValueParser parser =
-        ValueParser.of(
-            new Schema.Column("value", read.type()),
-            TableOptions.parse(Map.of("excess_digits", "round")),
-            true);
+    ValueParser parser = parserOf(read.type());
     ScalarFunction.OfRow finish = ofRow(read.type(), to);
     Vector[] argument = {read};
     return (in, row, out) -> {
@@ -153,31 +155,22 @@ public final class Casts {
     };
   }
 
-  /** The value of up to 18 ASCII digits, or -1 for any other text. */
-  public static long plainDigits(Vector text, int row) {
-    byte[] bytes = text.bytes();
-    int from = text.offsets()[row];
-    int to = text.offsets()[row + 1];
-    if (from == to || to - from > Decimals.LONG_DIGITS) {
-      return -1;
-    }
-    long value = 0;
-    for (int at = from; at < to; at++) {
-      if (bytes[at] < '0' || bytes[at] > '9') {
-        return -1;
+  /** Plain digits are read from their bytes, as in a file. */
+  private static ScalarFunction.OfRow toNumber(Type to) {
+    ValueParser parser = parserOf(to);
+    return (in, row, out) -> {
+      int[] offsets = in[0].offsets();
+      if (!parser.appendUsual(in[0].bytes(), offsets[row], offsets[row + 1], out)) {
+        parseNumber(in[0].getString(row), out);
       }
-      value = 10 * value + (bytes[at] - '0');
-    }
-    return value;
+    };
   }
 
-  private static void parseNumber(Vector[] in, int row, Vector out) {
-    long plain = out.type().isIntegral() ? plainDigits(in[0], row) : -1;
-    if (plain >= 0 && Numbers.fits(plain, out.type())) {
-      out.appendLong(plain);
-    } else {
-      parseNumber(in[0].getString(row), out);
-    }
+  private static ValueParser parserOf(Type type) {
+    return ValueParser.of(
+        new Schema.Column("value", type),
+        TableOptions.parse(Map.of("excess_digits", "round")),
+        true);
   }
 
   private static void parseNumber(String original, Vector out) {

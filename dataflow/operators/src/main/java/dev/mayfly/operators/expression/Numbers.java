@@ -10,6 +10,9 @@ import java.math.RoundingMode;
 
 /** Stores numbers in vectors of any numeric type. */
 public final class Numbers {
+  /** What {@link #roundQuickly} returns if it takes decimal arithmetic to tell. */
+  public static final long UNSURE = Long.MIN_VALUE;
+
   private static final int DOUBLE_DIGITS = 15;
 
   private Numbers() {}
@@ -31,6 +34,20 @@ public final class Numbers {
     } else {
       throw Reason.NUMERIC_VALUE_OUT_OF_RANGE.because(value + " does not fit in " + type);
     }
+  }
+
+  /**
+   * The unscaled value of a double's printed digits when they are rounded to a scale, or {@link
+   * #UNSURE} if it is large or near a half. Below the bound, the product in binary is within 2^-8
+   * of that of the digits.
+   */
+  public static long roundQuickly(double value, int scale) {
+    if (scale < 0 || scale > Decimals.LONG_DIGITS) {
+      return UNSURE;
+    }
+    double scaled = value * (double) Decimals.powerOfTen(scale);
+    double whole = Math.rint(scaled);
+    return Math.abs(scaled) < 0x1p44 && Math.abs(scaled - whole) < 0.49 ? (long) whole : UNSURE;
   }
 
   /** The double that is nearest to a quotient. */

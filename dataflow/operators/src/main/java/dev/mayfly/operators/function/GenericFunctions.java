@@ -1,5 +1,6 @@
 package dev.mayfly.operators.function;
 
+import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
@@ -128,6 +129,11 @@ public final class GenericFunctions {
   private static double round(double value, int digits, RoundingMode mode) {
     if (digits == 0 && (mode == RoundingMode.FLOOR || mode == RoundingMode.CEILING)) {
       return mode == RoundingMode.FLOOR ? Math.floor(value) : Math.ceil(value);
+    }
+    long unscaled =
+        mode == RoundingMode.HALF_UP ? Numbers.roundQuickly(value, digits) : Numbers.UNSURE;
+    if (unscaled != Numbers.UNSURE) {
+      return (double) unscaled / (double) Decimals.powerOfTen(digits);
     }
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).setScale(digits, mode).doubleValue()

@@ -4,8 +4,10 @@ import static dev.mayfly.api.data.Type.BOOLEAN;
 import static dev.mayfly.api.data.Type.DOUBLE;
 import static dev.mayfly.api.data.Type.VARCHAR;
 
+import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.expression.ScalarFunction;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
@@ -71,17 +73,29 @@ public final class TrinoFunctions {
     return found != null ? found : Formats.find(name);
   }
 
+  /** The function must not fail, since it also sees the zeros that nulls hold. */
   static Definition ofDoubles(DoubleBinaryOperator function) {
-    return Definition.of(
+    return Definition.ofVectors(
         DOUBLE,
         List.of(DOUBLE, DOUBLE),
-        (in, row, out) ->
-            out.appendDouble(function.applyAsDouble(in[0].getDouble(row), in[1].getDouble(row))));
+        (in, rows, out) -> {
+          out.resize(rows);
+          long[] bits = out.longs();
+          for (int row = 0; row < rows; row++) {
+            bits[row] =
+                Double.doubleToLongBits(
+                    function.applyAsDouble(in[0].getDouble(row), in[1].getDouble(row)));
+          }
+          ScalarFunction.propagateNulls(in, rows, out);
+        });
   }
 
   /** Scales in binary, so 1.005 becomes 1.0, and rounds a half away from zero. */
   private static double round(double value, double digits) {
-    double factor = StrictMath.pow(10, digits);
+    double factor =
+        digits >= 0 && digits <= Decimals.LONG_DIGITS
+            ? (double) Decimals.powerOfTen((int) digits)
+            : StrictMath.pow(10, digits);
     double scaled = Math.abs(value) * factor;
     if (!Double.isFinite(scaled)) {
       return value;

@@ -11,7 +11,6 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.ValueException.Reason;
-import dev.mayfly.operators.expression.Casts;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -32,12 +31,11 @@ final class TrinoSpellings {
   /** A function that fails on any other text, or else gives null for it. */
   static Definition of(Type.Kind kind, boolean orNull) {
     Matcher matcher = Pattern.compile(pattern(kind)).matcher("");
-    boolean whole = pattern(kind).equals(pattern(Type.Kind.BIGINT));
     return Definition.of(
             VARCHAR,
             List.of(VARCHAR),
             (in, row, out) -> {
-              if (whole && Casts.plainDigits(in[0], row) >= 0) {
+              if (isPlain(kind, in[0].bytes(), in[0].offsets()[row], in[0].offsets()[row + 1])) {
                 out.appendFrom(in[0], row);
                 return;
               }
@@ -52,6 +50,35 @@ final class TrinoSpellings {
               }
             })
         .failing();
+  }
+
+  /** Whether a text has the usual form, which needs neither a pattern nor another spelling. */
+  private static boolean isPlain(Type.Kind kind, byte[] text, int from, int to) {
+    int start = from < to && text[from] == '-' ? from + 1 : from;
+    int end = afterDigits(text, start, to);
+    return end > start
+        && switch (kind) {
+          case TINYINT, SMALLINT, INTEGER, BIGINT -> end == to;
+          case DECIMAL, REAL, DOUBLE ->
+              end == to || (text[end] == '.' && afterDigits(text, end + 1, to) == to);
+          case DATE ->
+              to - from == "2027-01-04".length()
+                  && text[from] > '0'
+                  && end == from + 4
+                  && text[end] == '-'
+                  && afterDigits(text, end + 1, to) == end + 3
+                  && text[end + 3] == '-'
+                  && afterDigits(text, end + 4, to) == to;
+          default -> false;
+        };
+  }
+
+  private static int afterDigits(byte[] text, int from, int to) {
+    int at = from;
+    while (at < to && text[at] >= '0' && text[at] <= '9') {
+      at++;
+    }
+    return at;
   }
 
   private static String pattern(Type.Kind kind) {
