@@ -83,7 +83,7 @@ deleted, no chaos scenario or existing Spin model changed, and no seed changed. 
 
 ### The history checker's judge
 
-A roll-back now ends every backup of its job. That is right: rule 2 of the design says that a change of the roll-back epoch ends a backup,
+A roll-back now ends every backup of its job. That is right: by design a change of the roll-back epoch ends a backup,
 and `TaskRules.rollBack` ends them in every stage. Nine made-up audit trails went through both judges. The old one raised a false FE1 and FE2 on a
 sound trail, and **missed a commit by a backup that a roll-back had ended**, which the new one reports. Both pass the two other sound trails and catch the five other faults.
 The record of seed 90303 had been deleted, so it was not judged again.
@@ -291,3 +291,4 @@ A model that wrote none of these changes read them. A verdict rests on reading, 
 | The check of dbt and Airflow gives each kill a night of its own | As strict about what it claims: each of eight kills must meet its write, or the check fails, and the rows are checked after each. It does not kill twice in one run of dbt. The first form was never committed, so only its description was read |
 | `ResumeChecks` expects an heir to inherit nothing of a commit stage | Stricter on the whole. The product never inherits one, and the oracle now also refuses an heir that does |
 | `AttemptChecks` excuses the leases that are live when an upgrade kills a member | **Slightly weaker,** and left so. That kill is a fault, but the excuse also covers workers with life to spare. `FailoverTest` still requires that a failover ends no lease |
+| `chaos upgrade` trained the next release's start-up cache before its load began | **Weaker, and it hid a fault.** It is as it was again, and [the fault is fixed](training-beside-the-workers.md) |

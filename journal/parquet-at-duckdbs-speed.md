@@ -78,5 +78,5 @@ Two more sets of files were first read after a round of tuning.
 | `trips.py`: decimals, dates and unsigned numbers; five queries on pyarrow's and Polars' files | 0.52 to 1.26, with 2 of 10 over | Only comparing decimals of two scales was changed, with no gain that showed. Those two then took 1.25 to 1.41 |
 
 In several profiles the compiler spent 1 to 2 s on one method of the pipeline, with every loop beneath
-it inlined. A worker pays that once. [The next round](short-parquet-scans.md) dealt with that, and with
+it inlined. A worker pays that once. [Later work](short-parquet-scans.md) dealt with that, and with
 most of these misses.

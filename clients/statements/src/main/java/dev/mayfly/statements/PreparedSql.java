@@ -169,11 +169,6 @@ public final class PreparedSql {
     return new Outcome.Query(job, columns.get());
   }
 
-  /** Makes one try of a change. */
-  public Outcome startChange(String name) throws IOException {
-    return asChange().start(plain -> plain.named(name), _ -> {});
-  }
-
   /** Only for a statement that has a {@link #changeType}. */
   public PreparedChange asChange() {
     Statement.Change change = (Statement.Change) script.statement();

@@ -106,7 +106,8 @@ class MaterializedViewsTest {
         (Outcome.Change)
             sql.statements()
                 .prepare(REFRESH, sql.withKey("fourth").session())
-                .startChange("refresh");
+                .asChange()
+                .start(plain -> plain.named("refresh"), _ -> {});
     cluster.platform().inject(Injection.all(FaultKind.KILL));
     cluster.crashAndRestart(TestCluster.SCHEDULER);
     JobStatus second = cluster.client().await(started.job().id());

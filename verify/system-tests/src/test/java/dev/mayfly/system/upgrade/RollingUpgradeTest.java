@@ -76,6 +76,8 @@ class RollingUpgradeTest {
         assertThat(held.audit().done("commit")).anyMatch(each -> each.kind().equals("YIELDED"));
 
         raiseForGood();
+        withNext("spending", "--default", "--cap", "5").assertSucceeded();
+        assertThat(withNext("spending").assertSucceeded()).contains("default is a cap of $5");
         inserts.awaitMore();
         inserts.endAndCheck();
       }
