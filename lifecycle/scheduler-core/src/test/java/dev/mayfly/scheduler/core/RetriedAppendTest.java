@@ -73,6 +73,25 @@ class RetriedAppendTest {
   }
 
   @Test
+  void anotherUsersRetryDoesNotAppendAgain() {
+    byte[] backup = flow.rig.core.snapshot();
+    flow.run("direct", "total", "total", 1);
+    flow.caller = new Event.Caller("boss", true);
+
+    for (Runnable event : List.<Runnable>of(() -> {}, () -> flow.restoreLog(backup))) {
+      event.run();
+      for (boolean retry : List.of(false, true)) {
+        flow.retry = retry;
+        assertThat(flow.run("direct", "total", "total", 1)).contains("only ana can repeat");
+      }
+    }
+
+    assertThat(flow.run("direct", "total", "own", 2)).isEqualTo(DONE);
+    assertThat(flow.run("next", "total", "total", 2)).isEqualTo(DONE);
+    assertThat(flow.days("total")).containsExactly(0, 1, 2);
+  }
+
+  @Test
   void aCorrectionOfAnAppendIsNeitherIgnoredNorAppliedBesideIt() {
     flow.run("direct", "total", "total", 1);
 

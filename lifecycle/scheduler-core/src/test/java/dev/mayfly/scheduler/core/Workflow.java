@@ -39,6 +39,7 @@ final class Workflow {
   }
 
   final Rig rig = new Rig(4);
+  Event.Caller caller = ANA;
   boolean retry = true;
   boolean nextJobFails;
 
@@ -97,7 +98,7 @@ final class Workflow {
             .inputHash(files + copies + keys)
             .reads(keys)
             .readsCut(readsCut)
-            .plannedAfter(rig.core.key("ana", key).stamp())
+            .plannedAfter(rig.core.key(caller.analyst(), key).stamp())
             .inputListing(new InputListing(names, "etags" + copies, 1, files.length()))
             .build(),
         days);
@@ -110,7 +111,7 @@ final class Workflow {
     }
     String job = idOf(answer);
     if (rig.status(job).state() == JobState.RESERVED) {
-      rig.plan(ANA, job, stage(1));
+      rig.plan(caller, job, stage(1));
       if (nextJobFails) {
         nextJobFails = false;
         rig.nextAttempt("host").fail(Failure.Cause.BAD_INPUT, "");
@@ -230,7 +231,7 @@ final class Workflow {
             .setOwner("ana")
             .setLookedAtMs(rig.now.toEpochMilli())
             .build();
-    return rig.reserve(ANA, request);
+    return rig.reserve(caller, request);
   }
 
   private String newestKeyAt(String path) {

@@ -66,6 +66,16 @@ final class KeyHistory {
         .or(() -> logged);
   }
 
+  /** What another user has published at this path under a key of this name, if this has nothing. */
+  Optional<Result> anotherUsersResult() {
+    return SubmitKey.lasts(request) && lastSuccess().isEmpty()
+        ? lineage.at(request.getOutput()).stream()
+            .filter(result -> !result.isForeign() && !result.isLost())
+            .filter(result -> result.key().key().equals(key.key()) && !result.key().equals(key))
+            .findFirst()
+        : Optional.empty();
+  }
+
   private static boolean outranks(Success one, Success other) {
     return one.lost() == other.lost()
         ? one.mark().getMarker() > other.mark().getMarker()

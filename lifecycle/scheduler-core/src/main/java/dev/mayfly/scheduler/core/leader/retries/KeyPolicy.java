@@ -56,8 +56,18 @@ public final class KeyPolicy {
     return (asked.goesOn() ? policy.goOn() : policy.byKey()).build();
   }
 
+  /** Each user has keys of their own, but an administrator may take over another's workflow. */
   private ReserveJob.Builder byKey() {
-    return request.getRetry() ? retry() : plain();
+    return history
+        .anotherUsersResult()
+        .map(
+            result ->
+                refuse(
+                    Reason.CONFLICT,
+                    "job %s has published at '%s' under the key '%s', which only %s can repeat; give a new key only if its rows are missing"
+                        .formatted(
+                            result.job(), result.path(), request.getKey(), result.key().analyst())))
+        .orElseGet(() -> request.getRetry() ? retry() : plain());
   }
 
   /** A failed job goes on only over what it found, so the decision and the seal rest on that. */
