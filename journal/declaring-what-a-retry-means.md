@@ -68,6 +68,11 @@ leader logs that finding and the next trace stops there. What is left is an old 
 `RetryModelTest` runs nine shapes of workflow in random orders, while inputs change, jobs fail, and logs, disks and old results are lost. It knows only rows. It runs 250 seeds of 90 steps, and 3,000 seeds passed once.
 Each of ten checks of the policy was switched off in turn, and the model caught all ten. Four keyed tasks of 0.4.0 returned their jobs after an upgrade, and in another run from their receipts alone.
 
+A model that did not write the rule then tried it on a running cluster, with `--retry` and no other option. It staged late copies through tables, views, materialized views, a kept printed result
+and named manifests, added late folders under eight shapes of filter, and retried after resumes. One case doubled a row with exit 0: [another user's retry](bugs/another-users-retry-appends-again.md).
+The others gave the right rows or a refusal. In one run of four minutes, three clients sent six days' appends and staged copies 129 times, with 20 commands ended early, two inputs mended and the one scheduler killed once.
+Every acknowledged day was there once, in each of 23 reads and at the end. Java jobs, MinIO and lost disks were not tried.
+
 ## Wrong guesses
 
 - **A job replaces nothing if its path was removed.** At seed 407, `rm total` let a late copy publish another day's staged rows with exit 0. A tombstone now counts as the newest version for a job with `--replace`.

@@ -49,6 +49,27 @@ These are single runs on three workers.
 
 The simulator found one fault in the design. An heir that was abandoned freed its key, so a late copy of the first submit started a new job. Such an heir no longer counts as the key's last job.
 
+## Going on only as itself
+
+A tester, which was a model, found that `resume` could report a success that was not its own, and could lose rows.
+
+| Fault | Cause | Now |
+|---|---|---|
+| It reported another statement's success | A retry with a mended query is an heir too, and `resume` followed every heir | A status says whether the heir has the same request, and any other is a refusal |
+| It replaced a newer output or table | A failed job holds nothing, and its resume was admitted as a new request | A resume declares that it goes on. The leader refuses it if what it would replace is not what the failed job found |
+| Of two resumes at once, one failed | The winner takes the recipe with the work | The loser follows the winner |
+| A keyed file was told to take a new key, which would double its rows | Only a lone `DROP` explained a table that had gone | Every drop, replacement and rename in the file is followed. No refusal advises a new key except for what is missing |
+
+A retry keeps its own rule, and is not checked in this way. It is a new request, and a workflow that sends it means it now.
+An insert, an update or an overwrite of a partition is not checked either, since it is planned on the rows that are there.
+
+The first version of this change planned again after a conflict by resuming the heir. But a job that meets a conflict keeps no work, so that was always refused, and no test had a conflict.
+
+| Option | |
+|---|---|
+| An heir keeps its work after a conflict | Any command could then go on. But it changes a rule of the log, holds back deletions, and fails an heir that has committed nothing. Not built |
+| **The command plans again, under the submit key of a detached statement's next try** | Chosen. A repeat of the resume finds that try. Only the command that took the recipe can make it, so another is refused until it exists |
+
 ## Raising limits
 
 A limit only rises, so a late copy of a request undoes nothing. The leader may propose a failure while a raise is on its way to the log. So the failure names

@@ -1,11 +1,12 @@
 # Every bug
 
-This lists each bug that was fixed for 0.4.0 or is still open. Its entry says who found it, what caused it and what was tried. The testers are models.
-Bugs with one cause share an entry. The README's [known issues](../../README.md#known-issues) say what to avoid.
+This lists each bug that has been fixed or is still open. Its entry says who found it, what caused it and what was tried. The testers are models.
+Bugs with one cause share an entry. The [known issues](../../docs/known-issues.md) say what to avoid.
+[The last section](#the-39-wrong-answers-of-040) accounts for the wrong answers that 0.4.0 was known to give.
 
 ## Open
 
-Many of these are fixed in part, and the table names the part that is left. Each test is expected to fail.
+Many of these are fixed in part, and the table names the part that is left. Each test that is named is expected to fail.
 
 ### Wrong rows or lost data
 
@@ -13,6 +14,7 @@ Many of these are fixed in part, and the table names the part that is left. Each
 |---|---|---|
 | [A MinIO node that Mayfly does not start believes an old disk](minio-node-on-an-old-disk-gives-a-wrong-count.md) | Mayfly marks the disks of its own nodes, and can't see others' | None |
 | [A folder can still change its kind in two rare ways](empty-export-turns-a-glob-into-an-output.md) | Marks, and a refusal of folders that have both kinds | None |
+| [Another user's retry of a forgotten append applies it again](another-users-retry-appends-again.md) | It is refused while the log has that result | None |
 | [Gaps in tables and rights](gaps-in-tables-and-rights.md) | See each | None |
 
 ### Beyond any engine
@@ -24,6 +26,8 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | [The log and the bucket go back together, unnoticed](k8-log-and-bucket-go-back-together.md) | Every stored byte is then that of a cluster which was started late | `ChangedDiskTest.aLogAndABucketThatGoBackTogetherAreNoticed` |
 | [A half-done copy that keeps the objects' times is trusted](half-copied-bucket-with-its-times-is-trusted.md) | It equals a bucket from which another tool has deleted files | `ChangedDiskTest.aHalfCopiedBucketIsNoticedThoughItsObjectsKeepTheirTimes` |
 | [A job succeeds though another tool has deleted its files since the seal](file-deleted-after-the-seal.md) | Any check leaves a moment after it | `PublishingTest.aJobWhoseFileIsDeletedAfterTheSealDoesNotSucceed` |
+| [A later CSV header of new names is a row, in a table of text](later-header-swaps-columns-silently.md) | [Its bytes are also those of a sound file](../what-a-file-says.md#two-faults-that-no-reader-can-see) | `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText` |
+| [Stray quotes beside a bad line hide rows](json-in-a-csv-is-taken-for-rows.md) | The same | `DriftingFilesTest.strayQuotesHideNoRowsOfTextWhenTheLineThatOpensThemIsBadToo` |
 | [A delete that is over 35 minutes late removes a newer file](k15-very-late-delete.md) | The bundled store refuses it. Other stores have no such guard | `VeryLateDeleteTest.aDeleteThatOutlastsItsWaitRemovesNoLaterFile` |
 
 ### Refusals, failures and delays
@@ -86,6 +90,9 @@ An entry may name more tests than this one.
 
 | Bug | Test |
 |---|---|
+| [Another user's retry applied an append again](another-users-retry-appends-again.md) | `RetriedAppendTest.anotherUsersRetryDoesNotAppendAgain` |
+| [A resume reported another statement's success, or replaced a newer output](../resuming-failed-jobs.md#going-on-only-as-itself) | `ResumedJobsTest`, `ResumeModelTest` |
+| [A lost job of 0.3.0 showed as succeeded](better-backup-keeps-a-lost-job-succeeded.md) | `ChangedDiskTest.oneThatLeftNoReceiptIsUnverifiedOnceItsRivalWasPruned` |
 | [A checkpoint overwrote states that a join was still reading](checkpoint-overwrites-yielded-states.md) | `FinalAggregationTest` |
 | [A late copy of a day that was staged in a table dropped a later day](late-copy-from-a-table-drops-a-day.md) | `RetryOptionsTest.aLateCopyOfADayThatWasStagedInATableIsRefused` |
 | [A retry returned its old job after the catalog had changed](retry-misses-a-change-of-the-catalog.md) | `RetryOptionsTest.tablesThatSwapTheirNamesAreAChange` |
@@ -450,3 +457,67 @@ An entry may name more tests than this one.
 | [After its clock stepped forward, a leader with an unfinished job refused every submit](woken-leader-refuses-every-submit.md) | `AdmissionTest.aClientsClockIsJudgedByTheMachinesWhileTheLeaderHoldsBackAStep` |
 | [The pattern `M/d/y` read `1/5/26` as the year 26](year-of-one-letter-is-not-from-2000.md) | `ValuesTest.reads` |
 | [A worker that had interrupted a job's code was kept, and failed the job](yield-during-restore-poisons-the-worker.md) | `LeaseKeeperTest.aWorkerThatCutAJobsOwnCodeShortTakesNoOtherTask` |
+
+## The 39 wrong answers of 0.4.0
+
+0.4.0 listed 24 open bugs that gave wrong rows or lost data, and its testers then found 15 more. Of those, 12 are fixed, 17 are refused, six are beyond any engine, and four are mended with a part left.
+The first 24 are in the order of 0.4.0's list, and their tests are in the tables above.
+
+| | Bug | Now |
+|---|---|---|
+| 1 | [An append through `get` and `put`](k9-k10-loops-that-cannot-be-told-apart.md) | **In part.** Its retry is refused. A late first run [has no lineage](../declaring-what-a-retry-means.md#beyond-reach) |
+| 2 | [A late copy from a shared staging path](copy-key-is-spent-on-another-days-rows.md) | **In part.** It is refused if it closes a loop. With only new rows at that path, it [equals a job that reads a lookup](../declaring-what-a-retry-means.md#beyond-reach) |
+| 3 | [The same on an append's second day](append-that-starts-through-staging-loses-its-guards.md) | Refused |
+| 4 | [A late copy that picks its rows by a stored column](copy-that-filters-a-stored-column-drops-a-day.md) | Refused |
+| 5 | [A late update](late-update-by-left-join-drops-a-day.md) | Refused |
+| 6 | [A late join](late-update-blanks-the-rows-added-since.md) | Refused |
+| 7 | [A late union](late-union-doubles-changed-rows.md) | Refused |
+| 8 | [A retry empties a cleaned-up day](cleaned-up-day-folder-empties-its-result.md) | Refused |
+| 9 | [A removed table hides another's new rows](unlisted-table-still-hides-a-change.md) | Refused |
+| 10 | [A correction that is taken back across a copy](correction-taken-back-across-a-copy-reruns-a-day.md) | Refused |
+| 11 | [A forgotten copy step of 0.3.0](old-copy-step-of-0.3.0-drops-later-days.md) | Refused |
+| 12 | [Kept jobs run again after a move](copied-bucket-reruns-kept-jobs.md) | Refused |
+| 13 | [A later CSV header of new names](later-header-swaps-columns-silently.md) | Beyond any engine |
+| 14 | [Stray quotes beside a bad line](json-in-a-csv-is-taken-for-rows.md) | Beyond any engine, unless `max_quoted_size 0` is declared |
+| 15 | [A glob that has lost its files reads outputs](empty-export-turns-a-glob-into-an-output.md) | **In part.** Globs are fixed. An old folder that lost its files before the upgrade is beyond reach. A folder of outputs that gains 1,000 stray files is not, and is open |
+| 16 | [The log and the bucket go back together](k8-log-and-bucket-go-back-together.md) | Beyond any engine |
+| 17 | [A half-done copy that keeps its times](half-copied-bucket-with-its-times-is-trusted.md) | Beyond any engine |
+| 18 | [A lost job of 0.3.0 shows as succeeded](better-backup-keeps-a-lost-job-succeeded.md) | Fixed: its status says that it is unverified |
+| 19 | [Files are deleted after the seal](file-deleted-after-the-seal.md) | Beyond any engine |
+| 20 | [MinIO believes an old disk](minio-node-on-an-old-disk-gives-a-wrong-count.md) | **In part.** It is fixed for nodes that Mayfly starts. Other nodes are not refused, and the promises rest on their disks |
+| 21 | [On MinIO, a file hides a folder](k3-minio-file-hides-a-folder.md) | Refused |
+| 22 | [MinIO skips `If-None-Match`](k11-minio-skips-a-condition.md) | Fixed for the keys that leaders write again |
+| 23 | [A delete that is over 35 minutes late](k15-very-late-delete.md) | Beyond any engine, on stores other than the bundled one |
+| 24 | [A limited key's listing ends early](minio-leftovers-cut-a-listing-short.md) | Refused |
+| 25 | A retry of eleven tables empties its day | Refused |
+| 26 | So does one whose lookup was stored again | Refused |
+| 27 | So does one that also reads later days | Refused, as any changed input is |
+| 28 | A removed name in braces hides late rows | Refused |
+| 29 | A job that reads its own output ignores a corrected file | Refused |
+| 30 | [`substr` with a negative start](../trinos-dialect.md#substr) | Fixed |
+| 31 | [Lists and structs are taken for text](nested-values-taken-for-text.md) | Fixed |
+| 32 | A shared `WITH` query skips the check of a struct's fields | Fixed |
+| 33 | Text and JSON in a `CASE` make two groups | Fixed |
+| 34 | [An archive counts as a few bad records](../what-a-file-says.md) | Fixed |
+| 35 | A printed result does not say that records were set aside | Fixed |
+| 36 | A folder inside a Delta table is read with its replaced files | Fixed |
+| 37 | A timestamp of 12 bytes is taken for an INT96 | Fixed |
+| 38 | A folder's value with a bare `%` is garbled | Fixed |
+| 39 | `escape` does nothing beside `quote 'none'` | Fixed |
+
+For 30 to 39, fixed means that the query gives the right rows, or that it is refused with the cause.
+
+### The testers' scripts
+
+On the commit that first judged a resume, 119 of the testers' 130 scripts were right. One of the others is `k40`, which stays open. None of the other ten shows a fault.
+
+| Script | Why it is not right | Its replacement |
+|---|---|---|
+| `half-done-append-is-lost-on-retry`, `repeated-key-fails-once-its-input-is-gone`, `retry-empties-its-day-after-a-same-bytes-upload` | Each asserts a withdrawn inference | Passed |
+| `ended-print-leaves-its-job-running`, `select-star-gets-new-rows-with-old-columns` | Each waits for a request that has changed | Passed. The second replaced its input before each of 22 requests |
+| `manifest-version-stops-every-scheduler` and the two of five MinIO nodes | A `put` in the set-up is now refused | Passed |
+| `second-upgrade-skips-the-check` | It needs 0.2.0 | With 0.4.0 it passed only because 0.4.0 can't start after the trial. `UpgradeCheckTest` has the trial that logs nothing |
+| `k22-upgraded-job-publishes-for-ever` | It needs 0.2.0, whose folder is now declined | Not run. `UpgradeTest.anOlderReleaseMustGoByWayOfTheLast` requires that refusal |
+
+The earlier replacements had not been kept, so they were written again from [their descriptions](../loosened-tests.md), and nobody else has read these. Three scripts that are right
+can pass on refusals alone: `retried-two-job-append-loses-a-day`, `retry-key-skips-a-lost-job` and `stalled-try-publishes-old-input-over-new`. Their replacements passed too.

@@ -1,0 +1,17 @@
+# Another user's retry applied an append again
+
+**Found by** a tester of the retry rule, a model that did not write it. It was shown on a running cluster.
+
+**How it showed.** One user appended a day with `--key co --retry`. An administrator sent the same command, which exited with 0 and left that day's row twice.
+
+**Cause.** An output's key belongs to its user, so it was new to the administrator, who may replace anybody's output. A table's key belongs to the whole catalog, and has no such gap.
+
+| Option | |
+|---|---|
+| Share outputs' keys among all users | Two users who both say `daily` at different paths would collide, and the marks of stored keys name their user |
+| Return the other user's job | The two may mean different work, and `rerun` would then need the histories of both |
+| **Refuse a key under which another user has published at the same path** | Chosen. A path has one owner, so few requests can meet it |
+
+**Test.** `RetriedAppendTest.anotherUsersRetryDoesNotAppendAgain`.
+
+**What is left.** The check reads the log's latest 100,000 results. Beyond those only the key's mark is left, which is found by its user's name.
