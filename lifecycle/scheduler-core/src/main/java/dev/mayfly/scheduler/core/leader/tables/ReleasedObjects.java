@@ -34,6 +34,7 @@ final class ReleasedObjects {
   private final boolean everything;
   private final List<String> doomed = new ArrayList<>();
   private final EntryCopies copies;
+  private final List<ObjectRef> lists = new ArrayList<>();
 
   /** Job code wrote the lists, so these may name anything, such as another table's files. */
   private final Set<String> listed = new HashSet<>();
@@ -55,15 +56,12 @@ final class ReleasedObjects {
       doomed.add(release.getLastHead());
     }
     Runnable finish = () -> flush(1, () -> then.accept(foundAll));
-    walk(
-        release.getHeadFrom(),
-        this::deleteHeads,
-        () -> walk(release.getHeadFrom(), this::deleteOthers, () -> doomOwnListed(finish)));
+    walk(this::deleteHeads, () -> deleteOthers(finish));
   }
 
-  private void walk(CommitId commit, BiConsumer<EntryObjects, Runnable> visit, Runnable then) {
+  private void walk(BiConsumer<EntryObjects, Runnable> visit, Runnable then) {
     copies.walk(
-        commit,
+        release.getHeadFrom(),
         (_, added, next) -> {
           if (added.getVersion() <= below) {
             visit.accept(added, next);
@@ -79,14 +77,15 @@ final class ReleasedObjects {
   }
 
   private void deleteHeads(EntryObjects added, Runnable then) {
+    lists.addAll(added.getReleaseListsList());
     doom(Stream.of(added.getReplacedHead()), then);
   }
 
-  private void deleteOthers(EntryObjects added, Runnable then) {
+  private void deleteOthers(Runnable then) {
     if (everything) {
-      doom(CatalogObjects.allOf(added).map(ObjectRef::getKey), then);
+      walk((added, next) -> doom(CatalogObjects.allOf(added).map(ObjectRef::getKey), next), then);
     } else {
-      Steps.inTurn(added.getReleaseListsList(), this::deleteListed, then);
+      Steps.inTurn(lists, this::deleteListed, () -> doomOwnListed(then));
     }
   }
 
