@@ -33,7 +33,8 @@ import org.apache.iceberg.util.SnapshotUtil;
  * snapshots reach, and not by what was removed when, since a removed file can come back.
  */
 final class Expiry {
-  private static final int CONCURRENT_READS = 32;
+  /** The table's writers wait while it reads one list for each snapshot. */
+  private static final int CONCURRENT_READS = 128;
 
   private final TableMetadata table;
   private final MetadataFiles storage;
