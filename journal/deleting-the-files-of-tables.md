@@ -65,6 +65,20 @@ An old log may show a job as running that committed before the summary. Failing 
 is forgotten. The first version forgot only unfinished jobs. The simulator found a reservation that expired while the
 loss awaited its operator, and whose job had committed in the lost history.
 
+## Three gaps that were closed later
+
+**A paused leader could delete a live file.** It checks the disk and then deletes. If a copy from before the releasing commit went missing meanwhile,
+`--give-up-commits` went back to a state that needed the file. No token can stop a late delete, so each deletion now waits for a summary that has its
+commit, and a rebuild starts from that if a copy is missing. It costs one more summary for each round of deletions, and a release waits 5 s for its round.
+
+**A list could release another table's file,** since job code writes it. A listed object now goes only if one of that entry's commits added it. The price is
+a walk through the table's copies, back to the oldest file that is released, and a lost copy keeps the older files for good. This guards against bugs only:
+job code has the bucket's keys, and a list can still name a live file of its own table.
+
+**Files from before the summary were not checked.** `EarlierObjects` now follows each table's copies back, and clears the missing files against its later lists.
+Such a file leaves its table damaged, and costs no commit. The simulator's partial buckets now lack files of any age. Eight tables are walked at once, but
+one table's copies are read in turn, since each names the one before.
+
 ## With 10,000 tables
 
 These are medians of nine, in seconds, under `--profile aws`, with everything on four cores of a busy machine.

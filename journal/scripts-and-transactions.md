@@ -44,3 +44,6 @@ computed once, and sends them to the commit as one more row. All the keys would 
 again later. That made 321 commits, and 73 jobs that ended as repeats. Only 3 attempts were lost. The rows were DuckDB's, and Spark read the same 157,193.
 
 The first such run differed in 167 rows of the dimension. DuckDB's `MERGE` had ended some rows and added no successor, while Mayfly's had no gap. With its source stored first, DuckDB agrees.
+
+Shortly before the release the month ran again, with workers' lives of 30 s and the leader killed seven times. It had the same commits, repeats and rows, in Spark
+too. Of 1,176 attempts 5 were lost and none had a checkpoint, so the month tests commits and keys far more than it tests resuming.

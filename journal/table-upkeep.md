@@ -29,6 +29,17 @@ The first version read every snapshot's list, and every manifest that was no lon
 manifests of an expired snapshot that an append follows, which can't release too much. Reading only some of the kept snapshots was a mistake, and
 [deleted live files](bugs/expiry-after-a-roll-back-deletes-live-files.md).
 
+An expiry still reads one list for each snapshot, and holds the table's turn meanwhile. These are three runs each, in turn, of one that keeps all of 10,000 snapshots, on four busy cores:
+
+| Lists at once | With `--profile aws` | With no latency |
+|---|---|---|
+| 32 | 33.8, 34.1 and 34.9 s | 9.0, 10.5 and 9.1 s |
+| **128** | 19.0, 16.7 and 18.7 s | 11.0, 12.3 and 10.3 s |
+
+The last column was first taken for the one beside it, since `up` does not remember `--profile`, and the change was nearly dropped. Expiring all but one took 18.4 s,
+and an `INSERT` that came 3 s into it took 15.5 s. A stage that reads the lists before the turn would end that wait. It is not built, since its result would have to be
+mended for each commit and roll-back in between, and a mistake there deletes live files.
+
 ## The head
 
 A head grew by 800 bytes with each commit, so after 10,000 every statement would have read 8 MB. Expiring by itself was ruled out, since only a user may give up history.

@@ -58,6 +58,16 @@ Whether a query fails, and its counts of rows and bytes, still tell a patient re
   "another statement". So a user with no rights could try constants until the error changed. Now both answers are kept from all but the key's spender, and anyone else
   learns only from a job whose rights have passed.
 
+## A view's stored rows
+
+Stored rows were judged by what their query's names mean now. So after a `REVOKE`, the owner of a materialized view could open them again, by replacing a plain
+view that it reads or by taking a table's old name. Each refresh now logs the entries that it read. Once one of those views has gone or a name has moved, the
+owner needs the right on each table itself, until the next refresh. That also closes a sound view for that time, if its owner reads only through another user's
+view and that is replaced.
+
+Each right was then tried with the wrong user, on the routes that the page calls and on `resume`, `limit` and `spending`. None let an untrusted or a trusted
+stranger through.
+
 ## The log of access
 
 | Option | |
@@ -69,3 +79,6 @@ Whether a query fails, and its counts of rows and bytes, still tell a patient re
 | **Every member, as it applies the log** | Chosen. It costs no request, there are three copies, and a replay makes up for a crash |
 
 A replay must not repeat lines, so a member skips those up to the index and time of its file's last.
+
+The same trial showed that it had nothing of caps, raised limits, who cancelled a job, or accepted losses. It has them now. A loss names no user, since its
+record has none; the leader's own log does.
