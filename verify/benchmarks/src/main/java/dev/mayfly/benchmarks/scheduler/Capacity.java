@@ -78,6 +78,9 @@ final class Capacity {
         "seconds from the leader's death until all are back",
         3,
         new Reconnection(cluster.bed.client().api(), struck).secondsUntilBack(_ -> true));
+    report.figure(
+        "seconds until all were back, by their own account",
+        cluster.tally.secondsUntilLastWelcome(struck));
     // They run the job's own code, so they are dismissed when it ends.
     report.atLeast(
         workers < GOAL

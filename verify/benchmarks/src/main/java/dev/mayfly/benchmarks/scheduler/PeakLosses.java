@@ -56,6 +56,9 @@ final class PeakLosses {
           "losses: seconds until the other hosts' workers are back",
           3,
           back.secondsUntilBack(host -> !cluster.hosts.isSilent(host)));
+      report.figure(
+          "losses: seconds until they were back, by their own account",
+          cluster.tally.secondsUntilLastWelcome(struck));
       cluster.reportStrain("after the losses", report);
       reportAttempts(api.attempts(job), cluster.hosts, struck, report);
     }

@@ -251,6 +251,9 @@ final class SimulatedWorker {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
       ToWorker message = ToWorker.parseFrom(ByteBufUtil.getBytes(frame));
+      if (message.hasWelcome() && lease != null && !hosts.isSilent(host)) {
+        tally.holderWelcomed();
+      }
       if (message.hasBundleSegments()) {
         bundledJob = message.getBundleSegments().getJob();
       }

@@ -26,6 +26,7 @@ final class Tally {
   private IntPredicate holding = _ -> false;
   private boolean holdsLastStage;
   private long wrong;
+  private Instant lastWelcome = Instant.EPOCH;
   private final LongAccumulator latestWakeMs = new LongAccumulator(Math::max, 0);
   private final LongAdder lackedSockets = new LongAdder();
 
@@ -37,6 +38,18 @@ final class Tally {
 
   void wokeLate(Duration by) {
     latestWakeMs.accumulate(by.toMillis());
+  }
+
+  synchronized void holderWelcomed() {
+    lastWelcome = Instant.now();
+  }
+
+  /**
+   * From a time until the holder of a lease was last welcomed back. A new leader's own word comes
+   * later, since it first checks the bucket and then answers behind the crowd.
+   */
+  synchronized double secondsUntilLastWelcome(Instant from) {
+    return (double) Duration.between(from, lastWelcome).toMillis() / 1000;
   }
 
   void lackedASocket() {
