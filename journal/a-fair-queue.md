@@ -59,6 +59,10 @@ An eighth of the burst is what 32 cores would give each job, but for that one th
 
 With five schedulers and two leaders killed, all 4,000 jobs were published once and every task was covered once. That took 2.5 times the ideal, and 2,693 leases were lost on the full cores.
 
+Run again on four busy cores, it took 2.3 times the ideal and lost none. The simulation [may have run out of sockets](losing-machines-at-the-peak.md#why-thousands-of-simulated-workers-lose-their-leases).
+
+Most of the miss is the machine's. When the same 4,000 jobs arrive within 60 s, the same four cores meet both goals, with 1.04 s and 1.10. The slots are then seldom all taken, so that run says little about sharing.
+
 ## Small queries beside the nightly job
 
 `JdbcTimes` sent 20 queries a second while `bench full-size --gateway` ran the nightly query on all of four slots. Links were held to 150 Mbit/s to leave the cores some room,

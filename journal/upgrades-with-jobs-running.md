@@ -62,6 +62,16 @@ Nine of the task's 15 yields were of no use: the same worker got the task back. 
 The first run of `chaos upgrade` passed its five minutes for a series of faults, since the next release trained its start-up cache under the load, for 119 s. The scenario was
 changed to train it first, which hid a fault. [That is undone, and the fault is fixed](training-beside-the-workers.md).
 
+### A night through an upgrade and two losses
+
+`bench burst --seed 1 --schedulers 5 --lose 2 --window 300s --upgrade-to NEXT` upgrades every node in its first minute, and later kills two leaders for good. The clients stay on the earlier release,
+so the level is not raised. Each row is one run on four busy cores. Every job was published once, and every task's input was covered once.
+
+| Workers | Jobs | Tasks | Grants | Yields | Lost leases | A small job's p95 |
+|---|---|---|---|---|---|---|
+| Simulated, on 3,000 slots | 4,000 | 33,652 | 33,652 | 0 | 0 | 3.4 s |
+| Real, with `--real --jobs 120 --slots 16` | 120 | 882 | 1,085 | 203 | 0 | 4.9 s |
+
 ## Not built
 
 - Nothing checks that a later release logs no new field before the raise. Protobuf's lite runtime has no descriptors to check by. It is a duty in CONTRIBUTING.md, and going back in the test would show only what that test reaches.

@@ -6,4 +6,5 @@
 
 **Cause.** Not known. Both were waiting for the store, and the storm had yet to submit a job, so the scheduler is an unlikely cause. The store's nodes were not examined.
 
-**Open.** No fleet was at hand to repeat it. On one machine, `bench storm --workers 100 --scenarios distinct` ran to its end. It has no test.
+**Open.** It did not repeat on [a later fleet of 500 machines](../losing-machines-at-the-peak.md), where four storms of 3,000 and 10,000 workers stored their payloads and started.
+None of them followed a run of 40 TB, so the store's state after one is still the suspect. It has no test.

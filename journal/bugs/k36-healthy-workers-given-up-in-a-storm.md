@@ -7,5 +7,9 @@
 **Cause.** Not known, and the run's timeline is lost. Two rules fit. A lease of 10 s that began in the first 3 s would expire just then. And a stage of 3,000 slots may give up
 186 silent workers at a time before their leases end.
 
-**Open.** No fleet was at hand. With 100 workers starting on eight shared cores, `bench storm --scenarios distinct` ended no healthy lease. It has no marked test. A worker that is
+**Since then.** The first workers of a storm were moved for having fetched longest, which a test in `StragglerTest` showed and which is fixed. Nothing shows that it was the cause here.
+On [a later fleet of 500 machines](../losing-machines-at-the-peak.md), one start of 3,000 workers and three of 10,000 gave up no healthy worker. Two of the starts of 10,000 made 11 and 14 needless backups,
+most of them while each host of one core was starting 21 JVMs. A backup ends no lease, and does not count as a loss.
+
+**Open.** The cause was never found, and the goal of no second attempt is still missed. It has no marked test. A worker that is
 given up costs its task a try only while other tasks thrive and none of them gets over such a loss, so it is unlikely to fail a job.
