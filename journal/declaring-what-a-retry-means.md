@@ -70,8 +70,8 @@ Each of ten checks of the policy was switched off in turn, and the model caught 
 
 A model that did not write the rule then tried it on a running cluster, with `--retry` and no other option. It staged late copies through tables, views, materialized views, a kept printed result
 and named manifests, added late folders under eight shapes of filter, and retried after resumes. One case doubled a row with exit 0: [another user's retry](bugs/another-users-retry-appends-again.md).
-The others gave the right rows or a refusal. In one run of four minutes, three clients sent six days' appends and staged copies 129 times, with 20 commands ended early, two inputs mended and the one scheduler killed once.
-Every acknowledged day was there once, in each of 23 reads and at the end. Java jobs, MinIO and lost disks were not tried.
+The others gave the right rows or a refusal. In two runs, of four and two minutes, three clients sent six days' appends and staged copies 283 times, with 58 commands ended early, four inputs mended and the one scheduler killed five times.
+Every acknowledged day was there once, in each of 57 reads and at both ends. Java jobs, MinIO and lost disks were not tried.
 
 ## Wrong guesses
 
