@@ -103,5 +103,7 @@ At 10,000, four cores lost 6,650 to 7,316 healthy leases in three runs, before a
 While the leader is slow to welcome it, a worker dials the other four members too. The followers held 2,000 to 4,000 connections each, and the one process of all the workers ran out of its
 20,000 descriptors. A worker with no socket is never heard. Real workers share no such limit, and the fleet lost no lease in this way.
 
+On those cores `--parts capacity --workers 10000 --tasks 20000` also lost leases at its start, and then failed for want of acknowledgements, once with each version.
+
 The benchmarks now report the dials that had no socket, and how late the workers' timers ran. The same cause would fit the stalls at 18,000, and
 [the burst that lost 2,693 leases](a-fair-queue.md#what-the-burst-costs), but that burst lost none when it was run again.

@@ -55,8 +55,8 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | [A file that job code writes outside `/tmp` stays on the host](k40-fixed-path-files-reach-the-next-job.md) | A read-only sandbox was built, and broke jobs that 0.3.0 runs | `InvokeTest.aFileInAnotherFolderOfTheHostEndsWithItsSandbox` |
 | [A late write puts back a pruned file](k29-late-write-puts-back-a-pruned-file.md) | Nothing was built, since a wrong sweep would lose a result | `ManifestsTest.aPruneRemovesAFileThatALateWritePutBack` |
 | [On Lambda, an exit after job code counts as an error](k46-exit-after-job-code-counts-as-an-error.md) | Nothing was built, since only a run on AWS can check it | `WorkerIT.theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles` |
-| [A benchmark stood still on a fleet](k35-storm-stood-still-after-the-large-run.md) | It did not repeat on one machine | None |
-| [Healthy workers were given up as 3,000 started](k36-healthy-workers-given-up-in-a-storm.md) | It did not repeat with 100 | None |
+| [A benchmark stood still on a fleet](k35-storm-stood-still-after-the-large-run.md) | It did not repeat on one machine, or on 500 | None |
+| [Healthy workers were given up as 3,000 started](k36-healthy-workers-given-up-in-a-storm.md) | It did not repeat with 10,000, though a few got needless backups | None |
 | [One cost was 2.3% under the bill](k41-cost-under-the-bill.md) | It did not repeat | None |
 
 ## Now refused until the caller says what is meant
