@@ -31,7 +31,7 @@ power cuts, MinIO, TLS, JDBC, Java jobs, other engines, overload, scale, bundles
 ## The method
 
 Fourteen threads use trino-python-client and the command against `mayfly up`, with five schedulers, two gateways, two hosts, six workers that live 45 s, and the platform's 5% of faults.
-Three more threads each draw a fault every few seconds:
+Three more threads each draw a fault 3 to 15 s after their last has ended, except while the upgrade itself restarts nodes:
 
 - The leader is killed or paused, alone or with one more. Two come back with empty disks. Three or all five are killed.
 - Workers are killed or paused, with or without their host, and a host is killed alone.
@@ -51,9 +51,13 @@ All ran on four cores that other work shared, at a load average of 50 to 170. Ev
 |---|---|---|---|---|
 | `c1f25f2c` | 1 | 2,071 | 10 | Failed, by the driver's own faults |
 | `555cd08a`, with the caps' fix | 3 | 1,243 | 29 | **Failed:** no cap could be set once the level was raised |
+| `4eaebbdf`, with all three fixes | 3 | 987 | 37 | Passed, with a way back. 950 jobs, 41 lost leases, 3 fenced commits, and 6 resumes that inherited tasks |
+| `3c192a2e` | 4 | 683 | 41 | Passed. 661 jobs, 34 lost leases, 3 fenced commits, and 3 such resumes |
+
+The earlier checker ran once, on `96b735f7` with seed 501 for 200 s. It found no violation in 3,431 events under 24 faults, and caught its 21 spoiled records.
 
 
-The first run's 49 reports were all the driver's own faults.
+The first run's 49 reports had three causes, all in the driver.
 
 - Trino's Python client keeps only the warnings of its first response, so it never shows that a write was a repeat. The driver now reads the responses.
 - A commit stage also runs again after a seal that was refused because a head had moved. The checker had allowed that only after `STAGE_AGAIN`.
@@ -61,7 +65,7 @@ The first run's 49 reports were all the driver's own faults.
 
 The second run found a real fault. Records that an operator asks for, such as a cap, had a second builder of log entries, which `scripts/next-release` did not know.
 After the rise, the made-up release dropped them: setting a cap was refused, and removing one was acknowledged and not logged. 0.5.0 has one format, so it was not
-affected, but the next change of format could have been. One class now builds all entries.
+affected, but the next change of format could have been. One class now builds all entries, and `RollingUpgradeTest` sets a cap after the rise.
 
 ## Reading the code
 
@@ -71,6 +75,7 @@ The same model read the queue and admission, daily caps, bundles, the raising of
 |---|---|
 | After an outage of the schedulers, every job of an analyst with a daily cap could fail | [Fixed](daily-caps.md#an-outage-that-looked-like-spending), with a test that failed first |
 | A retry that was abandoned freed its key, so a late copy of the first submit started a second job | Fixed, with a test that failed first. The fix of the caps changed the simulator's runs, and seed 2923 then reached it. [The same fault](resuming-failed-jobs.md#results) had been mended only for heirs |
+| A job that is cancelled within one lease term of such an outage is billed for the whole outage. After 3 s of work and an hour without a leader, it showed 3,603 worker-seconds | **Open,** and a known issue. It changes the job's shown cost and the day's account. A new leader could at once end the leases that are older than a lifetime |
 | No test required that room for plans is kept for other analysts | [Added](loosened-tests.md#the-last-reading-for-050) |
 
 A resume compares bytes, so the risk is a change that a task's bytes do not show. In 14 cases on a running cluster, a transaction of an `INSERT`, `UPDATE`, `DELETE`, `MERGE`, overwrite

@@ -292,3 +292,18 @@ A model that wrote none of these changes read them. A verdict rests on reading, 
 | `ResumeChecks` expects an heir to inherit nothing of a commit stage | Stricter on the whole. The product never inherits one, and the oracle now also refuses an heir that does |
 | `AttemptChecks` excuses the leases that are live when an upgrade kills a member | **Slightly weaker,** and left so. That kill is a fault, but the excuse also covers workers with life to spare. `FailoverTest` still requires that a failover ends no lease |
 | `chaos upgrade` trained the next release's start-up cache before its load began | **Weaker, and it hid a fault.** It is as it was again, and [the fault is fixed](training-beside-the-workers.md) |
+
+### Twelve replaced scripts
+
+These reproduce old faults, and no longer ran as written. Their changes were read, and they were not run again for this reading.
+
+| Script or test | Verdict |
+|---|---|
+| `half-done-append-is-lost-on-retry`, `retried-two-job-append-loses-a-day`, `retry-key-skips-a-lost-job`, `repeated-key-fails-once-its-input-is-gone` | Stricter. Each now requires every exit status and the final rows or job, where three of them passed on any refusal. The first two no longer have a control |
+| `retry-empties-its-day-after-a-same-bytes-upload` | Stricter about harm: the rows must stay, no job may start, and the last retry must be refused. It no longer requires that the same bytes count as unchanged |
+| `stalled-try-publishes-old-input-over-new`, `ended-print-leaves-its-job-running` | As strict. One declares `rerun`, which is the harder case, and the other follows a changed URL |
+| `manifest-version-stops-every-scheduler` | Stricter. It tries three versions, and stores the name as another tool would, since `put` refuses it |
+| `select-star-gets-new-rows-with-old-columns` | Wider, since it replaces the output before each request in turn. As before, any refusal passes |
+| The two on five MinIO nodes | Stricter in what they require afterwards. They now delete two disks' copies, where the nodes used to miss the write, and do not require that a put is refused meanwhile |
+| `second-upgrade-skips-the-check` | Its assertions are the same, but **it now passes at its first exit,** since 0.4.0 can't start on a log that 0.5.0 has led. That rules the fault out. The declined upgrade is covered by `UpgradeTest`, and not by this run |
+| `RetriedAppendTest`, for another user's retry of a key | Only added to. The new rule can only refuse. It looks at the results that the log remembers at that path, so it does not reach beyond the latest 100,000 |
