@@ -17,6 +17,8 @@ The testers are models.
 | [thousand-machines](thousand-machines.md) | The paced job on 557 machines |
 | [real-size-runs](real-size-runs.md) | Real bytes on a fleet, and the 40 TB run that broke its store |
 | [figures-of-the-second-release](figures-of-the-second-release.md) | 0.2.0 on one machine, and against Trino and DuckDB |
+| [figures-of-the-third-release](figures-of-the-third-release.md) | 0.3.0, and the first runs of 0.5.0's features |
+| [figures-of-the-fifth-release](figures-of-the-fifth-release.md) | 0.5.0 on a quiet machine, and where a busy one misled |
 | [the-starting-point](the-starting-point.md) | 0.2.0 at 40 TB, where the work on 0.3.0 began |
 | [forty-terabytes](forty-terabytes.md) | 0.3.0 at 40 TB, on smaller fleets, and against 0.2.0 |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | 0.4.0 against 0.3.0 |

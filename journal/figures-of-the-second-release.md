@@ -10,7 +10,7 @@ the workers' cores. Dollars are at AWS's list prices.
 
 ## The main job at its real size
 
-The method is the one in [performance.md](../docs/performance.md#the-main-job).
+The method is that of [the next release's](figures-of-the-third-release.md#the-main-job).
 
 ### The end of a scan on 3,000 workers
 

@@ -38,7 +38,7 @@ The ideal is 170.8 s for the week, and 24.4 s for a day.
 
 The fleet was given back when the third night's job had ended, but before the benchmark had checked that answer. That was a mistake, and it cost the final
 report too, with its counts of requests and bytes. The first three answers count as exact because the benchmark stops at a wrong one, and it went on past each.
-The third night's time is therefore quoted nowhere else. The raw timelines were not kept; the table below was read from them.
+The third night's time is therefore quoted nowhere else. The raw timelines were not kept. The table below was read from them.
 
 ## Where the time went
 
