@@ -13,9 +13,9 @@ at the goals' own sizes. This entry keeps what it leaves out. TPC-H and the 3 GB
 | The large join and the even join, against their ideal | 1.40 and 1.57, on 8 workers | 1.26 and 1.47, on 12 | Still missed |
 | TPC-H's jobs against Trino | 0.55, at scale 3 | 0.57 to 0.64, at scale 10 | The small run flattered us |
 | `ORDER BY` against a copy | 2.7 | 3.3 | The same |
-| 10 GB over its ideal, nightly and tiny | 4.5 and 3.6 s | 6.4 to 7.9 and 4.0 to 4.6 s | The same. Run in turn with 0.4.0 on 32 cold workers, there is **no gain** |
+| A short job over its ideal, nightly and tiny | 4.5 and 3.6 s, for 1.25 GB on four workers with no faults | 6.4 to 7.9 and 4.0 to 4.6 s, for 10 GB on 32 with faults | The same. Run in turn with 0.4.0 on 32 cold workers, there is **no gain** |
 
-The last row is the lesson. [The work on short jobs](a-short-jobs-fixed-cost.md) removed round trips that can be counted, but no gain shows in the whole. A likely cause, which was not checked,
+The last row is the lesson. [The work on short jobs](requests-in-turn.md) removed round trips that can be counted, but no gain shows in the whole. A likely cause, which was not checked,
 is that 0.5.0's platform holds a worker to Lambda's share of a core, and 0.4.0's did not. That would take back most from a cold worker, which is compiling.
 
 ## TPC-H
