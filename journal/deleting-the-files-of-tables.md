@@ -77,7 +77,8 @@ job code has the bucket's keys, and a list can still name a live file of its own
 
 **Files from before the summary were not checked.** `EarlierObjects` now follows each table's copies back, and clears the missing files against its later lists.
 Such a file leaves its table damaged, and costs no commit. The simulator's partial buckets now lack files of any age. Eight tables are walked at once, but
-one table's copies are read in turn, since each names the one before.
+one table's copies are read in turn, since each names the one before. That is dear. With a table of 10,000 commits, `accept-loss` took 42 s with no latency, and had not
+ended after 23 minutes under `--profile aws`. One pass over the listed copies, many at a time, should mend that, but it needs one bound on memory for all tables, and is not built.
 
 ## With 10,000 tables
 
