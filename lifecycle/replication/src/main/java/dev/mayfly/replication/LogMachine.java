@@ -229,7 +229,10 @@ final class LogMachine extends BaseStateMachine {
       snapshots.endInstall();
       restore();
     } catch (IOException | RuntimeException e) {
-      throw stopping(e);
+      // Ratis never finishes a close during which this throws. The next start loads the snapshot.
+      if (!delivery.isStopped()) {
+        throw stopping(e);
+      }
     }
     paused = false;
   }
