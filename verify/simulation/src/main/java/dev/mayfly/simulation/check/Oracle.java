@@ -20,7 +20,9 @@ import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.Violation;
 import dev.mayfly.simulation.world.World;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Follows the committed log, and passes each record to the checks that it concerns. */
@@ -28,6 +30,7 @@ public final class Oracle {
   /** No failure but bad input ends a job in fewer tries. */
   private static final int FEWEST_TRIES = 3;
 
+  private final Map<String, String> jobOfTry = new HashMap<>();
   private final World world;
   private final SpendingChecks spending;
   private final ClassChecks classes;
@@ -133,6 +136,13 @@ public final class Oracle {
         return;
       }
     }
+    if (record.hasReserve()
+        && (applied.outcome() == Outcome.DONE || applied.outcome() == Outcome.REPEAT)) {
+      ReserveJob by = record.getReserve();
+      state
+          .jobOf(by.getAnalyst(), by.getKey())
+          .ifPresent(job -> jobOfTry.putIfAbsent(by.getTryId(), job.id()));
+    }
     if (applied.outcome() == Outcome.DONE) {
       accepted(record, applied.token(), term, state);
       classes.accepted(record, applied.token(), state);
@@ -167,6 +177,8 @@ public final class Oracle {
     state
         .jobOf(by.getAnalyst(), by.getKey())
         .filter(held -> held.state() == JobState.RESERVED && held.hasInputOf(by))
+        // A late copy of a retry is answered by the job that answered it first.
+        .filter(held -> !by.getRetry() || held.id().equals(jobOfTry.get(by.getTryId())))
         .map(held -> accounts.job(held.id()))
         .ifPresent(job -> job.judgedVersion = Math.min(job.judgedVersion, by.getJudgedVersion()));
   }

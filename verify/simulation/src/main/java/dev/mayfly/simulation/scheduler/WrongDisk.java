@@ -10,6 +10,7 @@ import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.SubmitJob;
 import dev.mayfly.proto.TaskSpec;
@@ -18,6 +19,7 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Spending;
 import dev.mayfly.simulation.job.Blobs;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;
@@ -120,6 +122,11 @@ public final class WrongDisk {
   }
 
   private Job submit() {
+    // The run may have ended before its cap was removed.
+    if (leader.core.state().spending().capOf(Spending.EVERYONE).isPresent()) {
+      apply(
+          LogRecord.newBuilder().setSetCap(SpendingCap.newBuilder().setAnalyst(Spending.EVERYONE)));
+    }
     apply(
         LogRecord.newBuilder()
             .setReserve(
