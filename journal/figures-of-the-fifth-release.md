@@ -18,6 +18,11 @@ at the goals' own sizes. This entry keeps what it leaves out. TPC-H and the 3 GB
 The last row is the lesson. [The work on short jobs](requests-in-turn.md) removed round trips that can be counted, but no gain shows in the whole. A likely cause, which was not checked,
 is that 0.5.0's platform holds a worker to Lambda's share of a core, and 0.4.0's did not. That would take back most from a cold worker, which is compiling.
 
+## The main job on the slow store
+
+At `24bdea0b` it took 198.3, 194.2 and 193.9 s, in turn with 0.4.0's 213.3, 203.2 and 203.7. Each worker moved 92 MB to and from the store, where 0.4.0's moved 109 to 112.
+So this model of the fleet's store meets the goal of 196 s in two runs of three, and [the fleet itself](two-nights-of-forty-terabytes.md) took 204 s. The model is still about 10 s too kind.
+
 ## TPC-H
 
 These are the seconds of the first run, on scale 10 and 12 cores. Mayfly's and Trino's are medians of two passes after one to warm up, and the others are of one.

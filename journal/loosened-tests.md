@@ -291,6 +291,8 @@ A model that wrote none of these changes read them. A verdict rests on reading, 
 | The check of dbt and Airflow gives each kill a night of its own | As strict about what it claims: each of eight kills must meet its write, or the check fails, and the rows are checked after each. It does not kill twice in one run of dbt. The first form was never committed, so only its description was read |
 | `ResumeChecks` expects an heir to inherit nothing of a commit stage | Stricter on the whole. The product never inherits one, and the oracle now also refuses an heir that does |
 | `AttemptChecks` excuses the leases that are live when an upgrade kills a member | **Slightly weaker,** and left so. That kill is a fault, but the excuse also covers workers with life to spare. `FailoverTest` still requires that a failover ends no lease |
+| The simulator's `Oracle.takenOver` ignores a late copy of a retry that an earlier job has answered | A false alarm, at seed 20492 of 70,000. The product answers such a copy with that earlier job, and the oracle had counted its version against a later one |
+| `WrongDisk` removes a spending cap that its run has left | A false alarm, at seeds 34558 and 42654. Its job rightly failed on a cap of $0. No check changed |
 | `chaos upgrade` trained the next release's start-up cache before its load began | **Weaker, and it hid a fault.** It is as it was again, and [the fault is fixed](training-beside-the-workers.md) |
 
 ### Twelve replaced scripts
