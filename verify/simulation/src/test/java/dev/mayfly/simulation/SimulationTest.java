@@ -30,6 +30,11 @@ class SimulationTest {
   }
 
   @Test
+  void aJobThatAnOldLogAbandonedIsFailedIfItsCommitIsDamaged() {
+    assertThat(Campaign.run(Simulation.FIRST_SEED_WITH_TABLES + 506, 1, 1).failures()).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysIdenticallyWithOrWithoutItsTrace() {
     Set<Long> fingerprints = new HashSet<>();
     for (long number = 1; number <= 35; number++) {

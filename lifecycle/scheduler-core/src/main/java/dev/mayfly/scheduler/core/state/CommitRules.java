@@ -278,7 +278,7 @@ final class CommitRules {
       boolean lacksFiles = damaged.contains(job.commit.getId());
       boolean counts = kept.contains(job.commit) && !lacksFiles;
       if (job.changesCatalog()
-          && (counts || !job.state.ended() || job.state == JobState.SUCCEEDED)) {
+          && (kept.contains(job.commit) || !job.state.ended() || job.state == JobState.SUCCEEDED)) {
         job.failure = counts ? null : lacksFiles ? DAMAGED : LOST;
         job.rejection = Rejection.NOT_REJECTED;
         job.cancelledBy = "";
