@@ -78,6 +78,13 @@ class PeerRequestsTest {
       closing.get(60, TimeUnit.SECONDS);
       assertThat(a.machine().failure()).isNull();
       assertThat(ledger.entries()).isEmpty();
+      assertThat(a.machine().appliedIndex()).isLessThan(100);
+
+      Receiver next = Receiver.start(members.settings("a"), folder, ledger);
+      try (LocalRaft _ = next.raft()) {
+        assertThat(next.machine().appliedIndex()).isEqualTo(100);
+        assertThat(ledger.entries()).isNotEmpty();
+      }
     }
   }
 

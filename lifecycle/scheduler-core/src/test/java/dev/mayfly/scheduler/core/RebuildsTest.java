@@ -1,13 +1,20 @@
 package dev.mayfly.scheduler.core;
 
 import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.idOf;
 import static dev.mayfly.scheduler.core.Rig.refusalOf;
+import static dev.mayfly.scheduler.core.Rig.stage;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.CatalogObject;
+import dev.mayfly.proto.ExpireReservation;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,6 +69,28 @@ class RebuildsTest {
         .extracting("name.name")
         .containsExactly("t", "v");
     assertThat(rig.status(job).failure().message()).contains("storage lost an object");
+  }
+
+  @Test
+  void aJobThatAnOldLogAbandonedFailsIfItsCommitIsDamaged() {
+    String job = idOf(rig.reserve(ANA, ""));
+    byte[] oldLog = rig.core.snapshot();
+    var insert = TransactionSpec.newBuilder().addWrites(tables.write(Action.COMMIT, "t"));
+    rig.plan(ANA, job, JobSpec.newBuilder().setTransaction(insert), stage(1).setCommits(true));
+    List<String> files = tables.commit(job, 2, List.of());
+    tables.define(ANA, creation("u"));
+    tables.define(ANA, tables.write(Action.DROP, "u"));
+    rig.objects.remove(files.getFirst());
+
+    rig.restartFrom(oldLog);
+    rig.apply(LogRecord.newBuilder().setExpire(ExpireReservation.newBuilder().setJob(job)));
+    assertThat(rig.status(job).state()).isEqualTo(JobState.ABANDONED);
+    tables.vouch(Kind.GIVE_UP_COMMITS);
+    rig.passSeconds(10);
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED);
+    assertThat(rig.status(job).failure().message()).contains("storage lost an object");
+    assertThat(rig.objects).contains(files.getLast());
   }
 
   @Test
