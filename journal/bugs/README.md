@@ -305,7 +305,8 @@ An entry may name more tests than this one.
 | [One member's folder from before a restore dropped acknowledged jobs, or left no leader](old-member-drops-acknowledged-jobs.md) | `TwoHistoriesTest` |
 | [An override during growth, or a replacement that two missed, could make two leaders](override-during-growth.md) | `TwoMajoritiesTest` |
 | [A member that closed its log while it loaded a snapshot hung](a-close-during-a-snapshot-hangs.md) | `PeerRequestsTest` |
-| After `accept-loss`, a job whose commit had lost files stayed abandoned if an old log had ended it so. Two simulator seeds of 30,000 found it | `SimulationTest` |
+| After `accept-loss`, a job whose commit had lost files stayed abandoned if an old log had ended it so. Two simulator seeds of 30,000 found it | `RebuildsTest`, `SimulationTest` |
+| After `accept-loss` on a log that held only a write's reservation, a gateway whose planner failed on a repeated request reported that committed write as failed | `SubmitKeysTest` |
 | [After a replacement, an old profile never left a paused member](old-profile-hangs-on-a-paused-member.md) | `SchedulerApiTest.leavesAPausedMemberForALeaderThatTheProfileLacks` |
 | [An old manifest in braces or a glob read the newest version](old-version-in-a-glob-reads-the-newest.md) | `LocationsTest.anOldManifestIsThatVersion` |
 | [An old version in braces was read with the newest version's columns](old-version-in-braces-gets-the-newest-columns.md) | `TableColumnsTest.anOldVersionHasItsOwnColumnsHoweverItIsNamed` |

@@ -38,10 +38,15 @@ final class SubmitKeys {
       } else if (job.state() == JobState.RESERVED) {
         cancelUnlessTooLate(api, job.id());
       } else {
-        return job.submittedAt() == 0 ? Optional.empty() : Optional.of(job);
+        return Optional.of(job).filter(SubmitKeys::hasStarted);
       }
     }
     throw new UnavailableException("it is not yet known whether the statement has started");
+  }
+
+  /** After a loss, a job may have succeeded although the log holds only its reservation. */
+  static boolean hasStarted(JobStatus job) {
+    return job.submittedAt() != 0 || job.state() == JobState.SUCCEEDED;
   }
 
   static boolean hadNothingToDo(SchedulerApi api, Cursor.Planning cursor) throws IOException {
