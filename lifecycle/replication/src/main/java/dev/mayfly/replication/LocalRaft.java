@@ -7,7 +7,13 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
@@ -28,6 +34,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -172,7 +179,37 @@ final class LocalRaft implements AutoCloseable {
     }
   }
 
-  boolean standForElection(Position last) throws IOException {
+  /**
+   * Ratis checks a batch's term under its lock, but stores it outside. A later leader's entries, a
+   * snapshot or a vote must not come between the two, or an acknowledged entry could be lost. So
+   * all of them take this object's lock. A heartbeat vouches for no entry, and does not wait.
+   */
+  AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    if (FollowerFeed.lastIndexOf(request) < 0) {
+      return server.appendEntries(request);
+    }
+    synchronized (this) {
+      return server.appendEntries(request);
+    }
+  }
+
+  synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    return server.requestVote(request);
+  }
+
+  synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    // Ratis would take the second snapshot's index for the first one's state.
+    if (machine().getLifeCycleState() == LifeCycle.State.PAUSED) {
+      throw new IOException("it is still loading the last snapshot");
+    }
+    // To Ratis the members never change. It would store their list from this thread too, through
+    // the same temporary file as the thread that applies entries, which stops if its write fails.
+    return server.installSnapshot(
+        request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+  }
+
+  synchronized boolean standForElection(Position last) throws IOException {
     // Ratis takes this request only from the current leader, if it knows one.
     RaftPeerId from = Objects.requireNonNullElse(info().getLeaderId(), server.getId());
     return server

@@ -11,7 +11,6 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.util.LifeCycle;
 
 /** Answers the other members: passes their calls to Ratis as far as the vote floor allows. */
 final class PeerRequests implements PeerServer.Handler {
@@ -78,7 +77,7 @@ final class PeerRequests implements PeerServer.Handler {
     }
     // Ratis ignores the vote of a member whose reply shows an empty log. The floor has made that
     // vote safe, and without it one full member and one emptied member could elect nobody.
-    return raft.server().requestVote(request).toBuilder().clearLastEntry().build();
+    return raft.vote(request).toBuilder().clearLastEntry().build();
   }
 
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
@@ -88,7 +87,7 @@ final class PeerRequests implements PeerServer.Handler {
           .setTerm(floor.term())
           .build();
     }
-    AppendEntriesReplyProto reply = raft.server().appendEntries(request);
+    AppendEntriesReplyProto reply = raft.append(request);
     if (reply.getResult() == AppendResult.SUCCESS) {
       // Success must mean "synced" also for entries that an abandoned earlier call brought.
       raft.awaitSynced(FollowerFeed.lastIndexOf(request));
@@ -96,11 +95,7 @@ final class PeerRequests implements PeerServer.Handler {
     return reply;
   }
 
-  /**
-   * One at a time, or a request could pass the check for a load while the one before it is about to
-   * start one. Ratis would then take the second snapshot's index for the first one's state.
-   */
-  private synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
     if (!follows(request.getLeaderTerm())) {
       return InstallSnapshotReplyProto.newBuilder()
@@ -108,14 +103,7 @@ final class PeerRequests implements PeerServer.Handler {
           .setTerm(floor.term())
           .build();
     }
-    if (raft.machine().getLifeCycleState() == LifeCycle.State.PAUSED) {
-      throw new IOException("it is still loading the last snapshot");
-    }
-    // To Ratis the members never change. It would store their list from this thread too, through
-    // the same
-    // temporary file as the thread that applies entries, which stops if its write fails.
-    return raft.server()
-        .installSnapshot(request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+    return raft.install(request);
   }
 
   private boolean follows(long leaderTerm) throws IOException {

@@ -12,14 +12,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
@@ -45,8 +50,8 @@ class PeerRequestsTest {
           FutureTask<byte[]> first;
           FutureTask<byte[]> second;
           synchronized (raft.server().getDivision(group)) {
-            first = untilBlocked(a.requests(), a.leader(), install(group, 100, snapshot));
-            second = untilBlocked(a.requests(), a.leader(), install(group, 200, snapshot));
+            first = untilBlocked(a, PeerCall.SNAPSHOT, install(group, 100, snapshot));
+            second = untilBlocked(a, PeerCall.SNAPSHOT, install(group, 200, snapshot));
           }
 
           assertThat(InstallSnapshotReplyProto.parseFrom(first.get()).getResult())
@@ -86,6 +91,71 @@ class PeerRequestsTest {
         assertThat(ledger.entries()).isNotEmpty();
       }
     }
+  }
+
+  /** A member that wakes from a pause finds both leaders' entries waiting on its connections. */
+  @Test
+  void aNewLeadersEntryWaitsForOneThatIsBeingStored() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c");
+        LogFolder folder = new LogFolder(members.settings("a"))) {
+      Receiver a = Receiver.start(members.settings("a"), folder, new Ledger());
+      try (LocalRaft _ = a.raft()) {
+        afterAStalledEntry(a, PeerCall.APPEND, firstEntry("c", 2, a.group()));
+
+        assertThat(a.raft().last()).isEqualTo(new Position(2, 0));
+      }
+    }
+  }
+
+  @Test
+  void aVoteWaitsForAnEntryThatIsBeingStored() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c");
+        LogFolder folder = new LogFolder(members.settings("a"))) {
+      Receiver a = Receiver.start(members.settings("a"), folder, new Ledger());
+      try (LocalRaft _ = a.raft()) {
+        var vote =
+            RequestVoteRequestProto.newBuilder()
+                .setServerRequest(from("c", a.group()))
+                .setCandidateTerm(2);
+        afterAStalledEntry(a, PeerCall.VOTE, vote.build().toByteArray());
+
+        assertThat(a.raft().last()).isEqualTo(new Position(1, 0));
+      }
+    }
+  }
+
+  @Test
+  void aHeartbeatWaitsForNoOtherCall() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c");
+        LogFolder folder = new LogFolder(members.settings("a"))) {
+      Receiver a = Receiver.start(members.settings("a"), folder, new Ledger());
+      try (LocalRaft raft = a.raft()) {
+        var answer = new FutureTask<>(() -> raft.append(heartbeat("b", 1, a.group()).build()));
+        synchronized (raft) {
+          Thread.ofPlatform().start(answer);
+
+          assertThat(answer.get(60, TimeUnit.SECONDS).getServerReply().getSuccess()).isTrue();
+        }
+      }
+    }
+  }
+
+  /** Requires a call to wait for an entry whose term has been checked. */
+  private static void afterAStalledEntry(Receiver a, PeerCall call, byte[] request)
+      throws Exception {
+    byte[] entry = firstEntry("b", 1, a.group());
+    var stored = new FutureTask<>(() -> a.requests().answer(a.leader(), PeerCall.APPEND, entry));
+    FutureTask<byte[]> answer;
+    var log = (RaftLogBase) a.raft().server().getDivision(a.group()).getRaftLog();
+    try (var _ = log.readLock()) {
+      Thread.ofPlatform().start(stored);
+      Members.await("the entry's check", () -> someThreadIsIn("appendImpl"));
+      answer = untilBlocked(a, call, request);
+      assertThat(answer).isNotDone();
+      assertThat(a.raft().term()).isEqualTo(1);
+    }
+    stored.get();
+    answer.get();
   }
 
   private static boolean someThreadIsIn(String method) {
@@ -131,12 +201,36 @@ class PeerRequestsTest {
     }
   }
 
-  private static FutureTask<byte[]> untilBlocked(
-      PeerRequests requests, Member caller, byte[] request) {
-    var answer = new FutureTask<>(() -> requests.answer(caller, PeerCall.SNAPSHOT, request));
+  private static FutureTask<byte[]> untilBlocked(Receiver to, PeerCall call, byte[] request) {
+    var answer = new FutureTask<>(() -> to.requests().answer(to.leader(), call, request));
     Thread thread = Thread.ofPlatform().start(answer);
     Members.await("a lock", () -> thread.getState() == Thread.State.BLOCKED);
     return answer;
+  }
+
+  private static RaftRpcRequestProto.Builder from(String sender, RaftGroupId group) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(ByteString.copyFrom(sender, UTF_8))
+        .setReplyId(ByteString.copyFrom("a", UTF_8))
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group));
+  }
+
+  private static AppendEntriesRequestProto.Builder heartbeat(
+      String leader, long term, RaftGroupId group) {
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(from(leader, group))
+        .setLeaderTerm(term)
+        .setLeaderCommit(-1);
+  }
+
+  private static byte[] firstEntry(String leader, long term, RaftGroupId group) {
+    return heartbeat(leader, term, group)
+        .addEntries(
+            LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setMetadataEntry(MetadataProto.getDefaultInstance()))
+        .build()
+        .toByteArray();
   }
 
   private static byte[] install(RaftGroupId group, long index, byte[] snapshot) throws Exception {
@@ -148,12 +242,7 @@ class PeerRequestsTest {
             .setFileDigest(ByteString.copyFrom(MessageDigest.getInstance("MD5").digest(snapshot)))
             .setDone(true);
     return InstallSnapshotRequestProto.newBuilder()
-        .setServerRequest(
-            RaftRpcRequestProto.newBuilder()
-                .setRequestorId(ByteString.copyFrom("b", UTF_8))
-                .setReplyId(ByteString.copyFrom("a", UTF_8))
-                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group))
-                .setCallId(index))
+        .setServerRequest(from("b", group).setCallId(index))
         .setLeaderTerm(1)
         .setSnapshotChunk(
             SnapshotChunkProto.newBuilder()
