@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 /** One MinIO process with four erasure-coded disks, or several with one each. */
 final class Minio {
   private static final int DISKS = 4;
+  private static final String POOL_FILE = ".minio.sys/pool.bin";
 
   final List<URI> endpoints = new ArrayList<>();
   final Map<Integer, Process> processes = new HashMap<>();
@@ -77,6 +78,7 @@ final class Minio {
       for (URI node : endpoints) {
         while (!isHealthy(http, node)) {
           assertThat(Instant.now()).as("the start of %s", node).isBefore(deadline);
+          restartLosersOfThePoolFile();
           Thread.sleep(100);
         }
       }
@@ -84,6 +86,36 @@ final class Minio {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while MinIO started");
     }
+  }
+
+  /** A new store's nodes all write that file, and MinIO may exit if they meet. */
+  private void restartLosersOfThePoolFile() throws IOException {
+    for (int node = 0; node < endpoints.size(); node++) {
+      if (!processes.get(node).isAlive()) {
+        assertThat(folder.resolve(node + ".log")).content().contains(POOL_FILE);
+        start(node);
+      }
+    }
+  }
+
+  /**
+   * Has the first node write MinIO's list of pools again, until every disk has it. A first start
+   * can leave a disk without it, and two nodes alone can't start unless both have the same copy.
+   */
+  void spreadPoolFile() throws IOException, InterruptedException {
+    List<Path> copies =
+        IntStream.range(0, endpoints.size())
+            .mapToObj(disk -> disk(disk).resolve(POOL_FILE).resolve("xl.meta"))
+            .toList();
+    do {
+      kill(0);
+      for (Path copy : copies) {
+        Files.deleteIfExists(copy);
+      }
+      start(0);
+      awaitStarted();
+    } while (!copies.stream().allMatch(Files::exists));
+    awaitEveryDisk();
   }
 
   private static boolean isHealthy(HttpClient http, URI node) throws InterruptedException {

@@ -272,6 +272,7 @@ final class MinioNodesTest {
   @Test
   void aDeletedFileIsNotListedInAnotherBucketWhileNodesMeet() throws Exception {
     start(4);
+    minio.spreadPoolFile();
     List<String> live = put(store, "t/");
     minio.leave(0, live.getFirst(), "t/deleted", 1);
     var first = minio.endpoints.subList(0, 1);
