@@ -33,16 +33,15 @@ record Secrecy(Driver driver) {
         transaction.reads().stream()
             .map(read -> new Read(read.id(), read.version(), false))
             .toList();
+    // The writes tell a refresh, which needs no right to its view's old rows, from a read of them.
+    var withoutViews = new Transaction(direct, transaction.writes(), transaction.key());
     boolean hides =
         await(
             driver.query(
                 core -> {
                   var catalog = new CatalogView(core.state().catalog().served());
                   return direct.stream().anyMatch(read -> catalog.byId(read.id()) == null)
-                      || catalog
-                          .rightsOf(access.caller())
-                          .denial(Transaction.reading(direct))
-                          .isPresent();
+                      || catalog.rightsOf(access.caller()).denial(withoutViews).isPresent();
                 }));
     return spec.toBuilder().setConfidential(hides).build();
   }
