@@ -57,8 +57,47 @@ class StoredRowsTest {
     tables.define(BO, creation("t"));
     assertThat(boMayRead()).isFalse();
 
-    tables.define(ANA, toBo(Action.GRANT, "moved", Right.SELECT));
+    tables.define(ANA, tables.write(Action.DROP, "moved"));
+    assertThat(boMayRead()).isFalse();
+
+    refresh("m", "v", "t");
     assertThat(boMayRead()).isTrue();
+  }
+
+  @Test
+  void droppingTheTableDoesNotOpenThem() {
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    assertThat(boMayRead()).isFalse();
+
+    tables.define(BO, creation("t"));
+    assertThat(boMayRead()).isFalse();
+  }
+
+  @Test
+  void renamingTheTableInMidRefreshDoesNotEscapeARevoke() {
+    tables.define(ANA, toBo(Action.GRANT, "t", Right.SELECT));
+    String refresh = beginRefresh("m", "v", "t");
+    tables.define(ANA, tables.write(Action.RENAME, "t").setNewName(name("moved")));
+    tables.commit(refresh, 1, List.of());
+    assertThat(tables.rig.status(refresh).commit().outcome())
+        .isEqualTo(CommitStatus.Outcome.COMMITTED);
+    tables.define(ANA, toBo(Action.REVOKE, "moved", Right.SELECT));
+    assertThat(boMayRead()).isFalse();
+
+    tables.define(ANA, tables.write(Action.RENAME, "moved").setNewName(name("t")));
+    tables.define(ANA, toBo(Action.GRANT, "t", Right.SELECT));
+    refresh("m", "v", "t");
+    assertThat(boMayRead()).isTrue();
+  }
+
+  @Test
+  void aRefreshWhoseTableIsReplacedMeetsAConflict() {
+    tables.define(ANA, toBo(Action.GRANT, "t", Right.SELECT));
+    String refresh = beginRefresh("m", "v", "t");
+    tables.define(ANA, replacement("t"));
+
+    assertThat(tables.rig.status(refresh).commit().outcome())
+        .isEqualTo(CommitStatus.Outcome.CONFLICT);
   }
 
   @Test

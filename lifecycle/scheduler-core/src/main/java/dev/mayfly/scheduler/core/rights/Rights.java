@@ -34,18 +34,17 @@ public final class Rights {
     @Nullable CatalogEntry byName(EntryName name);
 
     /** What a materialized view's stored rows were made from. */
-    default List<RowSource> rowSourcesOf(String id) {
-      return List.of();
-    }
+    List<RowSource> rowSourcesOf(String id);
   }
 
   /**
    * One step on the way through views.
    *
    * @param passedOn whether the rows go on to someone other than the reader
-   * @param stored whether a materialized view on the way already holds them
    */
-  private record Reading(Principal reader, CatalogEntry entry, boolean passedOn, boolean stored) {}
+  private record Reading(Principal reader, CatalogEntry entry, boolean passedOn) {}
+
+  private record Source(String id, EntryName name) {}
 
   private final Catalog catalog;
   private final Principal user;
@@ -71,15 +70,15 @@ public final class Rights {
   /** Why the user may not run a transaction, if they may not. */
   public Optional<String> denial(Transaction transaction) {
     List<Write> writes = transaction.writes();
-    return denialToRead(
-            transaction.reads(), writes.size() == 1 ? renewedBy(writes.getFirst()) : null)
+    String renewed = writes.size() == 1 ? renewedBy(writes.getFirst()) : null;
+    return denialToRead(transaction.reads(), renewed)
         .or(
             () ->
                 transaction.writes().stream()
                     .flatMap(
                         write ->
                             denial(write)
-                                .or(() -> denialToStore(write, transaction.reads()))
+                                .or(() -> denialToStore(write, transaction.reads(), renewed))
                                 .stream())
                     .findFirst());
   }
@@ -91,20 +90,19 @@ public final class Rights {
   }
 
   /** Whoever refreshes a materialized view, its owner gets the rows. */
-  private Optional<String> denialToStore(Write write, List<Read> reads) {
+  private Optional<String> denialToStore(Write write, List<Read> reads, @Nullable String renewed) {
     CatalogEntry view = write.id() == null ? null : catalog.byId(write.id());
     if (view == null
         || view.kind() != EntryKind.MATERIALIZED_VIEW
-        || write.action() != Write.Action.COMMIT
+        || (write.action() != Write.Action.COMMIT && !view.id().equals(renewed))
         || view.owner().equalsIgnoreCase(user.name())) {
       return Optional.empty();
     }
-    return unless(
-        new Rights(catalog, new Caller(view.owner(), false))
-            .denialToRead(reads, view.id())
-            .isEmpty(),
-        "can't refresh %s, since its owner has not been granted all that it reads"
-            .formatted(view.name()));
+    return new Rights(catalog, new Caller(view.owner(), false))
+        .denialToRead(reads, view.id())
+        .map(
+            why ->
+                "%s can't refresh %s for its owner: %s".formatted(user.name(), view.name(), why));
   }
 
   private Optional<String> denial(Write write) {
@@ -176,22 +174,13 @@ public final class Rights {
     for (Read read : reads) {
       CatalogEntry entry = catalog.byId(read.id());
       allFound &= entry != null;
-      if (entry != null
-          && !read.indirect()
-          && !user.admin()
-          && !mayRead(entry, entry.id().equals(renewed), reached, opened)) {
-        // What a view reads may itself be a secret.
-        return denialToUse(entry, List.of(Privilege.SELECT), false)
-            .or(
-                () ->
-                    unless(
-                        false,
-                        "can't read %s, since a view's owner may not pass on all that it reads%s"
-                            .formatted(
-                                entry.name(),
-                                entry.kind() == EntryKind.MATERIALIZED_VIEW
-                                    ? ", or that its last refresh read"
-                                    : "")));
+      if (entry != null && !read.indirect() && !user.admin()) {
+        Optional<String> denial =
+            denialToUse(entry, List.of(Privilege.SELECT), false)
+                .or(() -> denialToOpen(entry, entry.id().equals(renewed), reached, opened));
+        if (denial.isPresent()) {
+          return denial;
+        }
       }
     }
     // If an entry has gone since the admission, it may be the view that led to the others.
@@ -205,57 +194,58 @@ public final class Rights {
   }
 
   /** It does not recurse, since users choose how deep their views go. */
-  private boolean mayRead(
+  private Optional<String> denialToOpen(
       CatalogEntry first, boolean renews, Set<String> reached, Set<String> opened) {
-    Deque<Reading> pending = new ArrayDeque<>(List.of(new Reading(user, first, false, false)));
+    Deque<Reading> pending = new ArrayDeque<>(List.of(new Reading(user, first, false)));
     for (boolean showsRows = !renews; !pending.isEmpty(); showsRows = true) {
       Reading step = pending.pop();
       CatalogEntry entry = step.entry();
+      // What a view reads may itself be a secret, so neither denial gives that away.
       if (!step.reader().has(Privilege.SELECT, entry, step.passedOn())) {
-        return false;
+        return denied(
+            "can't read %s, since a view's owner may not pass on all that it reads"
+                .formatted(first.name()));
+      }
+      if (showsRows
+          && entry.kind() == EntryKind.MATERIALIZED_VIEW
+          && opened.add(entry.id() + " rows")
+          && !leadsToItsSources(entry)) {
+        return denied(
+            "can't read %s until %s is refreshed, since a table or a view behind its rows has been dropped, replaced or renamed"
+                .formatted(
+                    first.name(),
+                    sees(entry) ? entry.name() : "a materialized view that it reads"));
       }
       reached.add(entry.id());
       boolean passedOn = step.passedOn() || !step.reader().actsAs(entry.owner());
-      boolean stored = step.stored() || entry.kind() == EntryKind.MATERIALIZED_VIEW;
-      if (opened.add(entry.id() + " " + passedOn + " " + stored)) {
-        List<CatalogEntry> sources = named(entry.viewReads());
-        // Otherwise renaming or dropping a table would undo a REVOKE.
-        if (stored && passedOn && sources.size() < entry.viewReads().size()) {
-          return false;
-        }
-        sources.forEach(
-            inner -> pending.push(new Reading(ownerOf(entry), inner, passedOn, stored)));
-      }
-      if (showsRows
-          && opened.add(entry.id() + " rows " + passedOn)
-          && !mayShowRows(entry, passedOn)) {
-        return false;
+      if (opened.add(entry.id() + " " + passedOn)) {
+        named(entry.viewReads())
+            .forEach(inner -> pending.push(new Reading(ownerOf(entry), inner, passedOn)));
       }
     }
-    return true;
+    return Optional.empty();
   }
 
   /**
-   * Once a name on the way has changed its meaning, the query no longer leads to where the stored
-   * rows came from. Until the next refresh, the owner then needs the right on each of those tables.
+   * Whether a materialized view's query still leads to the very entries that its last refresh read,
+   * by the same names. Only then do the rights on that query say who may see the stored rows. A
+   * dropped table's grants go with it, and a table that takes its name can't answer for its rows.
    */
-  private boolean mayShowRows(CatalogEntry view, boolean passedOn) {
-    List<RowSource> sources = catalog.rowSourcesOf(view.id());
-    return sources.stream().noneMatch(this::hasMoved)
-        || sources.stream()
-            .filter(source -> !source.getReadsOthers())
-            .allMatch(
-                source ->
-                    Optional.ofNullable(catalog.byId(source.getId()))
-                        .or(() -> Optional.ofNullable(catalog.byName(nameOf(source))))
-                        .map(table -> ownerOf(view).has(Privilege.SELECT, table, passedOn))
-                        .orElse(!passedOn));
-  }
-
-  /** A table that is replaced leaves its name and its grants to its successor. */
-  private boolean hasMoved(RowSource source) {
-    CatalogEntry entry = catalog.byId(source.getId());
-    return entry == null ? source.getReadsOthers() : !entry.name().equals(nameOf(source));
+  private boolean leadsToItsSources(CatalogEntry view) {
+    Set<Source> unmet = new HashSet<>();
+    catalog
+        .rowSourcesOf(view.id())
+        .forEach(each -> unmet.add(new Source(each.getId(), nameOf(each))));
+    Set<EntryName> seen = new HashSet<>(view.viewReads());
+    Deque<EntryName> pending = new ArrayDeque<>(seen);
+    while (!pending.isEmpty()) {
+      CatalogEntry entry = catalog.byName(pending.pop());
+      if (entry == null || !unmet.remove(new Source(entry.id(), entry.name()))) {
+        return false;
+      }
+      entry.viewReads().stream().filter(seen::add).forEach(pending::push);
+    }
+    return unmet.isEmpty();
   }
 
   private static EntryName nameOf(RowSource source) {
@@ -271,6 +261,10 @@ public final class Rights {
   }
 
   private Optional<String> unless(boolean allowed, String problem) {
-    return allowed ? Optional.empty() : Optional.of(user.name() + " " + problem);
+    return allowed ? Optional.empty() : denied(problem);
+  }
+
+  private Optional<String> denied(String problem) {
+    return Optional.of(user.name() + " " + problem);
   }
 }

@@ -7,6 +7,7 @@ import static dev.mayfly.scheduler.api.catalog.Privilege.MEMBER;
 import static dev.mayfly.scheduler.api.catalog.Privilege.SELECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.RowSource;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -15,6 +16,7 @@ import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event.Caller;
+import dev.mayfly.scheduler.core.catalog.ApiForms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ class RightsTest implements Rights.Catalog {
   private static final List<String> USERS = List.of("ana", "bo", "cy", "Dee");
 
   private final Map<String, CatalogEntry> entries = new HashMap<>();
+  private final Map<String, List<RowSource>> rowSources = new HashMap<>();
   private final CatalogEntry sales = schema("sales", "ana");
   private final CatalogEntry orders = orders();
   private int lookUps;
@@ -39,6 +42,11 @@ class RightsTest implements Rights.Catalog {
   public CatalogEntry byName(EntryName name) {
     lookUps++;
     return entries.get(name.schema() + "." + name.name());
+  }
+
+  @Override
+  public List<RowSource> rowSourcesOf(String id) {
+    return rowSources.get(id);
   }
 
   private CatalogEntry put(
@@ -74,8 +82,19 @@ class RightsTest implements Rights.Catalog {
   }
 
   private CatalogEntry materialized(String owner, CatalogEntry reads, Grant... grants) {
+    rowSources.put(owner + ".stored", sourcesFrom(reads).toList());
     return put(
         new EntryName(owner, "stored"), EntryKind.MATERIALIZED_VIEW, owner, List.of(reads), grants);
+  }
+
+  private Stream<RowSource> sourcesFrom(CatalogEntry entry) {
+    return Stream.concat(
+        Stream.of(
+            RowSource.newBuilder()
+                .setId(entry.id())
+                .setName(ApiForms.logged(entry.name()))
+                .build()),
+        entry.viewReads().stream().map(this::byName).flatMap(this::sourcesFrom));
   }
 
   private static Transaction refresh(CatalogEntry view, CatalogEntry table) {
@@ -185,16 +204,33 @@ class RightsTest implements Rights.Catalog {
   }
 
   @Test
-  void storedRowsAreNotPassedOnOnceTheirTableHasLostItsName() {
+  void storedRowsAreClosedOnceTheirTableHasGone() {
     orders(new Grant("bo", SELECT, false), new Grant("cy", SELECT, false));
     var toAll = new Grant("public", SELECT, false);
     CatalogEntry direct = materialized("bo", orders, toAll);
     CatalogEntry throughAView = materialized("cy", view("some", "cy", orders), toAll);
 
-    entries.remove(orders.id());
-
     assertThat(readers(direct)).containsExactly("bo");
     assertThat(readers(throughAView)).containsExactly("cy");
+
+    entries.remove(orders.id());
+
+    assertThat(readers(direct)).isEmpty();
+    assertThat(readers(throughAView)).isEmpty();
+  }
+
+  @Test
+  void onlyThoseWhoSeeAMaterializedViewAreToldItsName() {
+    CatalogEntry shown =
+        view("shown", "ana", materialized("ana", orders), new Grant("bo", SELECT, false));
+    Transaction query = Transaction.reading(List.of(Read.of(shown)));
+
+    entries.remove(orders.id());
+
+    assertThat(of("ana").denial(query).orElseThrow()).contains("until ana.stored is refreshed");
+    assertThat(of("bo").denial(query).orElseThrow())
+        .contains("is refreshed")
+        .doesNotContain("ana.stored");
   }
 
   @Test
