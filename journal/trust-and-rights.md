@@ -61,12 +61,35 @@ Whether a query fails, and its counts of rows and bytes, still tell a patient re
 ## A view's stored rows
 
 Stored rows were judged by what their query's names mean now. So after a `REVOKE`, the owner of a materialized view could open them again, by replacing a plain
-view that it reads or by taking a table's old name. Each refresh now logs the entries that it read. Once one of those views has gone or a name has moved, the
-owner needs the right on each table itself, until the next refresh. That also closes a sound view for that time, if its owner reads only through another user's
-view and that is replaced.
+view that it reads or by taking a table's old name. Each refresh now logs the entries that it read. The first rule was that, once one of those views had gone or a name had moved, the
+owner needed the right on each table itself until the next refresh. The next section has the rule that replaced it.
 
 Each right was then tried with the wrong user, on the routes that the page calls and on `resume`, `limit` and `spending`. None let an untrusted or a trusted
 stranger through.
+
+## Rows that outlive their table
+
+That first rule let a table of the same name stand in for one that had gone, so that `CREATE OR REPLACE` would not close a view. But the catalog can't tell a
+replacement from a stranger's table, and so [a `DROP` undid a `REVOKE`](bugs/drop-opens-stored-rows.md).
+
+| Option | |
+|---|---|
+| Keep a dropped table's grants while stored rows come from it | It changes the stored format, and nobody could revoke those grants any more |
+| Record each source's owner, and accept a successor with the same one | It would spare dbt's users the wait for a refresh, but changes the format too. A grant on the new table would still open the old rows |
+| Have a replacement rewrite the sources of the views that read it | Old logs would replay to another state, and dbt's renames are no replacement |
+| Refuse the `DROP`, or drop the views with it | Any reader could then block a table's owner, or lose their view each night |
+| Leave the rows open to whoever controls the old table's schema | A schema can be dropped and made again for someone else, and the table may have left it first |
+| Close the rows if a source has gone or has another name | It misses a rename during the refresh, since names are recorded at the seal |
+| **Show the rows only while the query leads to exactly the recorded ids and names** | Chosen. The ordinary walk through the views then judges the right tables, so three special cases went |
+
+Only the leader judges rights, and the log holds its verdict, so old logs replay as before. `RowSource.reads_others` is no longer read. It is still written,
+because its bytes count towards the catalog's bound, which a replay checks. A view that was stored before sources were recorded is closed until its next refresh.
+
+The price is that a sound view is closed from the rebuild of its table until its refresh, even to the owner of both, and for good if the table never comes back.
+An administrator can still read it. A refresh whose table is replaced under it now meets a conflict, instead of storing rows that nobody could read.
+
+Two neighbours had to follow. The check that hides a job's errors took a refresh for a read of the closed rows, so it now sees the job's writes too. And an
+administrator's refresh that changed no row was not judged for the view's owner, so it reported success and left the view closed.
 
 ## The log of access
 

@@ -97,6 +97,7 @@ An entry may name more tests than this one.
 | [A late copy of a day that was staged in a table dropped a later day](late-copy-from-a-table-drops-a-day.md) | `RetryOptionsTest.aLateCopyOfADayThatWasStagedInATableIsRefused` |
 | [A retry returned its old job after the catalog had changed](retry-misses-a-change-of-the-catalog.md) | `RetryOptionsTest.tablesThatSwapTheirNamesAreAChange` |
 | [A plan told of rows that its user could not read](rights-judged-after-planning.md) | `TrinoClientsTest.eachRightIsDeniedToTheWrongUser` |
+| [Dropping a table opened the rows that a view had stored from it](drop-opens-stored-rows.md) | `StoredRowsRightsTest`, `StoredRowsTest` |
 | [A REVOKE in another letter case did nothing](revoke-in-another-case-does-nothing.md) | `TrinoClientsTest.aTeamOwnsASchemaThroughARole` |
 | [A query failed if its table was replaced as it was planned](query-fails-beside-a-replace.md) | `DefinitionsTest.aQueryWhoseTableIsReplacedAsItIsPlannedIsPlannedAgain` |
 | [A transaction of inserts doubled other jobs' rows](transaction-doubles-its-riders.md) | `OffersTest.aTransactionOfAppendsReportsTheOffersThatItTakes` |

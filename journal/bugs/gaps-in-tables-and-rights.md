@@ -6,6 +6,7 @@ These are **open**, and have no test. Their authors and testers, which were mode
 |---|---|---|
 | A user with no rights can spend any key | A key belongs to the whole catalog, and a write that has nothing to do spends it too | Keys for each user, but a retry by a colleague would then commit twice. The access log shows who spent one |
 | An old disk that comes and goes within a key's lookup hides its mark | The checks before and after both see the right disk. This is by reading | A witness beside each read would only narrow the gap. One listing would have to show both, and a listing may leave a mark out |
-| After a `REVOKE` and then a `DROP` of the table, the owner of a materialized view can read its old rows again, and pass them on by making a table of that name | The grants go with the table, and a new table of its name counts as its successor. This is by reading | Keep a dropped table's grants for as long as stored rows come from it |
+| A statement that was planned on a materialized view's old rows, and is admitted or resumed after a refresh, is judged by where the new rows came from. Its user could read the old rows when it was planned | The catalog keeps only the last refresh's sources. This is by reading | Admit a read of a materialized view only at its newest version, so that no such job could be resumed after a refresh |
+| If two tables behind one materialized view swap their names while it is refreshed, the rights on each count for the other's rows until the next refresh | The sources' names are recorded at the seal. This is by reading | Log each read's name as it was planned, which changes the log's format |
 
 [Trino's dialect](../../docs/reference/trino-dialect.md) lists the answers that still differ.
