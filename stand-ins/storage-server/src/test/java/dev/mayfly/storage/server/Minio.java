@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ import java.util.stream.Stream;
 final class Minio {
   private static final int DISKS = 4;
   private static final String POOL_FILE = ".minio.sys/pool.bin";
+  private static final int VERSION_HEADER_BYTES = 48;
 
   final List<URI> endpoints = new ArrayList<>();
   final Map<Integer, Process> processes = new HashMap<>();
@@ -99,23 +101,19 @@ final class Minio {
   }
 
   /**
-   * Has the first node write MinIO's list of pools again, until every disk has it. A first start
-   * can leave a disk without it, and two nodes alone can't start unless both have the same copy.
+   * Whether the first two disks have the same version of MinIO's list of pools, without which their
+   * nodes can't start alone. A first start may leave one disk with none, or with another.
    */
-  void spreadPoolFile() throws IOException, InterruptedException {
-    List<Path> copies =
-        IntStream.range(0, endpoints.size())
-            .mapToObj(disk -> disk(disk).resolve(POOL_FILE).resolve("xl.meta"))
-            .toList();
-    do {
-      kill(0);
-      for (Path copy : copies) {
-        Files.deleteIfExists(copy);
+  boolean firstTwoCanStartAlone() throws IOException {
+    List<byte[]> versions = new ArrayList<>();
+    for (int disk = 0; disk < 2; disk++) {
+      Path copy = disk(disk).resolve(POOL_FILE).resolve("xl.meta");
+      if (!Files.exists(copy)) {
+        return false;
       }
-      start(0);
-      awaitStarted();
-    } while (!copies.stream().allMatch(Files::exists));
-    awaitEveryDisk();
+      versions.add(Arrays.copyOf(Files.readAllBytes(copy), VERSION_HEADER_BYTES));
+    }
+    return Arrays.equals(versions.getFirst(), versions.getLast());
   }
 
   private static boolean isHealthy(HttpClient http, URI node) throws InterruptedException {
@@ -222,7 +220,7 @@ final class Minio {
   /** Kills a node, and takes away the disk of the same number. */
   void killAndEmpty(int node) throws Exception {
     kill(node);
-    Files.move(disk(node), folder.resolve("lost" + node));
+    Files.move(disk(node), folder.resolve("lost-" + UUID.randomUUID()));
   }
 
   void kill(int node) throws InterruptedException {

@@ -272,7 +272,13 @@ final class MinioNodesTest {
   @Test
   void aDeletedFileIsNotListedInAnotherBucketWhileNodesMeet() throws Exception {
     start(4);
-    minio.spreadPoolFile();
+    while (!minio.firstTwoCanStartAlone()) {
+      store.close();
+      for (int node = 0; node < 4; node++) {
+        minio.killAndEmpty(node);
+      }
+      start(4);
+    }
     List<String> live = put(store, "t/");
     minio.leave(0, live.getFirst(), "t/deleted", 1);
     var first = minio.endpoints.subList(0, 1);
