@@ -67,6 +67,18 @@ The second run found a real fault. Records that an operator asks for, such as a 
 After the rise, the made-up release dropped them: setting a cap was refused, and removing one was acknowledged and not logged. 0.5.0 has one format, so it was not
 affected, but the next change of format could have been. One class now builds all entries, and `RollingUpgradeTest` sets a cap after the rise.
 
+## A second checker
+
+Another model wrote a smaller driver and checker from the manual, for five schedulers and two gateways. It covers keys, transactions, changes of rows, upkeep, refreshes, revoked rights and resumed jobs,
+on tiny tables. It leaves out upgrades, caps, cuts of the network and lost history. Each run caught all of its 23 doctored records.
+
+| Commit | Seed | Requests | Faults | Result |
+|---|---|---|---|---|
+| `cf9b55a6` | 1 | 475 | 10 | Failed, because `put` exits at once when all five schedulers refuse connections, as it is meant to. The checker now allows that only during such a kill, and no later run needed it |
+| `cf9b55a6` | 1, 2 and 3 | 1,549, 1,218 and 1,150 | 34, 32 and 32 | Passed |
+
+Its most useful find was not in the record. The model also read the schedulers' logs, where one exception led to [a way to lose an acknowledged entry](bugs/two-batches-at-once.md).
+
 ## Reading the code
 
 The same model read the queue and admission, daily caps, bundles, the raising of limits, levels, the watch for outages, and what a resume inherits.

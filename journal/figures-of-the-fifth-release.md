@@ -1,7 +1,7 @@
 # Measuring 0.5.0 on a quiet machine
 
 **The problem.** Nearly every figure of 0.5.0's work came from four cores of a machine that ran other work, on small inputs. [The manual](../docs/performance.md) now has runs on 32 quiet cores
-at the goals' own sizes. This entry keeps what it leaves out. TPC-H and the 3 GB join ran at `d3e44640`, and the rest at `50a41673` unless a section says otherwise.
+at the goals' own sizes. This entry keeps what it leaves out. TPC-H ran at `d3e44640`, and the rest at `50a41673` unless a section says otherwise.
 
 ## Where the busy machine misled
 
@@ -22,6 +22,14 @@ is that 0.5.0's platform holds a worker to Lambda's share of a core, and 0.4.0's
 
 At `24bdea0b` it took 198.3, 194.2 and 193.9 s, in turn with 0.4.0's 213.3, 203.2 and 203.7. Each worker moved 92 MB to and from the store, where 0.4.0's moved 109 to 112.
 So this model of the fleet's store meets the goal of 196 s in two runs of three, and [the fleet itself](two-nights-of-forty-terabytes.md) took 204 s. The model is still about 10 s too kind.
+
+## The storm and the 3 GB join
+
+Both ran at `cf9b55a6`. The storm is 9 to 15% slower than on 0.3.0, and its floor with no scheduler is 8 to 12% slower, so most of the loss is in a worker's start. A review had found 0.4.0 40 to 64% slower,
+but with 128 workers. No healthy lease ended, and each task had one grant. The storm took 1.09 to 1.18 times its floor. Against the bare floor it took 1.44 to 1.52 times, and 0.3.0 took 1.42 to 1.51, so both miss that goal of 1.25.
+
+The join is quicker than the baseline on warm workers, and slower from no workers in two pairs of three. An earlier comparison at `d3e44640` was cut short after two runs of this version, and says the same:
+1.12 and 1.11 s against 1.30, 1.30 and 1.41 when warm, and 4.2 and 4.0 s against 3.8, 2.9 and 3.5 when cold.
 
 ## TPC-H
 
@@ -61,7 +69,7 @@ and 913 writes, which were 37% of a bill of $0.040. 0.4.0's figures of 41 s and 
 ## Shapes
 
 These are medians of three rounds after one to warm up, on 50 million rows and 12 cores. The shapes that were held back from tuning were not run here: a first try of all 24 shapes, with two
-rounds to warm up, passed its time limit and left no figures. It took the third run of the 3 GB join with it.
+rounds to warm up, passed its time limit and left no figures.
 
 | Shape | DuckDB, s | Mayfly, s | Ratio |
 |---|---|---|---|

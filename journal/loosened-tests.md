@@ -295,6 +295,9 @@ A model that wrote none of these changes read them. A verdict rests on reading, 
 | `WrongDisk` removes a spending cap that its run has left | A false alarm, at seeds 34558 and 42654. Its job rightly failed on a cap of $0. No check changed |
 | `chaos upgrade` trained the next release's start-up cache before its load began | **Weaker, and it hid a fault.** It is as it was again, and [the fault is fixed](training-beside-the-workers.md) |
 
+A second reader planted nine faults to try the two changes of the simulator. For eight of them it compared the old and new checks, which never differed. The simulator caught five, and `RetriedKeyTest` two more.
+**Neither it nor the core's tests caught two,** both in `AdmissionRules.takeOver`: an overtaken try that takes its reservation back, and a takeover that keeps the version that was judged before.
+
 ### Twelve replaced scripts
 
 These reproduce old faults, and no longer ran as written. Their changes were read, and they were not run again for this reading.

@@ -305,6 +305,8 @@ An entry may name more tests than this one.
 | [A restored log showed a lost job as succeeded](old-log-revives-a-lost-job.md) | `ChangedDiskTest.aLostJobStaysLostWhenTheLogGoesBackToBeforeTheAcceptance` |
 | [One member's folder from before a restore dropped acknowledged jobs, or left no leader](old-member-drops-acknowledged-jobs.md) | `TwoHistoriesTest` |
 | [An override during growth, or a replacement that two missed, could make two leaders](override-during-growth.md) | `TwoMajoritiesTest` |
+| [A deposed leader's entry could replace an acknowledged one](two-batches-at-once.md) | `PeerRequestsTest` |
+| [Two nodes of a new MinIO store could not start alone, which failed a test](minio-first-start-leaves-disks-apart.md) | `MinioNodesTest` |
 | [A member that closed its log while it loaded a snapshot hung](a-close-during-a-snapshot-hangs.md) | `PeerRequestsTest` |
 | After `accept-loss`, a job whose commit had lost files stayed abandoned if an old log had ended it so. Two simulator seeds of 30,000 found it | `RebuildsTest`, `SimulationTest` |
 | After `accept-loss` on a log that held only a write's reservation, a gateway whose planner failed on a repeated request reported that committed write as failed | `SubmitKeysTest` |
