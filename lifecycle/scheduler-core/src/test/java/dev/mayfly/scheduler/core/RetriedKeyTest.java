@@ -152,6 +152,17 @@ class RetriedKeyTest {
     assertThat(idOf(rig.reserve(ANA, plannedAfter(stamp(), "late data")))).isEqualTo(job);
   }
 
+  @Test
+  void aLateCopyOfAnOvertakenTryDoesNotTakeItsJobBack() {
+    ReserveRequest first = attempt("query", "monday", null);
+    String job = idOf(rig.reserve(ANA, first));
+    assertThat(idOf(rig.reserve(ANA, attempt("query", "late data", null)))).isEqualTo(job);
+    assertThat(idOf(rig.reserve(ANA, first))).isEqualTo(job);
+
+    assertThat(refusalOf(planOf(job, "monday")).reason()).isEqualTo(Reason.OUTDATED);
+    assertThat(idOf(planOf(job, "late data"))).isEqualTo(job);
+  }
+
   private Effect planOf(String job, String input) {
     JobSpec spec = JobSpec.newBuilder().addStages(stage(1)).build();
     return rig.request(number -> new Event.Submit(number, ANA, job, spec, input));
