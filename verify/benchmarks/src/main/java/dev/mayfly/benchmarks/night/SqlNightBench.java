@@ -14,12 +14,14 @@ import dev.mayfly.benchmarks.night.SqlNight.Job;
 import dev.mayfly.benchmarks.night.SqlNight.Size;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -238,10 +240,21 @@ public final class SqlNightBench implements Callable<Integer> {
     return jobs.stream().flatMap(Optional::stream).toList();
   }
 
+  /**
+   * Spares a reserved job, whose submit would be refused. A job that is spared, or too far on to be
+   * cancelled, must succeed and has its answer checked like any other.
+   */
   private static void cancelAll(Testbed bed) throws IOException {
     for (JobStatus job : bed.client().api().jobs()) {
-      if (!job.state().ended()) {
+      if (job.state().ended() || job.state() == JobState.RESERVED) {
+        continue;
+      }
+      try {
         var _ = bed.client().api().cancel(job.id());
+      } catch (RefusedException e) {
+        if (e.refusal().reason() != Refusal.Reason.CONFLICT) {
+          throw e;
+        }
       }
     }
   }
