@@ -31,6 +31,12 @@ but with 128 workers. No healthy lease ended, and each task had one grant. The s
 The join is quicker than the baseline on warm workers, and slower from no workers in two pairs of three. An earlier comparison at `d3e44640` was cut short after two runs of this version, and says the same:
 1.12 and 1.11 s against 1.30, 1.30 and 1.41 when warm, and 4.2 and 4.0 s against 3.8, 2.9 and 3.5 when cold.
 
+## Jobs with their own code
+
+`bench sql-night --burst-only --own-code` shows no gain over 0.4.0 at `cf9b55a6`. In a first comparison it took 1.86 and 2.15 times its ideal, against 2.11 and 1.70, and one run of each version exited with 1.
+Their messages were not kept. Of 56 small runs, 21 then failed because the benchmark ends its night by cancelling every job, and did not expect a refusal for one that is sealed or only reserved.
+It now lets those finish and checks their answers, and 20 of 20 small runs passed. That the two large runs failed for this reason is inferred. The manual has a second comparison, in which all six passed.
+
 ## TPC-H
 
 These are the seconds of the first run, on scale 10 and 12 cores. Mayfly's and Trino's are medians of two passes after one to warm up, and the others are of one.

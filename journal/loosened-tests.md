@@ -297,6 +297,9 @@ A model that wrote none of these changes read them. A verdict rests on reading, 
 
 A second reader planted nine faults to try the two changes of the simulator. For eight of them it compared the old and new checks, which never differed. The simulator caught five, and `RetriedKeyTest` two more.
 **Neither it nor the core's tests caught two,** both in `AdmissionRules.takeOver`: an overtaken try that takes its reservation back, and a takeover that keeps the version that was judged before.
+`RetriedKeyTest` now catches the first. A test for the second passed with the fault planted, so it was not kept.
+
+Another reader checked [the new set-up](bugs/minio-first-start-leaves-disks-apart.md) of `aDeletedFileIsNotListedInAnotherBucketWhileNodesMeet`. It is as strict: without the product's check, it failed five times in five.
 
 ### Twelve replaced scripts
 

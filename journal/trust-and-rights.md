@@ -86,7 +86,7 @@ Only the leader judges rights, and the log holds its verdict, so old logs replay
 because its bytes count towards the catalog's bound, which a replay checks. A view that was stored before sources were recorded is closed until its next refresh.
 
 The price is that a sound view is closed from the rebuild of its table until its refresh, even to the owner of both, and for good if the table never comes back.
-An administrator can still read it. A refresh whose table is replaced under it now meets a conflict, instead of storing rows that nobody could read.
+An administrator can still read it. An owner's refresh whose table is replaced under it now meets a conflict. An administrator's refresh, or a `CREATE OR REPLACE`, succeeds and leaves the view closed.
 
 Two neighbours had to follow. The check that hides a job's errors took a refresh for a read of the closed rows, so it now sees the job's writes too. And an
 administrator's refresh that changed no row was not judged for the view's owner, so it reported success and left the view closed.

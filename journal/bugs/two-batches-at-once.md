@@ -21,5 +21,8 @@ By reading, it can also be acknowledged after the member has voted for a candida
 | One lock for every call | A heartbeat would wait for the disk, and a slow disk would cause elections |
 | **One lock for batches, votes, snapshots and standing for election** | Chosen. A heartbeat names no entry, so it needs none |
 
+**The price.** A candidate that is asked for its vote in a later term holds the lock until its own election has ended. With one silent member, a second reader measured 624 to 960 ms for the next call,
+against 10 to 28 ms without the lock. That could cost a round of a contested election. By reading, it found no deadlock and no other path through the gap.
+
 **Tests.** `PeerRequestsTest.aNewLeadersEntryWaitsForOneThatIsBeingStored` and `aVoteWaitsForAnEntryThatIsBeingStored` fail without the fix. They hold the batch a little later than the gap,
 and require the other call to wait. The trial that lost an entry reached into the request by reflection, and was not kept. The simulator has a Raft of its own, so it could not have found this.
