@@ -76,6 +76,7 @@ on tiny tables. It leaves out upgrades, caps, cuts of the network and lost histo
 |---|---|---|---|---|
 | `cf9b55a6` | 1 | 475 | 10 | Failed, because `put` exits at once when all five schedulers refuse connections, as it is meant to. The checker now allows that only during such a kill, and no later run needed it |
 | `cf9b55a6` | 1, 2 and 3 | 1,549, 1,218 and 1,150 | 34, 32 and 32 | Passed |
+| `516a232a`, after the last fixes | 4 | 1,159 | 31 | Passed |
 
 Its most useful find was not in the record. The model also read the schedulers' logs, where one exception led to [a way to lose an acknowledged entry](bugs/two-batches-at-once.md).
 

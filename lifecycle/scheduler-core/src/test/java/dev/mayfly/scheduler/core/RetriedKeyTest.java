@@ -163,6 +163,22 @@ class RetriedKeyTest {
     assertThat(idOf(planOf(job, "late data"))).isEqualTo(job);
   }
 
+  @Test
+  void aLateCopyOfATryWhoseJobIsForgottenTakesOverNoOther() {
+    onChange = OnChange.RERUN;
+    ReserveRequest old = plannedAfter("", "monday");
+    String forgotten = succeed(old);
+    rig.now = rig.now.plus(Duration.ofDays(8));
+    rig.passSeconds(5);
+    assertThat(rig.core.job(forgotten)).isEmpty();
+    String rerun = idOf(rig.reserve(ANA, plannedAfter(stamp(), "late data")));
+
+    rig.published = PublishedVersion.getDefaultInstance();
+    assertThat(refusalOf(rig.reserve(ANA, old)).reason()).isEqualTo(Reason.OUTDATED);
+    assertThat(refusalOf(planOf(rerun, "monday")).reason()).isEqualTo(Reason.OUTDATED);
+    assertThat(idOf(planOf(rerun, "late data"))).isEqualTo(rerun);
+  }
+
   private Effect planOf(String job, String input) {
     JobSpec spec = JobSpec.newBuilder().addStages(stage(1)).build();
     return rig.request(number -> new Event.Submit(number, ANA, job, spec, input));

@@ -249,6 +249,7 @@ public final class Oracle {
       case SWEPT -> ended(record.getSwept().getJob()).swept = true;
       case FORGET -> {
         ended(record.getForget().getJob()).forgotten = true;
+        jobOfTry.values().removeIf(record.getForget().getJob()::equals);
         world.reach(Branch.JOB_FORGOTTEN);
       }
       case VOUCH, BILL, SET_CAP, RAISE_LEVEL -> {}
