@@ -292,7 +292,7 @@ A model that wrote none of these changes read them. A verdict rests on reading, 
 | `ResumeChecks` expects an heir to inherit nothing of a commit stage | Stricter on the whole. The product never inherits one, and the oracle now also refuses an heir that does |
 | `AttemptChecks` excuses the leases that are live when an upgrade kills a member | **Slightly weaker,** and left so. That kill is a fault, but the excuse also covers workers with life to spare. `FailoverTest` still requires that a failover ends no lease |
 | The simulator's `Oracle.takenOver` ignores a late copy of a retry that an earlier job has answered | A false alarm, at seed 20492 of 70,000. The product answers such a copy with that earlier job, and the oracle had counted its version against a later one |
-| That oracle forgets a try with its job | The change above made false alarms of its own, at seeds 18712 and 61793. A copy that outlives its job's place in the history is a new try to the log, and can take over a later reservation, whose job then fails at its seal. The simulator's clients send no stamp of when they planned. The real client does, and `RetriedKeyTest` shows that its copy is refused |
+| That oracle forgets a try with its job | The change above made false alarms of its own, at seeds 18712 and 61793. A copy that outlives its job's place in the history is a new try to the log, and can take over a later reservation, whose job then fails at its seal. The simulator's clients send no stamp of when they planned. The real client does, and `RetriedKeyTest` shows that a retry's copy is refused. A second reader found that a plain submit's copy can still take over, after which the live client plans again; that has no test. It also judged the oracle **slightly weaker** than before both changes. It can overlook a takeover by a try that a job has dropped from its latest 64, or that an older job than the key's last had answered |
 | `WrongDisk` removes a spending cap that its run has left | A false alarm, at seeds 34558 and 42654. Its job rightly failed on a cap of $0. No check changed |
 | `chaos upgrade` trained the next release's start-up cache before its load began | **Weaker, and it hid a fault.** It is as it was again, and [the fault is fixed](training-beside-the-workers.md) |
 
