@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -74,10 +76,10 @@ class PeerRequestsTest {
 
       synchronized (a.delivery()) {
         a.requests().answer(a.leader(), PeerCall.SNAPSHOT, install(a.group(), 100, snapshot));
-        Members.await("the load", () -> someThreadIsIn("reinitialize"));
+        Members.await("the load", () -> aLoadWaitsFor(a.delivery()));
         a.delivery().stop();
-        Thread.ofPlatform().daemon().start(closing);
-        Members.await("the close", () -> someThreadIsIn("stopAndJoin"));
+        Thread closer = Thread.ofPlatform().daemon().start(closing);
+        Members.await("the close", () -> isIn(closer, "stopAndJoin"));
       }
 
       closing.get(60, TimeUnit.SECONDS);
@@ -148,8 +150,8 @@ class PeerRequestsTest {
     FutureTask<byte[]> answer;
     var log = (RaftLogBase) a.raft().server().getDivision(a.group()).getRaftLog();
     try (var _ = log.readLock()) {
-      Thread.ofPlatform().start(stored);
-      Members.await("the entry's check", () -> someThreadIsIn("appendImpl"));
+      Thread storer = Thread.ofPlatform().start(stored);
+      Members.await("the entry's check", () -> isIn(storer, "appendImpl"));
       answer = untilBlocked(a, call, request);
       assertThat(answer).isNotDone();
       assertThat(a.raft().term()).isEqualTo(1);
@@ -158,10 +160,19 @@ class PeerRequestsTest {
     answer.get();
   }
 
-  private static boolean someThreadIsIn(String method) {
-    return Thread.getAllStackTraces().values().stream()
-        .flatMap(Arrays::stream)
-        .anyMatch(frame -> frame.getMethodName().equals(method));
+  private static boolean isIn(Thread thread, String method) {
+    return isIn(thread.getStackTrace(), method);
+  }
+
+  private static boolean isIn(StackTraceElement[] stack, String method) {
+    return Arrays.stream(stack).anyMatch(frame -> frame.getMethodName().equals(method));
+  }
+
+  /** Other tests' members load snapshots in this JVM too. */
+  private static boolean aLoadWaitsFor(Object lock) {
+    return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+        .filter(thread -> Objects.toIdentityString(lock).equals(thread.getLockName()))
+        .anyMatch(thread -> isIn(thread.getStackTrace(), "reinitialize"));
   }
 
   /** A member that hears only from the test. */
