@@ -78,8 +78,12 @@ class PeerRequestsTest {
         a.requests().answer(a.leader(), PeerCall.SNAPSHOT, install(a.group(), 100, snapshot));
         Members.await("the load", () -> aLoadWaitsFor(a.delivery()));
         a.delivery().stop();
-        Thread closer = Thread.ofPlatform().daemon().start(closing);
-        Members.await("the close", () -> isIn(closer, "stopAndJoin"));
+        Thread.ofPlatform().daemon().start(closing);
+        Members.await(
+            "the close",
+            () ->
+                Thread.getAllStackTraces().values().stream()
+                    .anyMatch(stack -> isIn(stack, "stopAndJoin")));
       }
 
       closing.get(60, TimeUnit.SECONDS);
