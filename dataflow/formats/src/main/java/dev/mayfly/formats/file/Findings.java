@@ -93,7 +93,7 @@ public final class Findings {
       lastPart =
           new Finding.TablePart(
               format.location(),
-              (format.declared() + " " + format.options()).hashCode(),
+              (format.declared() + " " + format.options()).hashCode() + others.statement(),
               others.parts().getOrDefault(file.folder(), 0),
               others.scan(),
               format.options().maxBadRecords());

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Makes all scans of a table that allows bad records agree on which records those are, and on which
+ * Makes all of one statement's scans of a table that allows bad records agree on which records those are, and on which
  * of its folders they have in common.
  */
 final class LenientTables implements Serializable {
@@ -30,6 +30,12 @@ final class LenientTables implements Serializable {
 
   // A scan's hash differs between processes, and a resumed job's code must have the same bytes.
   private final LinkedHashMap<Plan.Scan, Table> tables = new LinkedHashMap<>();
+
+  private final int statement;
+
+  LenientTables(int statement) {
+    this.statement = statement;
+  }
 
   /** Notes one use of a table. Every use must be noted before {@link #othersOf} is relied on. */
   void note(Plan.Scan scan, int number, List<InputFile> files) {
@@ -57,7 +63,7 @@ final class LenientTables implements Serializable {
             parts.put(folder, numbers.get(scans));
           }
         });
-    return new OtherScans(List.copyOf(table.columns), number + 1, parts);
+    return new OtherScans(List.copyOf(table.columns), number + 1, parts, statement);
   }
 
   /** A table is its declaration, whatever one use reads of it. */

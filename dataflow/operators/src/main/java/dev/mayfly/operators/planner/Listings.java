@@ -25,14 +25,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Lists a plan's locations side by side, since each takes several requests in turn. A location is
+ * Lists a job's locations side by side, since each takes several requests in turn. A location is
  * listed once, so that every scan of it sees the same files.
  */
 final class Listings implements AutoCloseable {
   private static final int WIDTH = 8;
 
   private final Catalog catalog;
-  private final Previews previews;
   private final Map<List<?>, Future<List<InputFile>>> listings = new HashMap<>();
   private final Map<List<?>, Future<FooterSample>> footers = new HashMap<>();
   private final ExecutorService threads =
@@ -40,30 +39,25 @@ final class Listings implements AutoCloseable {
 
   Listings(Catalog catalog) {
     this.catalog = catalog;
-    this.previews = new Previews(catalog::read, this::spelledOut);
   }
 
-  Previews previews() {
-    return previews;
+  /** Previews for one more of the job's results. */
+  Previews newPreviews() {
+    return new Previews(catalog::read, this::spelledOut);
   }
 
   Speeds speeds() {
     return catalog.speeds();
   }
 
-  /** Shows every step of a plan to the previews. */
-  Plan note(Plan plan) {
-    previews.note(plan);
-    return Plans.mapInputs(plan, this::note);
-  }
-
   /**
-   * Starts on the folders that a plan needs. Any plan with the same result can do with those. A
-   * failure is reported when a table's files are asked for.
+   * Starts on the folders that any of a job's plans needs, and so must be given them all at once.
+   * Any plans with the same results can do with those. A failure is reported when a table's files
+   * are asked for.
    */
-  void start(Plan plan) {
+  void start(List<Plan> plans) {
     // An index is asked only for each scan's final conditions, which spare most of its reads.
-    ColumnReads.scans(Rewrites.withFiltersOnScans(plan)).stream()
+    plans.stream().flatMap(plan -> ColumnReads.scans(Rewrites.withFiltersOnScans(plan)).stream())
         .filter(scan -> scan.index() == null)
         .collect(Collectors.groupingBy(Listings::tableOf, LinkedHashMap::new, Collectors.toList()))
         .values()

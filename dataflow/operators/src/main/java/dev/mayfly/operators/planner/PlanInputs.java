@@ -10,9 +10,11 @@ import java.util.function.Predicate;
 /** What the planner knows of a plan's tables, for a {@link LastRewrite}. */
 public final class PlanInputs {
   private final Listings listings;
+  private final Previews previews;
   private final Sizes sizes;
 
-  PlanInputs(Listings listings, Sizes sizes) {
+  PlanInputs(Listings listings, Previews previews, Sizes sizes) {
+this.previews = previews;
     this.listings = listings;
     this.sizes = sizes;
   }
@@ -49,8 +51,7 @@ public final class PlanInputs {
 
   /** Whether the text that a scan makes of a file's nested values may depend on its other files. */
   public boolean comparesFiles(Plan.Scan scan) {
-    return listings
-        .previews()
+    return previews
         .survey(scan, files(scan), listings.files(scan))
         .get()
         .values()

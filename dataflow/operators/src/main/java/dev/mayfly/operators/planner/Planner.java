@@ -124,14 +124,22 @@ public final class Planner {
     Output output = ways.getFirst().output();
     Schema schema = output.plan().schema();
     OutputFormat format = OutputFormat.parse(output.format());
-    Scans scans = new Scans(listings, slots, output.tuning());
+    List<Previews> previews = new ArrayList<>();
+    List<Plan> typed = new ArrayList<>();
+    for (Way way : ways) {
+      previews.add(listings.newPreviews());
+      typed.add(Rewrites.typed(NestedKeys.apply(way.output().plan()), previews.getLast()));
+    }
+    listings.start(typed);
+    Scans scans = new Scans(listings, previews, slots, output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
     List<Round.Result> results = new ArrayList<>();
-    for (Way way : ways) {
+    for (int index = 0; index < ways.size(); index++) {
+      Way way = ways.get(index);
       Plan plan =
           new Rewrites(way.groupsFirst() ? sizes : sizes.forKeptParts(), costs, listings)
-              .apply(NestedKeys.apply(way.output().plan()));
-      LastRewrite.Result result = way.last().apply(plan, new PlanInputs(listings, sizes));
+              .apply(typed.get(index));
+      LastRewrite.Result result = way.last().apply(plan, new PlanInputs(listings, previews.get(index), sizes));
       results.add(new Round.Result(Plans.steps(result.plan()), result.destination()));
     }
     Destination.LastStage last =

@@ -33,7 +33,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads a little of a table on the client, for what no single task can know. */
+/** Reads a little of a table on the client, for what no single task can know. Each result of a job has its own, so that one statement can't change how another reads. */
 final class Previews {
   private static final long FIRST_BYTES = 256 << 10;
   private static final int MOST_STEPS = 8;
@@ -51,8 +51,8 @@ final class Previews {
     this.source = source;
   }
 
-  /** Notes one step of the plan. All must be noted before any scan is surveyed. */
-  void note(Plan step) {
+  /** Notes every step of a plan, which it returns. That must precede the survey of any scan. */
+  Plan note(Plan step) {
     Stream<Expr> exprs =
         switch (step) {
           case Plan.Filter filter -> Stream.of(filter.condition());
@@ -70,6 +70,7 @@ final class Previews {
     looksIntoJson |=
         (step instanceof Plan.Unnest unnest && !unnest.input().schema().type(0).isNested())
             || exprs.anyMatch(Previews::takesAPath);
+    return Plans.mapInputs(step, this::note);
   }
 
   private static boolean takesAPath(Expr expr) {

@@ -22,10 +22,13 @@ final class Rewrites {
     this.listings = listings;
   }
 
-  Plan apply(Plan written) {
-    Plan typed =
-        JsonTyping.apply(TextUses.apply(Plans.byPieces(Repeats.apply(written), listings::note)));
-    listings.start(typed);
+  /** The passes that need no listing. */
+  static Plan typed(Plan written, Previews previews) {
+    return JsonTyping.apply(TextUses.apply(Plans.byPieces(Repeats.apply(written), previews::note)));
+  }
+
+  /** The rest, for a plan on which the listings have started. */
+  Plan apply(Plan typed) {
     return finish(new Sharing(this::cost).apply(Plans.byPieces(typed, KnownCounts::apply)));
   }
 

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import java.util.function.BiFunction;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.PlanningTask;
@@ -108,14 +109,15 @@ final class Round implements PlanningTask {
     HotKeys hotKeys = new HotKeys(stages, exchanges, sizes, job.costs(), taskMemory);
     Joins joins = new Joins(stages, exchanges, hotKeys, sizes, job.costs(), taskMemory);
     FirstRows firstRows = new FirstRows(stages, exchanges, sizes, job.costs());
-    Function<Plan.Scan, Scans.Reading> scans = job.scans().inOrder();
+    BiFunction<Integer, Plan.Scan, Scans.Reading> scans = job.scans().inOrder();
     try {
       List<Integer> writers = new ArrayList<>();
       for (Result result : job.results()) {
+        int number = writers.size();
         Plan plan = result.plan();
         RangeSort rangeSort = new RangeSort(plan, stages, exchanges, sizes, job.costs());
         Flow flow =
-            new Compiler(scans, sizes, exchanges, joins, firstRows, rangeSort).compile(plan);
+            new Compiler(scan -> scans.apply(number, scan), sizes, exchanges, joins, firstRows, rangeSort).compile(plan);
         if (flow.isForked()) {
           throw new IllegalStateException("The last stage lacks the rows that left its flow");
         }

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import java.util.function.BiFunction;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.FileIndex;
 import dev.mayfly.api.plan.Plan;
@@ -114,8 +115,10 @@ final class Scans implements Serializable {
     private final Plan.Scan scan;
     private final OtherScans others;
     private final Use use;
+    private final int result;
 
-    private Reading(Plan.Scan scan, OtherScans others, Use use) {
+    private Reading(Plan.Scan scan, OtherScans others, Use use, int result) {
+this.result = result;
       this.scan = scan;
       this.others = others;
       this.use = use;
@@ -135,7 +138,7 @@ final class Scans implements Serializable {
     boolean showsEveryColumn() {
       if (!pinned) {
         use.showsEveryColumn =
-            listings.previews().showsEveryColumn(format(others), files(scan).files());
+            previews.get(result).showsEveryColumn(format(others), files(scan).files());
       }
       return use.showsEveryColumn;
     }
@@ -212,6 +215,10 @@ final class Scans implements Serializable {
   }
 
   private final transient Listings listings;
+
+  /** One for each of the job's results. */
+  private final transient List<Previews> previews;
+
   private final transient Map<List<?>, TableFiles> tables = new HashMap<>();
 
   private final long bytesPerTask;
@@ -227,10 +234,12 @@ final class Scans implements Serializable {
   /** In the order in which every round meets them. */
   private final ArrayList<Use> uses = new ArrayList<>();
 
-  private final LenientTables lenient = new LenientTables();
+  private final LenientTables[] lenient;
   private boolean pinned;
 
-  Scans(Listings listings, int slots, Tuning tuning) {
+  Scans(Listings listings, List<Previews> previews, int slots, Tuning tuning) {
+this.previews = previews;
+lenient = IntStream.range(0, previews.size()).mapToObj(LenientTables::new).toArray(LenientTables[]::new);
     this.listings = listings;
     this.bytesPerTask = tuning.bytesPerTask();
     this.slots = Math.max(1, slots);
@@ -255,21 +264,21 @@ final class Scans implements Serializable {
     return rows.computeIfAbsent(scan, _ -> Estimate.of(scan, files(scan), listings.footers(scan)));
   }
 
-  /** Finds the use of each scan that one round meets. */
-  Function<Plan.Scan, Reading> inOrder() {
+  /** Finds the use of each scan that one round meets, given the number of its result. */
+  BiFunction<Integer, Plan.Scan, Reading> inOrder() {
     AtomicInteger met = new AtomicInteger();
-    return scan -> {
+    return (result, scan) -> {
       int number = met.getAndIncrement();
       if (!pinned) {
         var _ = bytes(scan);
         var _ = estimate(scan);
-        lenient.note(scan, number, files(scan).files());
+        lenient[result].note(scan, number, files(scan).files());
         uses.add(
             new Use(
                 tasks(files(scan)),
-                listings.previews().survey(scan, files(scan).files(), listings.files(scan))));
+                previews.get(result).survey(scan, files(scan).files(), listings.files(scan))));
       }
-      return new Reading(scan, lenient.othersOf(scan, number), uses.get(number));
+      return new Reading(scan, lenient[result].othersOf(scan, number), uses.get(number), result);
     };
   }
 
