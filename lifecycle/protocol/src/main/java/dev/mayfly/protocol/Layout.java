@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  * _mayfly/jobs/JOB/TOKEN-WORKER/N.EXT     state and segments of one attempt, output included
  * _mayfly/logs/JOB/TOKEN-WORKER-N.log     what job code printed
  * _mayfly/logs/JOB/attempts.json.gz       an ended job's timeline, written by the leader
- * _mayfly/markers/SEQUENCE-CLUSTER-NONCE  how far the log had got: see {@link MarkerKey}
+ * _mayfly/markers/SEQUENCE-WRITER-NONCE   how far the log had got: see {@link MarkerKey}
  * _mayfly/receipts/MARKER-JOB             a result's key and sources: see {@link ReceiptKey}
  * _mayfly/keys/outputs/HASH/...           each success of a key, for good: see {@link KeyMarks}
  * _mayfly/given-up/NUMBER-NONCE           the jobs whose results this disk has lost

@@ -7,13 +7,25 @@ import java.util.regex.Pattern;
 
 /**
  * The key of an empty object by which the log and the bucket vouch for each other: {@code
- * _mayfly/markers/SEQUENCE-CLUSTER-NONCE}, which {@link #toString} spells.
+ * _mayfly/markers/SEQUENCE-WRITER-NONCE}, which {@link #toString} spells.
+ *
+ * @param writer the cluster's id, and its level after an underscore, as {@link #writerOf} gives
  */
-public record MarkerKey(long sequence, String cluster, long nonce) {
+public record MarkerKey(long sequence, String writer, long nonce) {
   /** What every marker's key starts with. */
   public static final String PREFIX = Layout.ROOT + "markers/";
 
   private static final Pattern KEY = Pattern.compile(PREFIX + "(\\d{12})-(\\w+)-([0-9a-f]{16})");
+
+  /** Markers up to this level do not state it. */
+  private static final int LAST_UNSTATED_LEVEL = 5;
+
+  /**
+   * A release that knows no levels in markers takes a later one for another cluster's, and stops.
+   */
+  public static String writerOf(String cluster, int level) {
+    return level > LAST_UNSTATED_LEVEL ? cluster + "_" + level : cluster;
+  }
 
   /** Reads a key, if it is a marker's. */
   public static Optional<MarkerKey> parse(String key) {
@@ -27,8 +39,18 @@ public record MarkerKey(long sequence, String cluster, long nonce) {
         : Optional.empty();
   }
 
+  public String cluster() {
+    return writer.replaceFirst("_\\d{1,6}$", "");
+  }
+
+  /** The level that its cluster had reached, or zero if it states none. */
+  public int level() {
+    String suffix = writer.substring(cluster().length());
+    return suffix.isEmpty() ? 0 : Integer.parseInt(suffix.substring(1));
+  }
+
   @Override
   public String toString() {
-    return String.format(Locale.ROOT, "%s%012d-%s-%016x", PREFIX, sequence, cluster, nonce);
+    return String.format(Locale.ROOT, "%s%012d-%s-%016x", PREFIX, sequence, writer, nonce);
   }
 }

@@ -139,6 +139,17 @@ final class Rig {
     settle();
   }
 
+  /**
+   * Begins again as a cluster of the last release that has yet to raise its level. Call it first.
+   */
+  void beginBeforeTheRaise() {
+    int level = Release.CURRENT.oldestLevel();
+    markers.clear();
+    core = new SchedulerCore(settings, "ours", random, effects::add);
+    handOverTo(new Release("last", level, level));
+    handOverTo(Release.CURRENT);
+  }
+
   /** A member of another release takes over. */
   void handOverTo(Release release) {
     byte[] state = core.snapshot();
@@ -338,7 +349,7 @@ final class Rig {
       }
       LogEntry entry =
           LogEntry.newBuilder()
-              .setFormatVersion(SchedulerCore.LOG_FORMAT)
+              .setFormatVersion(core.state().level())
               .addAllRecords(proposed)
               .build();
       proposed.clear();

@@ -39,8 +39,9 @@ final class Upgrade {
     return world.nowMs() >= endsAtMs;
   }
 
+  /** The old release founds a cluster that is upgraded, and so gives it its first level. */
   Release draw() {
-    return isOver() || world.chance(0.6) ? NEW : OLD;
+    return isOver() || (world.chance(0.6) && level > 0) ? NEW : OLD;
   }
 
   /** A leader's port turns away the jobs of a later release, so it sees none. */

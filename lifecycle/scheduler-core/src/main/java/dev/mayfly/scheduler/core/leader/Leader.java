@@ -257,7 +257,7 @@ public final class Leader {
         vouching.decided(record);
       }
       case PUT -> puts.decided(record, verdict);
-      case VOUCH -> vouching.decided(record);
+      case VOUCH, RAISE_LEVEL -> vouching.decided(record);
       case COMMIT,
           END_LEASE,
           BILL,
@@ -268,7 +268,6 @@ public final class Leader {
           FAIL,
           PLAN_MERGE,
           DROP_MERGE,
-          RAISE_LEVEL,
           SET_CAP,
           DROP_WORK,
           CHANGE_NOT_SET -> {}

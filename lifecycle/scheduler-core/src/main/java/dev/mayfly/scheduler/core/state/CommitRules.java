@@ -95,7 +95,7 @@ final class CommitRules {
       case CLOSE -> doneIf(close(step.getClose()));
       case DELETED -> doneIf(deleted(step.getDeleted()));
       case RESTORE -> restore(step.getRestore(), at);
-      case STEP_NOT_SET ->
+      case ADMIT, CONCEAL, STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
   }

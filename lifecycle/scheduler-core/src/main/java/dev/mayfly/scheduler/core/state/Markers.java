@@ -58,6 +58,11 @@ public final class Markers {
     return floor;
   }
 
+  /** Whether this log has never intended a marker. */
+  public boolean isBlank() {
+    return floor == 0 && intended.isEmpty();
+  }
+
   /** The last marker that was confirmed. */
   public @Nullable MarkerKey confirmed() {
     return floorConfirmed ? intended.getFirst() : null;
@@ -112,7 +117,7 @@ public final class Markers {
             .setAccepting(accepting)
             .setEra(era);
     for (MarkerKey marker : intended) {
-      saved.addIntended(Marker.newBuilder().setCluster(marker.cluster()).setNonce(marker.nonce()));
+      saved.addIntended(Marker.newBuilder().setCluster(marker.writer()).setNonce(marker.nonce()));
     }
     return saved.build();
   }

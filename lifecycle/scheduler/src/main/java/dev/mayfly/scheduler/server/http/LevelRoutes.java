@@ -64,6 +64,8 @@ record LevelRoutes(Api.Services services, Releases releases) {
     if (after.level() < wanted) {
       throw later("the log did not take the new level", Duration.ZERO);
     }
+    // The marker states the level, so that a lost log does not take it back.
+    Call.await(services.driver().vouch(Event.Vouch.Kind.MARK));
     return after;
   }
 

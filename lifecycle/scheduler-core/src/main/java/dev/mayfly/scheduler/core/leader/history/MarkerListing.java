@@ -70,6 +70,15 @@ record MarkerListing(
             && expected.sequence() < log.floor());
   }
 
+  /** The highest level that any marker states, or zero. */
+  int level() {
+    return storedAtMs.keySet().stream().mapToInt(MarkerKey::level).max().orElse(0);
+  }
+
+  boolean hasMarkerOf(String cluster) {
+    return storedAtMs.keySet().stream().anyMatch(marker -> marker.cluster().equals(cluster));
+  }
+
   /** What was lost, if {@code log} is at least as new as the listing. */
   Optional<String> loss(Markers log, String cluster) {
     if (log.accepting()) {

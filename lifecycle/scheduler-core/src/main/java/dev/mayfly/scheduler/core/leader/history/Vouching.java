@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.leader.history;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Marker;
+import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.protocol.ReceiptKey;
@@ -176,7 +177,19 @@ public final class Vouching {
 
   /** Logs that what is lost stays lost, given the number of the bucket's highest marker. */
   void acceptLoss(long highest, Runnable then) {
-    log(Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS), then);
+    log(
+        Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS),
+        () -> raiseLevel(Objects.requireNonNull(judged).level(), then));
+  }
+
+  /** No operator is asked, so this is only for a level that a cluster begins with, or has had. */
+  private void raiseLevel(int wanted, Runnable then) {
+    int level = Math.min(wanted, context.classes.usual().level());
+    if (level > context.state.level()) {
+      log(LogRecord.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(level)), then);
+    } else {
+      then.run();
+    }
   }
 
   public void tick() {
@@ -199,7 +212,7 @@ public final class Vouching {
     }
   }
 
-  /** The log has applied a {@link Vouch}. */
+  /** The log has applied a record that {@link #log} may have proposed. */
   public void decided(LogRecord record) {
     Runnable then = proposed.remove(record.getRequest());
     if (then != null) {
@@ -242,7 +255,10 @@ public final class Vouching {
   void intend(Consumer<MarkerKey> then) {
     log(
         Vouch.newBuilder()
-            .setIntend(Marker.newBuilder().setCluster(cluster).setNonce(context.uniqueNumber())),
+            .setIntend(
+                Marker.newBuilder()
+                    .setCluster(MarkerKey.writerOf(cluster, context.state.level()))
+                    .setNonce(context.uniqueNumber())),
         () -> then.accept(markers.newest()));
   }
 
@@ -353,11 +369,14 @@ public final class Vouching {
                   expectedAtMs,
                   MarkerListing.markersIn(result),
                   hasReceipts);
+          boolean isNewCluster = markers.isBlank() && !evidence.hasMarkerOf(cluster);
+          Runnable verdict =
+              () -> raiseLevel(isNewCluster ? Integer.MAX_VALUE : 0, () -> judge(evidence, then));
           if (evidence.loss(markers, cluster).isEmpty()) {
-            judge(evidence, then);
+            verdict.run();
           } else {
             // A deposed leader would take its successor's markers for a loss. It can log nothing.
-            log(Vouch.newBuilder().setSuspect(true), () -> judge(evidence, then));
+            log(Vouch.newBuilder().setSuspect(true), verdict);
           }
         });
   }
