@@ -38,7 +38,7 @@ class RandomTransactionsTest {
       """;
 
   /** Queries of one text, on a line each, in which every # stands for some day. */
-  private enum Input {
+  enum Input {
     FOLDERS_THAT_ARE_NOT_ALL_LISTED(
         """
         SELECT CAST(sum(id) AS VARCHAR) FROM many WHERE day = #
