@@ -114,6 +114,7 @@ record Launch(Path folder, ClusterSpec spec) {
                     Secrets.FILE,
                     Profile.FILE,
                     Users.FILE,
+                    Users.NAMES_FILE,
                     Nodes.PID_FOLDER,
                     Certificates.FOLDER,
                     Topology.FILE),

@@ -58,6 +58,7 @@ public final class Secrets {
     secrets.put("MAYFLY_PLATFORM_ACCESS_KEY", "mayfly");
     secrets.put("MAYFLY_PLATFORM_SECRET_KEY", random());
     Files.deleteIfExists(folder.resolve(Users.FILE));
+    Files.deleteIfExists(folder.resolve(Users.NAMES_FILE));
     new Profile(schedulers, Users.add(folder, "admin", Users.Trust.ADMIN), client).write(folder);
     // Last, because its presence says that the rest is there.
     PrivateFiles.writeSettings(folder.resolve(FILE), secrets);

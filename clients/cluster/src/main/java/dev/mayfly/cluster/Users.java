@@ -13,11 +13,18 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The file in a cluster folder that tells schedulers who may use them. It holds no token. */
 public final class Users {
   /** Its name in a cluster folder. */
   public static final String FILE = "users";
+
+  /**
+   * Every name that the file has been seen to hold, since removing a user leaves no trace there.
+   */
+  static final String NAMES_FILE = "user-names";
 
   /** How far a user is trusted. */
   public enum Trust {
@@ -37,6 +44,26 @@ public final class Users {
 
   private Users() {}
 
+  /** Whether a user of this name has been removed. */
+  public static boolean hasLeft(Path folder, String name) throws IOException {
+    return namesIn(folder.resolve(NAMES_FILE)).contains(name) && !has(folder, name);
+  }
+
+  public static boolean has(Path folder, String name) throws IOException {
+    return namesIn(folder.resolve(FILE)).contains(name);
+  }
+
+  private static Set<String> namesIn(Path file) throws IOException {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    if (Files.exists(file)) {
+      Files.readAllLines(file, ISO_8859_1).stream()
+          .map(line -> line.strip().split("\\s", 2)[0])
+          .filter(name -> !name.isEmpty() && !name.startsWith("#"))
+          .forEach(names::add);
+    }
+    return names;
+  }
+
   /** Adds a user, and returns the token, which is not kept. */
   public static synchronized String add(Path folder, String name, Trust trust) throws IOException {
     if (!name.matches("\\w[\\w.@-]{0,63}")) {
@@ -55,9 +82,14 @@ public final class Users {
           Files.exists(file)
               ? Files.readString(file, ISO_8859_1).strip()
               : "# NAME SHA256 [admin|untrusted]";
-      if (users.lines().anyMatch(line -> line.strip().split("\\s", 2)[0].equalsIgnoreCase(name))) {
+      if (has(folder, name)) {
         throw new IOException("there is already a user '" + name + "' in " + file);
       }
+      Set<String> names = namesIn(folder.resolve(NAMES_FILE));
+      names.addAll(namesIn(file));
+      names.add(name);
+      PrivateFiles.write(
+          folder.resolve(NAMES_FILE), (String.join("\n", names) + "\n").getBytes(ISO_8859_1));
       String token = Secrets.random();
       String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
       String line = name + " " + hash + trust.suffix;

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.scalar.SessionTime;
 import dev.mayfly.sql.calcite.Analyzer;
+import dev.mayfly.sql.calcite.Fragments;
 import dev.mayfly.sql.calcite.Refusals;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlException;
@@ -36,6 +37,10 @@ public final class ParsedQuery {
   public ParsedQuery(QueryText text, Set<String> declared, SqlSettings settings) {
     this.text = text.in(settings.dialect());
     this.time = SessionTime.boundOrNew(settings.timeZone());
+    for (QueryText.Fragment fragment : text.fragments()) {
+      QueryText part = fragment.text().in(settings.dialect());
+      var _ = refusing(part, () -> Fragments.parse(part.text(), fragment.isJoined()));
+    }
     this.analyzer = refusing(() -> new Analyzer(this.text, declared, settings));
   }
 
@@ -80,6 +85,10 @@ public final class ParsedQuery {
   }
 
   private <T> T refusing(Supplier<T> step) {
+    return refusing(text, step);
+  }
+
+  private <T> T refusing(QueryText text, Supplier<T> step) {
     try {
       return time.during(() -> Refusals.locating(SqlParserPos.ZERO, "", step));
     } catch (SqlException e) {

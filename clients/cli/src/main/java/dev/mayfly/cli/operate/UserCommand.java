@@ -6,6 +6,9 @@ import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.cluster.Role;
 import dev.mayfly.cluster.Users;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +52,47 @@ public final class UserCommand {
         description = "For that folder, if the user is not trusted (default: the local cluster's).")
     private List<String> gateways = new ArrayList<>();
 
+    @Option(
+        names = "--inherit",
+        description = "Give the user the tables, rights and jobs that this name already has.")
+    private boolean inherits;
+
+    /** Rights go by name. While the cluster is down, only its folder can tell of earlier users. */
+    private void requireUnusedName() throws IOException {
+      List<CatalogEntry> entries = catalog();
+      if (entries.stream()
+          .anyMatch(
+              entry ->
+                  entry.kind() == EntryKind.ROLE && entry.name().name().equalsIgnoreCase(name))) {
+        throw new IOException("'" + name + "' is a role, so no user can have that name");
+      }
+      Optional<String> use =
+          entries.stream()
+              .filter(
+                  entry ->
+                      entry.owner().equalsIgnoreCase(name)
+                          || entry.grants().stream()
+                              .anyMatch(grant -> grant.grantee().equalsIgnoreCase(name)))
+              .map(entry -> "already has rights on " + entry.name())
+              .findFirst();
+      if (!inherits && (use.isPresent() || Users.hasLeft(folder(), name))) {
+        throw new IOException(
+            "the name '%s' %s; choose another, or add --inherit if this user is to have all that it has"
+                .formatted(name, use.orElse("was an earlier user's")));
+      }
+    }
+
+    private List<CatalogEntry> catalog() throws IOException {
+      try {
+        return LocalCluster.isShutDown(folder())
+            ? List.of()
+            : api().catalog().read(CatalogRequest.EVERYTHING).entries();
+      } catch (IOException e) {
+        terminal().note("could not ask whether this name has rights already: " + e.getMessage());
+        return List.of();
+      }
+    }
+
     private List<String> gateways() throws IOException {
       Optional<LocalCluster> local = LocalCluster.find(folder());
       return !gateways.isEmpty() || local.isEmpty()
@@ -67,6 +111,9 @@ public final class UserCommand {
       }
       if (profileFolder != null && Files.exists(profileFolder.resolve(Profile.FILE))) {
         throw new IOException(profileFolder + " already holds a profile");
+      }
+      if (!Users.has(folder(), name)) {
+        requireUnusedName();
       }
       Users.Trust trust =
           admin ? Users.Trust.ADMIN : trusted ? Users.Trust.TRUSTED : Users.Trust.UNTRUSTED;

@@ -1,6 +1,7 @@
 package dev.mayfly.gateway.planning;
 
 import dev.mayfly.client.Parallel;
+import dev.mayfly.gateway.protocol.Content;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -22,6 +24,13 @@ import java.util.concurrent.TimeoutException;
 public final class Planners {
   private static final Duration WAIT = Duration.ofSeconds(1);
   private static final Duration KEEP_ANSWER = Duration.ofSeconds(30);
+
+  /**
+   * An answer with rows can be large, so few may wait. A client that comes later has it made again.
+   */
+  private static final Duration KEEP_ROWS = Duration.ofSeconds(2);
+
+  private static final int SMALL_ANSWER = 64 << 10;
 
   private final List<String> command;
   private final int count;
@@ -87,7 +96,8 @@ public final class Planners {
           } finally {
             free.release();
             share.release();
-            CompletableFuture.delayedExecutor(KEEP_ANSWER.toMillis(), TimeUnit.MILLISECONDS)
+            CompletableFuture.delayedExecutor(
+                    (isLarge(answer) ? KEEP_ROWS : KEEP_ANSWER).toMillis(), TimeUnit.MILLISECONDS)
                 .execute(
                     () ->
                         underWay.computeIfPresent(
@@ -95,6 +105,12 @@ public final class Planners {
           }
         });
     return answer;
+  }
+
+  private static boolean isLarge(CompletableFuture<PlanAnswer> answer) {
+    return answer.state() == Future.State.SUCCESS
+        && answer.resultNow() instanceof PlanAnswer.Done(Content content)
+        && content.columns().length() + String.valueOf(content.rows()).length() > SMALL_ANSWER;
   }
 
   private PlanAnswer plan(PlanRequest request) throws IOException {

@@ -35,7 +35,7 @@ public record ClientStatement(
 
   private static final int MOST_PAIRS = 1000;
   private static final Pattern FIRST_WORD =
-      Pattern.compile("(?s)(?:[\\s(]++|--[^\\r\\n]*+|/\\*.*?\\*/)*+(\\w{1,20})");
+      Pattern.compile("(?s)(?:[\\s(;]++|--[^\\r\\n]*+|/\\*.*?\\*/)*+(\\w{1,20})");
 
   /** Comments that come first may be this long, before the name of a prepared statement. */
   private static final int START_CHARACTERS = 16 << 10;

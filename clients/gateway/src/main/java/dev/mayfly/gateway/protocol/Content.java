@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a statement gives its client in one response.
  *
+ * @param columns as {@link TrinoTypes} describes them
  * @param rows as {@link TrinoRows} writes them
  * @param updateType the kind of a statement that is no query, such as {@code INSERT}
  * @param headers the changes that the client is to make to its session
  */
 public record Content(
-    List<ResultColumn> columns,
+    String columns,
     @Nullable String rows,
     @Nullable String updateType,
     @Nullable Long updateCount,
@@ -22,7 +23,7 @@ public record Content(
     List<String> warnings) {
 
   public static Content ofRows(List<ResultColumn> columns, String rows) {
-    return new Content(columns, rows, null, null, Map.of(), List.of());
+    return new Content(TrinoTypes.describe(columns), rows, null, null, Map.of(), List.of());
   }
 
   /**
@@ -38,7 +39,7 @@ public record Content(
         count == null
             ? ofSession(type, headers)
             : new Content(
-                List.of(new ResultColumn("rows", "BIGINT")),
+                TrinoTypes.describe(List.of(new ResultColumn("rows", "BIGINT"))),
                 "[[" + count + "]]",
                 type,
                 count,
@@ -51,7 +52,7 @@ public record Content(
   }
 
   public static Content ofSession(String type, Map<String, String> headers) {
-    return new Content(List.of(), null, type, null, headers, List.of());
+    return new Content("[]", null, type, null, headers, List.of());
   }
 
   /** The same, with a warning if its job has set any records aside. */

@@ -1,8 +1,6 @@
 package dev.mayfly.gateway.protocol;
 
-import dev.mayfly.api.data.Type;
 import dev.mayfly.http.Response;
-import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.net.URI;
 import java.util.Map;
@@ -62,7 +60,7 @@ public final class QueryResults {
     int running = job.stages().stream().mapToInt(JobStatus.Stage::running).sum();
     int finished = job.stages().stream().mapToInt(JobStatus.Stage::finished).sum();
     long until = job.endedAt() == 0 ? System.currentTimeMillis() : job.endedAt();
-    started |= job.counts().grants() > 0;
+    started |= job.counts().grants() > 0 || (!job.state().ended() && !job.queued());
     body.put("infoUri", page + "#job=" + job.id());
     stats
         .put("nodes", running)
@@ -81,17 +79,7 @@ public final class QueryResults {
   public void content(Content content) {
     started = true;
     headers = content.headers();
-    ArrayNode columns = body.putArray("columns");
-    for (ResultColumn column : content.columns()) {
-      Type type = Type.parse(column.type());
-      TrinoTypes.writeSignature(
-          type,
-          columns
-              .addObject()
-              .put("name", column.name())
-              .put("type", TrinoTypeNames.inResult(type))
-              .putObject("typeSignature"));
-    }
+    body.putRawValue("columns", new RawValue(content.columns()));
     if (content.rows() != null) {
       body.putRawValue("data", new RawValue(content.rows()));
     }

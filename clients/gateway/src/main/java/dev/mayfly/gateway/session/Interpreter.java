@@ -19,6 +19,7 @@ import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.ResultColumn;
 import dev.mayfly.gateway.protocol.StatementError;
 import dev.mayfly.gateway.protocol.StatementException;
+import dev.mayfly.gateway.protocol.TrinoTypes;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.sql.Dialect;
@@ -29,6 +30,7 @@ import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.statements.Launch;
 import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.QueryOutput;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
@@ -55,6 +57,8 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     @Override
     public Output write(Plan rows) {
       Schema columns = rows.schema();
+      // A result that no page could describe starts no job.
+      var _ = TrinoTypes.describe(ResultColumn.allOf(columns));
       List<String> names =
           IntStream.range(0, columns.size())
               .mapToObj(at -> ResultColumn.storedName(at, columns.name(at)))
@@ -108,7 +112,11 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
             request.receivedAt(),
             new StoredRows(request.output()),
             _ -> {});
-    return switch (runner.start(sql, session(), launch)) {
+    PreparedSql prepared = runner.prepare(sql, session());
+    if (prepared.changeType().equals(Optional.of("COMMIT"))) {
+      throw SessionStatements.noTransactions();
+    }
+    return switch (prepared.start(launch)) {
       case Outcome.Rows rows ->
           new PlanAnswer.Done(SessionStatements.contentOf(rows.columns(), rows.rows()));
       case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), null);

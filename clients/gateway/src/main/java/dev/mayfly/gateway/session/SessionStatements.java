@@ -13,6 +13,7 @@ import dev.mayfly.gateway.protocol.Content;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.QueryResults;
 import dev.mayfly.gateway.protocol.ResultColumn;
+import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.gateway.protocol.TrinoRows;
 import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
@@ -115,8 +116,7 @@ record SessionStatements(
     } else if (tokens.peek(2).isName() && tokens.skip("DESCRIBE", "OUTPUT")) {
       return describeOutput(prepared(tokens));
     } else if (tokens.skip("START", "TRANSACTION") || tokens.skip("BEGIN")) {
-      throw ErrorName.NOT_SUPPORTED.because(
-          "Transactions of several statements are not supported; use auto-commit");
+      throw noTransactions();
     } else if (tokens.skip("COMMIT") || tokens.skip("ROLLBACK")) {
       throw ErrorName.NOT_IN_TRANSACTION.because("No transaction in progress");
     } else if (tokens.peek(4).is("") && tokens.skip("SELECT", "version", "(", ")")) {
@@ -125,6 +125,11 @@ record SessionStatements(
       return contentOf(Schema.parse("_col0 VARCHAR"), List.of(Row.of(user)));
     }
     return null;
+  }
+
+  static StatementException noTransactions() {
+    return ErrorName.NOT_SUPPORTED.because(
+        "Transactions of several statements are not supported; use auto-commit");
   }
 
   private Content use(List<String> name) throws IOException {
@@ -233,10 +238,7 @@ record SessionStatements(
       writer.write(batch);
     }
     writer.finish();
-    List<ResultColumn> columns =
-        schema.columns().stream()
-            .map(column -> new ResultColumn(column.name(), column.type().toString()))
-            .toList();
+    List<ResultColumn> columns = ResultColumn.allOf(schema);
     return Content.ofRows(
         columns, new TrinoRows(columns).add(lines.toByteArray(), 0, lines.size()).finish());
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.gateway.protocol.Json;
+import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.storage.ForwardingStore;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,8 @@ class ResultPagesTest {
   private final MemoryStore store = new MemoryStore();
   private final List<Manifest.DataFile> files = new ArrayList<>();
   private final List<String> written = new ArrayList<>();
+
+  private List<Manifest.Column> columns = List.of(new Manifest.Column("0:s", "VARCHAR"));
 
   private byte[] addFile(IntStream lengths) throws IOException {
     var text = new StringBuilder();
@@ -61,18 +65,7 @@ class ResultPagesTest {
 
   private List<String> readAll() throws Exception {
     store.put(
-        "manifest",
-        new Manifest(
-                1,
-                "path",
-                1,
-                "job",
-                "ana",
-                0,
-                "jsonl",
-                List.of(new Manifest.Column("0:s", "VARCHAR")),
-                files)
-            .toBytes());
+        "manifest", new Manifest(1, "path", 1, "job", "ana", 0, "jsonl", columns, files).toBytes());
     List<String> read = new ArrayList<>();
     var pages = new PagesAhead(new ResultPages(store));
     for (var at = new Cursor.Reading("id", "manifest", 0, 0); at != null; ) {
@@ -130,6 +123,18 @@ class ResultPagesTest {
 
     ResultPages.Page page = pages.read("ana", new Cursor.Reading("id", manifest, 0, 0));
     assertThat(Json.MAPPER.readTree(page.content().rows()).at("/0/0").asString()).isEqualTo("0xxx");
+  }
+
+  @Test
+  void theFieldsOfAResultAreLimited() throws Exception {
+    var row = new Manifest.Column("0:r", "ROW(" + "DATE, ".repeat(164) + "DATE)");
+
+    columns = Collections.nCopies(600, row);
+    assertThat(readAll()).isEmpty();
+    columns = Collections.nCopies(10_000, row);
+    assertThatThrownBy(this::readAll)
+        .isInstanceOf(StatementException.class)
+        .hasMessageContaining("about 100,000 fields");
   }
 
   @Test

@@ -111,7 +111,8 @@ final class Binder {
             wanted.isEmpty()
                 ? List.of()
                 : catalog.list(
-                    CatalogRequest.selecting(wanted, isBlind() ? List.of() : entryNames(tables))));
+                    CatalogRequest.selecting(wanted, isBlind() ? List.of() : entryNames(tables))
+                        .changing(NeededRights.of(script.statement()))));
     return names;
   }
 

@@ -63,7 +63,7 @@ final class ChangeQueries {
     parts.addAll(
         List.of(
             "FROM",
-            merge.source(),
+            new QueryText.Fragment(merge.source(), true),
             join,
             table(merge.target(), merge.alias()),
             "ON (",

@@ -23,21 +23,4 @@ public record Attempt(
     @Nullable String ending,
     @Nullable String detail,
     List<Long> checkpoints,
-    long fencedAt) {
-  /** The same, without what its worker said. */
-  public Attempt withoutDetail() {
-    return new Attempt(
-        stage,
-        task,
-        token,
-        worker,
-        host,
-        startPosition,
-        startedAt,
-        endedAt,
-        ending,
-        null,
-        checkpoints,
-        fencedAt);
-  }
-}
+    long fencedAt) {}

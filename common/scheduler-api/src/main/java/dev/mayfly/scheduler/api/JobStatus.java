@@ -52,7 +52,7 @@ public record JobStatus(
 
   /** The same, as the answer to a repeated key. */
   public JobStatus asRepeat() {
-    return with(waitingFor, failure, stages, true);
+    return with(waitingFor, true);
   }
 
   /**
@@ -75,13 +75,30 @@ public record JobStatus(
 
   /** The same, with another reason for waiting. */
   public JobStatus withWaitingFor(String reason) {
-    return with(reason, failure, stages, repeat);
+    return with(reason, repeat);
   }
 
-  /** The same with no stages, and with this in place of any cause but a verdict on its commit. */
+  /**
+   * The same with nothing that tells of the rows which it read: no stages, counts or cost, and this
+   * text in place of any cause but a verdict on its commit.
+   */
   public JobStatus concealed(String text) {
-    return with(
+    return new JobStatus(
+        id,
+        name,
+        analyst,
+        output,
+        state,
+        queued,
+        reservedAt,
+        submittedAt,
+        endedAt,
+        limits,
+        new Progress(state == JobState.SUCCEEDED ? 1 : 0, null),
+        List.of(),
         waitingFor == null ? null : text,
+        waited,
+        cancelledBy,
         failure == null || commit != null
             ? failure
             : new Failure(
@@ -91,12 +108,21 @@ public record JobStatus(
                 null,
                 null,
                 metADamagedPart() ? Failure.DAMAGED_PART : null),
-        List.of(),
-        repeat);
+        manifest,
+        pruned,
+        unverified,
+        repeat,
+        // A result that lacks some records must not pass for a whole one.
+        new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, counts.badRecords(), 0),
+        Cost.of(0, 0, 0, 0, 0),
+        commit,
+        resume == null
+            ? null
+            : new Resume(
+                resume.from(), 0, resume.keptUntil(), resume.by(), resume.bySameRequest()));
   }
 
-  private JobStatus with(
-      @Nullable String reason, @Nullable Failure cause, List<Stage> shown, boolean isRepeat) {
+  private JobStatus with(@Nullable String reason, boolean isRepeat) {
     return new JobStatus(
         id,
         name,
@@ -109,11 +135,11 @@ public record JobStatus(
         endedAt,
         limits,
         progress,
-        shown,
+        stages,
         reason,
         waited,
         cancelledBy,
-        cause,
+        failure,
         manifest,
         pruned,
         unverified,

@@ -11,6 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param analysts those who have spent anything or have their own cap, by name
  */
 public record SpendingStatus(String day, @Nullable Double defaultCap, List<Account> analysts) {
+  /** The same, with what each has spent rounded up to a cent. */
+  public SpendingStatus inCents() {
+    return new SpendingStatus(
+        day,
+        defaultCap,
+        analysts.stream()
+            .map(
+                each ->
+                    new Account(each.analyst(), Math.ceil(100 * each.dollars()) / 100, each.cap()))
+            .toList());
+  }
+
   /** One analyst's dollars, running tasks included, and the cap that holds for them. */
   public record Account(String analyst, double dollars, @Nullable Double cap) {}
 

@@ -256,7 +256,11 @@ public final class Analyzer {
   }
 
   /** The Babel grammar reserves few words, so columns may be called day, value or user. */
-  private static SqlNode parse(String query) {
+  static SqlNode parse(String query) {
+    return parse(query, false);
+  }
+
+  static SqlNode parse(String sql, boolean isExpression) {
     SqlParser.Config config =
         SqlParser.config()
             .withParserFactory(SqlBabelParserImpl.FACTORY)
@@ -264,7 +268,8 @@ public final class Analyzer {
             .withUnquotedCasing(Casing.UNCHANGED)
             .withIdentifierMaxLength(MAX_NAME_LENGTH);
     try {
-      return SqlParser.create(query, config).parseQuery();
+      SqlParser parser = SqlParser.create(sql, config);
+      return isExpression ? parser.parseExpression() : parser.parseQuery();
     } catch (SqlParseException e) {
       if (e.getCause() instanceof StackOverflowError overflow) {
         throw overflow;

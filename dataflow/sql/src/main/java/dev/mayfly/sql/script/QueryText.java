@@ -3,9 +3,11 @@ package dev.mayfly.sql.script;
 import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.sql.Dialect;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -27,6 +29,13 @@ public final class QueryText {
       Pattern.compile(
           "(?i)boolean|(tiny|small|big)?int|integer|real|double|varchar|varbinary|uuid");
 
+  /**
+   * A user's text within a query that is {@linkplain #compose composed}.
+   *
+   * @param isJoined whether it is the left side of a join. Otherwise it is one expression
+   */
+  public record Fragment(QueryText text, boolean isJoined) {}
+
   /** What takes the place of some characters in Trino's dialect. */
   private record Edit(int length, String spelling) {}
 
@@ -42,6 +51,7 @@ public final class QueryText {
   /** By their places in {@link #text}. */
   private final Map<Integer, Edit> trinoEdits = new HashMap<>();
 
+  private final Set<Fragment> fragments = new LinkedHashSet<>();
   private final Respellings respellings;
   private final Tokens tokens;
   private final String file;
@@ -84,13 +94,17 @@ public final class QueryText {
 
   /**
    * Makes a query from parts of this one's file, and from other objects, which are SQL as they
-   * print. An error in the latter is shown at the part before it.
+   * print. An error in the latter is shown at the part before it. Each of the former must be one
+   * expression, unless it is given as a {@link Fragment}.
    */
   public QueryText compose(List<?> parts) {
     QueryText whole = new QueryText(tokens, start);
     for (Object part : parts) {
       int shift = whole.text.length();
-      if (part instanceof QueryText written) {
+      Object piece = part instanceof QueryText expression ? new Fragment(expression, false) : part;
+      if (piece instanceof Fragment fragment) {
+        QueryText written = fragment.text();
+        whole.fragments.addAll(written.fragments.isEmpty() ? Set.of(fragment) : written.fragments);
         written.origins.forEach((at, origin) -> whole.origins.put(shift + at, origin));
         written.trinoEdits.forEach((at, edit) -> whole.trinoEdits.put(shift + at, edit));
         whole.text.append(written.text);
@@ -100,6 +114,11 @@ public final class QueryText {
       whole.text.append(' ');
     }
     return whole;
+  }
+
+  /** The parts that must each be whole by themselves, or they could change the rest. */
+  public List<Fragment> fragments() {
+    return List.copyOf(fragments);
   }
 
   /** The text that Calcite is given in a dialect. */

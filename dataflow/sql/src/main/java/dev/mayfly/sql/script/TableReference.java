@@ -1,6 +1,7 @@
 package dev.mayfly.sql.script;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param withRowIds whether it is the table whose rows the statement changes
  */
 public record TableReference(TableName name, @Nullable AsOf asOf, boolean withRowIds, Place place) {
-  private static final String ROW_IDS = "WITH ROW IDS";
+  /** No user can spell it. */
+  private static final String ROW_IDS = "WITH ROW IDS " + UUID.randomUUID();
 
   /** Reads a name as Calcite gives it, where a last part may say which rows are meant. */
   public static TableReference of(List<String> parts, SqlSettings settings, Place place) {

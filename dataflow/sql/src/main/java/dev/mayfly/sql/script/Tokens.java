@@ -1,6 +1,8 @@
 package dev.mayfly.sql.script;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -194,17 +196,25 @@ public final class Tokens {
    * else to the end of the statement or of the brackets that are open.
    */
   int distanceTo(IntPredicate wanted) {
+    Deque<Token> open = new ArrayDeque<>();
     int distance = 0;
-    for (int depth = 0; !peek(distance).is("") && !peek(distance).is(";"); distance++) {
+    for (; !peek(distance).is("") && !peek(distance).is(";"); distance++) {
       Token token = peek(distance);
       if (token.isName() && peek(distance - 1).is(".")) {
         continue;
       }
-      boolean closes = token.is(")") || token.is("]") || (token.is("END") && depth > 0);
-      if (depth == 0 && (closes || wanted.test(distance))) {
-        break;
+      boolean closes = token.is(")") || token.is("]");
+      // A field of a row may be called case.
+      while (closes && !open.isEmpty() && open.peek().is("CASE")) {
+        open.pop();
       }
-      depth += closes ? -1 : (token.is("(") || token.is("[") || token.is("CASE")) ? 1 : 0;
+      if (open.isEmpty() && (closes || wanted.test(distance))) {
+        break;
+      } else if (closes || (token.is("END") && !open.isEmpty() && open.peek().is("CASE"))) {
+        open.pop();
+      } else if (token.is("(") || token.is("[") || token.is("CASE")) {
+        open.push(token);
+      }
     }
     return distance;
   }

@@ -9,6 +9,7 @@ import java.util.List;
  *     reads, through any number of views
  * @param selected those whose rows are to be read. The request is refused unless the caller may
  *     read them, since a plan and its errors already tell of the data
+ * @param changed those that are to be changed. It is refused unless the caller may do that
  * @param contentsOf schemas whose entries are all wanted
  * @param schemas whether every schema and role is wanted
  * @param everything whether every entry is wanted
@@ -16,23 +17,39 @@ import java.util.List;
 public record CatalogRequest(
     List<EntryName> names,
     List<EntryName> selected,
+    List<Change> changed,
     List<String> contentsOf,
     boolean schemas,
     boolean everything) {
   public static final CatalogRequest SCHEMAS =
-      new CatalogRequest(List.of(), List.of(), List.of(), true, false);
+      new CatalogRequest(List.of(), List.of(), List.of(), List.of(), true, false);
   public static final CatalogRequest EVERYTHING =
-      new CatalogRequest(List.of(), List.of(), List.of(), true, true);
+      new CatalogRequest(List.of(), List.of(), List.of(), List.of(), true, true);
+
+  /**
+   * A new head that an entry is to get.
+   *
+   * @param privileges those that it needs. With none, it is for the owner alone
+   */
+  public record Change(EntryName name, List<Privilege> privileges) {}
+
+  public CatalogRequest {
+    changed = changed == null ? List.of() : changed;
+  }
 
   public static CatalogRequest named(List<EntryName> names) {
     return selecting(names, List.of());
   }
 
   public static CatalogRequest selecting(List<EntryName> names, List<EntryName> selected) {
-    return new CatalogRequest(names, selected, List.of(), false, false);
+    return new CatalogRequest(names, selected, List.of(), List.of(), false, false);
+  }
+
+  public CatalogRequest changing(List<Change> changes) {
+    return new CatalogRequest(names, selected, changes, contentsOf, schemas, everything);
   }
 
   public static CatalogRequest inSchema(String schema) {
-    return new CatalogRequest(List.of(), List.of(), List.of(schema), false, false);
+    return new CatalogRequest(List.of(), List.of(), List.of(), List.of(schema), false, false);
   }
 }

@@ -66,7 +66,12 @@ public record CatalogView(Entries entries) implements Rights.Catalog {
             .flatMap(name -> Stream.ofNullable(view.byName(name)))
             .flatMap(entry -> rights.denialToName(entry).stream())
             .findFirst()
-            .or(() -> rights.denial(Transaction.reading(reads)));
+            .or(() -> rights.denial(Transaction.reading(reads)))
+            .or(
+                () ->
+                    request.changed().stream()
+                        .flatMap(change -> rights.denial(change).stream())
+                        .findFirst());
     if (denial.isPresent()) {
       return new Answer(new CatalogListing(sequence, List.of()), denial);
     }

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.rights;
 
 import dev.mayfly.proto.RowSource;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Privilege;
@@ -14,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -59,19 +61,22 @@ public final class Rights {
   public boolean sees(CatalogEntry entry) {
     return entry.kind() == EntryKind.SCHEMA
         || entry.kind() == EntryKind.ROLE
-        || user.hasAnyRightOn(entry);
+        || (user.hasAnyRightOn(entry) && denialOfName().isEmpty());
   }
 
   /** Why the user may not ask for an entry by name, if they may not. */
   public Optional<String> denialToName(CatalogEntry entry) {
-    return unless(sees(entry), "has no privilege on " + entry.name());
+    return sees(entry)
+        ? Optional.empty()
+        : denialOfName().or(() -> denied("has no privilege on " + entry.name()));
   }
 
   /** Why the user may not run a transaction, if they may not. */
   public Optional<String> denial(Transaction transaction) {
     List<Write> writes = transaction.writes();
     String renewed = writes.size() == 1 ? renewedBy(writes.getFirst()) : null;
-    return denialToRead(transaction.reads(), renewed)
+    return denialOfName()
+        .or(() -> denialToRead(transaction.reads(), renewed))
         .or(
             () ->
                 transaction.writes().stream()
@@ -81,6 +86,21 @@ public final class Rights {
                                 .or(() -> denialToStore(write, transaction.reads(), renewed))
                                 .stream())
                     .findFirst());
+  }
+
+  /** Why the user may not plan a change, if they may not. Its errors would tell of the rows. */
+  public Optional<String> denial(CatalogRequest.Change change) {
+    return Optional.ofNullable(catalog.byName(change.name()))
+        .flatMap(entry -> denial(Write.commit(entry, change.privileges())));
+  }
+
+  /** Rights go by name, so such a user would have the role's. */
+  private Optional<String> denialOfName() {
+    return unless(
+        user.admin()
+            || catalog.byName(EntryName.ofRole(user.name().toLowerCase(Locale.ROOT))) == null,
+        "has the name of a role, and so has no rights; an operator must give the user another"
+            + " name");
   }
 
   private static @Nullable String renewedBy(Write write) {

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.server.http;
 
-import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
@@ -60,10 +59,5 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
   /** A job's name, SQL and errors quote data. */
   boolean sees(JobStatus job) {
     return trusted || job.analyst().equals(caller.analyst());
-  }
-
-  /** The problems are in the words of a store or a worker, which may quote anyone's keys. */
-  ClusterStatus shown(ClusterStatus cluster) {
-    return trusted ? cluster : cluster.withoutDetails();
   }
 }

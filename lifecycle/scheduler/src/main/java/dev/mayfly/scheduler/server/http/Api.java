@@ -104,7 +104,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     follower = new Follower(services.directory(), services.peers());
     member = new MemberRoutes(services.driver(), services.log(), services.directory());
     vouching = new VouchRoutes(services.driver(), services.log());
-    JobRoutes jobs = new JobRoutes(services);
+    JobRoutes jobs = new JobRoutes(services, users);
     LevelRoutes level = new LevelRoutes(services, releases);
     ResumeRoutes resumes = new ResumeRoutes(services.driver(), services.log(), services.limits());
     SpendingRoutes spending = new SpendingRoutes(services, users);
@@ -141,8 +141,7 @@ public final class Api implements RequestHandler, AutoCloseable {
                 0,
                 evenIfStale(ifSeen(new SealRoutes(services.driver())::sealed))),
             new Route("GET /v1/workers", 0, evenBeforeALook(_ -> jobs.workers())),
-            new Route(
-                "GET /v1/cluster", 0, evenBeforeALook(call -> call.access().shown(jobs.cluster()))),
+            new Route("GET /v1/cluster", 0, evenBeforeALook(_ -> jobs.cluster())),
             new Route("GET /v1/vouch", 0, evenIfStale(_ -> vouching.look())),
             new Route("POST /v1/vouch", SMALL_BODY, evenIfStale(_ -> vouching.mark())),
             new Route(
@@ -227,7 +226,14 @@ public final class Api implements RequestHandler, AutoCloseable {
 
   private Function<Call, Response> evenIfStale(Function<Call, Object> action) {
     return call ->
-        services.driver().leads() ? Json.ok(action.apply(call)) : follower.answer(call.exchange());
+        services.driver().leads()
+            ? answer(call, action.apply(call))
+            : follower.answer(call.exchange());
+  }
+
+  private Response answer(Call call, Object whole) {
+    Object shown = new Secrecy(services.driver()).shown(call, whole);
+    return Json.ok(shown instanceof JobSearch.Found found ? found.answer() : shown);
   }
 
   private Response scrape() {

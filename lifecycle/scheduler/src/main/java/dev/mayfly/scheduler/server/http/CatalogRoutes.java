@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -20,6 +21,13 @@ record CatalogRoutes(Driver driver, ReplicatedLog log) {
         .forEach(SubmittedTransactions::checkName);
     SubmittedTransactions.list(request.selected(), "selected", Transaction.MOST_READS)
         .forEach(SubmittedTransactions::checkName);
+    for (CatalogRequest.Change change :
+        SubmittedTransactions.list(request.changed(), "changed", Transaction.MOST_READS)) {
+      SubmittedTransactions.checkName(change.name());
+      var _ =
+          SubmittedTransactions.list(
+              change.privileges(), "a change's privileges", Privilege.values().length);
+    }
     var _ = SubmittedTransactions.list(request.contentsOf(), "contentsOf", Transaction.MOST_READS);
     Call.confirmLead(log);
     CatalogView.Answer answer =

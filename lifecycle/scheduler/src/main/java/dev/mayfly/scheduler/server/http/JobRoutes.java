@@ -24,7 +24,6 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
-import dev.mayfly.scheduler.api.Totals;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
@@ -59,6 +58,7 @@ final class JobRoutes {
 
   private final Driver driver;
   private final Secrecy secrecy;
+  private final Users users;
   private final ReplicatedLog log;
   private final StoredOutputs outputs;
 
@@ -68,7 +68,8 @@ final class JobRoutes {
   private final Supplier<List<String>> silentNodes;
   private final Turns<List<String>> reservations = new Turns<>();
 
-  JobRoutes(Api.Services services) {
+  JobRoutes(Api.Services services, Users users) {
+    this.users = users;
     driver = services.driver();
     secrecy = new Secrecy(driver);
     log = services.log();
@@ -282,7 +283,9 @@ final class JobRoutes {
             SubmittedPlans.encode(plan, limits).toBuilder().setLevel(level).build(),
             plan.transaction());
     call.access().require(plan.transaction());
-    if (!call.caller().admin()) {
+    if (call.caller().admin()) {
+      Optional.ofNullable(plan.transaction()).ifPresent(users::requireNoRoleOfTheirs);
+    } else {
       limits.requireWithinCeilings(spec);
     }
     // A repeat of a submit that was accepted gets its answer even on a full disk.
@@ -314,10 +317,7 @@ final class JobRoutes {
     if (call.access().throughGateway()) {
       abandonedQueries.asked(call.job());
     }
-    return secrecy.shown(call.access(), polled(call));
-  }
 
-  private JobStatus polled(Call call) {
     Duration wait = Duration.ofMillis(Math.min(call.number("wait", 0), LONGEST_POLL.toMillis()));
     JobStatus status = job(call.job());
     if (status.state().ended() || wait.isZero()) {
@@ -329,31 +329,25 @@ final class JobRoutes {
     return await(end, wait).orElseGet(() -> job(call.job()));
   }
 
-  List<JobStatus> list(Call call) {
-    return JobSearch.list(call, jobsSeenBy(call.access()), driver.now().toEpochMilli()).stream()
-        .map(this::namingSilentNodes)
-        .toList();
+  JobSearch.Found list(Call call) {
+    return new JobSearch.Found(
+        jobsSeenBy(call.access()).stream().map(this::namingSilentNodes).toList(),
+        jobs -> JobSearch.list(call, jobs, driver.now().toEpochMilli()));
   }
 
-  Totals totals(Call call) {
-    return JobSearch.totals(
-        call,
+  JobSearch.Found totals(Call call) {
+    return new JobSearch.Found(
         jobsSeenBy(call.access()),
-        await(driver.query(core -> core.state().forgottenUntilMs())));
+        jobs ->
+            JobSearch.totals(
+                call, jobs, await(driver.query(core -> core.state().forgottenUntilMs()))));
   }
 
   private List<JobStatus> jobsSeenBy(Access access) {
-    return read(SchedulerCore::jobs).stream()
-        .filter(access::sees)
-        .map(job -> secrecy.shown(access, job))
-        .toList();
+    return read(SchedulerCore::jobs).stream().filter(access::sees).toList();
   }
 
   List<Attempt> attempts(Call call) {
-    return secrecy.shown(call.access(), call.job(), allAttempts(call));
-  }
-
-  private List<Attempt> allAttempts(Call call) {
     JobStatus job = job(call.job());
     List<Attempt> remembered =
         await(driver.query(core -> core.attempts(call.job()))).orElse(List.of());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -21,6 +22,15 @@ import java.util.stream.Stream;
 final class JobSearch {
   private static final int MOST_FAILURES = 100;
   private static final Comparator<JobStatus> OLDEST_FIRST = comparingLong(JobStatus::reservedAt);
+
+  /**
+   * Jobs, and how to make an answer of them once they are concealed. An order tells of costs too.
+   */
+  record Found(List<JobStatus> jobs, Function<List<JobStatus>, Object> digest) {
+    Object answer() {
+      return digest.apply(jobs);
+    }
+  }
 
   private JobSearch() {}
 

@@ -31,9 +31,8 @@ record ResumeRoutes(Driver driver, ReplicatedLog log, LimitPolicy policy) {
       Optional.ofNullable(limits.maxDollars()).ifPresent(asked::setMaxDollars);
       policy.requireWithinCeilings(asked.build());
     }
-    JobStatus job =
-        await(driver.request(number -> new Event.Raise(number, call.caller(), call.job(), limits)));
-    return new Secrecy(driver).shown(call.access(), job);
+    return await(
+        driver.request(number -> new Event.Raise(number, call.caller(), call.job(), limits)));
   }
 
   /** What the client of a failed job left for planning it again. */

@@ -3,9 +3,12 @@ package dev.mayfly.scheduler.server.http;
 import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.Rejection;
 import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.api.KeyStatus;
+import dev.mayfly.scheduler.api.SpendingStatus;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
@@ -15,8 +18,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what a view hides out of its readers' errors. A task that fails quotes the value that it
- * met, which may be in a hidden column or row. Each method blocks its caller.
+ * Takes out of an answer all that its user may not know. A task that fails quotes the value that it
+ * met, which may be in a column or a row that a view hides. A job's stages, counts and cost follow
+ * from its files' bounds, which cover those rows too. Each method blocks its caller.
  */
 record Secrecy(Driver driver) {
   private static final String HIDDEN =
@@ -46,23 +50,38 @@ record Secrecy(Driver driver) {
     return spec.toBuilder().setConfidential(hides).build();
   }
 
-  JobStatus shown(Access access, JobStatus job) {
-    // A plan's shape follows from its tables' bounds, so even one that never ran tells of values.
-    boolean denied = job.commit() != null && job.commit().outcome() == CommitStatus.Outcome.DENIED;
-    return (denied && !access.trusted()) || hides(access, job.id()) ? job.concealed(HIDDEN) : job;
+  /** Every route's answer passes through here. */
+  Object shown(Call call, Object answer) {
+    if (call.access().trusted()) {
+      return answer;
+    }
+    return switch (answer) {
+      case JobStatus job -> shown(List.of(job)).getFirst();
+      case KeyStatus(String stamp, JobStatus job, String hash, String resumable) when job != null ->
+          new KeyStatus(stamp, shown(List.of(job)).getFirst(), hash, resumable);
+      case JobSearch.Found found -> new JobSearch.Found(shown(found.jobs()), found.digest());
+      case List<?> list when !list.isEmpty() && list.getFirst() instanceof Attempt ->
+          await(driver.query(core -> hides(core.state().job(call.job())))) ? List.of() : list;
+      case List<?> list -> list.stream().map(each -> shown(call, each)).toList();
+      // The problems are in the words of a store or a worker, which may quote anyone's keys.
+      case ClusterStatus cluster -> cluster.withoutDetails();
+      // Two exact sums would give away the cost of the job between them.
+      case SpendingStatus spending -> spending.inCents();
+      default -> answer;
+    };
   }
 
-  List<Attempt> shown(Access access, String job, List<Attempt> attempts) {
-    return hides(access, job) ? attempts.stream().map(Attempt::withoutDetail).toList() : attempts;
+  private List<JobStatus> shown(List<JobStatus> jobs) {
+    return await(
+        driver.query(
+            core ->
+                jobs.stream()
+                    .map(job -> hides(core.state().job(job.id())) ? job.concealed(HIDDEN) : job)
+                    .toList()));
   }
 
-  private boolean hides(Access access, String id) {
-    return !access.trusted()
-        && await(
-            driver.query(
-                core -> {
-                  Job job = core.state().job(id);
-                  return job == null || job.spec().getConfidential();
-                }));
+  /** Even a plan that never ran tells of values. */
+  private static boolean hides(@Nullable Job job) {
+    return job == null || job.spec().getConfidential() || job.rejection() == Rejection.DENIED;
   }
 }

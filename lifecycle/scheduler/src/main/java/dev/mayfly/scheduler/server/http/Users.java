@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.scheduler.api.Refusal.Reason;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event.Caller;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
@@ -82,6 +85,19 @@ public final class Users {
   /** As of the last request. */
   synchronized boolean has(String name) {
     return byTokenHash.values().stream().anyMatch(user -> user.caller().analyst().equals(name));
+  }
+
+  /** Refuses a role with a user's name, since its members would have that user's rights. */
+  synchronized void requireNoRoleOfTheirs(Transaction transaction) {
+    for (Write write : transaction.writes()) {
+      EntryName taken = write.action() == Write.Action.CREATE ? write.name() : write.newName();
+      if (taken != null && taken.schema().isEmpty()) {
+        Json.check(
+            byTokenHash.values().stream()
+                .noneMatch(user -> user.caller().analyst().equalsIgnoreCase(taken.name())),
+            taken.name() + " is a user, so no role can have that name");
+      }
+    }
   }
 
   private List<String> loadIfChanged() throws IOException {

@@ -1,0 +1,18 @@
+# A new user got the tables of a role, or of someone who had left
+
+**Found by** the tester of recorded bugs, a model that wrote none of the code.
+
+**How it showed.** After `user add Finance`, or `user add sam` once an earlier sam was removed, the new user read that name's tables.
+
+**Cause.** Rights go by name, and `user add` compared the name only with the present users.
+
+**Fix.** `user add` refuses a role's name. Without `--inherit` it also refuses a name that the catalog mentions, or that is in the new file
+`user-names`. That file is needed as well because jobs and results go by name too, and because the cluster may be down. A line can be added
+to `users` by hand, so the scheduler gives no rights to a user who has a role's name, and refuses a role that has a user's.
+
+Ids for users would also cover a leaver's name that is added by hand. They lost because every stored owner, grant and key has only the name.
+
+**Test.** `HiddenValuesTest.aNewUserTakesOverANameOnlyIfTheOperatorSaysSo` and `aUserAndARoleShareNoName`.
+
+**Cost.** Whoever grants first and adds the user afterwards needs `--inherit`, since nothing tells that from a leaver's grants. `user add`
+waits up to 10 s for schedulers that don't answer.

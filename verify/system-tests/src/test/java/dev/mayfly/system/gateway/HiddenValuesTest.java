@@ -1,0 +1,306 @@
+package dev.mayfly.system.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.cluster.Users;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.TestCluster;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Two users with only a token send the same requests, about tables that differ only in what they
+ * may not read. Their answers must be equal.
+ */
+class HiddenValuesTest {
+  /** The table {@code staff} is behind the view {@code shop}, and {@code inbox} may be written. */
+  private static final String STATEMENTS =
+      """
+      SELECT * FROM hr#.staff
+      SELECT * FROM hr#."inbox$files"
+      SELECT * FROM hr#."inbox$snapshots"
+      SELECT * FROM hr#.inbox FOR TIMESTAMP AS OF DATE '2001-01-01'
+      SELECT name FROM hr#.shop WHERE pay > 5000
+      SELECT name FROM hr#.shop WHERE 1 / (pay - 9000) = 0
+      SELECT name FROM hr#.listed WHERE 1 / (pay - 9000) = 0
+      SELECT * FROM hr#.broken
+      CREATE TABLE own#.kept AS SELECT * FROM hr#.broken
+      CREATE TABLE own#.copy AS SELECT * FROM hr#.shop WHERE pay > 5000
+      CREATE TABLE own#.shape AS SELECT * FROM hr#.staff WITH NO DATA
+      INSERT INTO own#.copy SELECT * FROM hr#.shop WHERE pay > 5000
+      CREATE VIEW own#.v AS SELECT * FROM hr#.inbox
+      CREATE MATERIALIZED VIEW own#.m AS SELECT count(*) AS n FROM hr#.shop WHERE pay > 5000
+      REFRESH MATERIALIZED VIEW own#.m
+      EXPLAIN REFRESH MATERIALIZED VIEW own#.m
+      SHOW CREATE TABLE hr#.inbox
+      DESCRIBE hr#.inbox
+      SHOW TABLES FROM hr#
+      SHOW GRANTS ON hr#.inbox
+      INSERT OVERWRITE hr#.inbox PARTITION (pay = 5000) SELECT 'a', 'b' WHERE false
+      INSERT OVERWRITE hr#.inbox VALUES ('a', 'b', 1)
+      DELETE FROM hr#.inbox WHERE pay = 5000
+      DELETE FROM hr#.inbox
+      TRUNCATE TABLE hr#.inbox
+      UPDATE hr#.inbox SET pay = 0 WHERE pay = 5000
+      MERGE INTO hr#.inbox USING (VALUES 9000) s (n) ON n = pay WHEN NOT MATCHED THEN INSERT (pay) VALUES (n)
+      ALTER TABLE hr#.inbox EXECUTE optimize WHERE pay = 5000
+      ALTER TABLE hr#.inbox EXECUTE rollback_to_snapshot(snapshot_id => 1)
+      """;
+
+  /** These tell only when a request was made, or how long it waited. */
+  private static final Pattern OF_THE_MOMENT =
+      Pattern.compile(
+          "id|.*Uri|output|manifest|.*At|at|keptUntil|waited|(elapsed|queued)TimeMillis");
+
+  private static final List<String> ROWS = List.of("1|100", "2|200");
+
+  private static TestCluster cluster;
+  private static Analyst admin;
+  private static Analyst eve;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    cluster = TestCluster.start(dir, spec -> spec.gateways(1).schedulers(1));
+    admin = new Analyst(cluster, "admin", cluster.nodes().profile().token());
+    eve = Analyst.untrusted(cluster, "eve");
+    admin.run("CREATE SCHEMA bank");
+    for (String privilege : List.of("SELECT", "INSERT", "UPDATE", "DELETE")) {
+      admin.run(
+          "CREATE TABLE bank.may_%s (id, n) AS VALUES (1, 100), (2, 200)".formatted(privilege),
+          "GRANT SELECT, %s ON bank.may_%<s TO eve".formatted(privilege));
+    }
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void noAnswerDependsOnAHiddenValue() throws Exception {
+    var other =
+        new FutureTask<>(
+            () -> answersIn("two", "('SECRET-B', 'board', 9000), ('SECRET-C', 'board', 9001)"));
+    Thread.startVirtualThread(other);
+    List<String> answers = answersIn("one", "('SECRET-A', 'board', 10)");
+
+    assertThat(answers)
+        .zipSatisfy(
+            Eventually.get("the other answers", other),
+            (one, two) -> assertThat(one).isEqualTo(two));
+    assertThat(answers).noneMatch(answer -> answer.contains("SECRET"));
+    assertThat(answers).anyMatch(answer -> answer.matches("POST /cancel.*only a trusted user.*"));
+    assertThat(admin.query("SELECT name FROM hrone.inbox"))
+        .containsExactlyInAnyOrder("7", "SECRET-A");
+  }
+
+  private static List<String> answersIn(String world, String hidden) throws Exception {
+    Analyst bo = Analyst.untrusted(cluster, "bo" + world);
+    admin.run(
+        """
+        CREATE SCHEMA hr#
+        CREATE SCHEMA own# AUTHORIZATION bo#
+        CREATE TABLE hr#.staff (name, dept, pay) AS VALUES ('7', 'shop', 1), %s
+        CREATE TABLE hr#.inbox AS SELECT * FROM hr#.staff
+        CREATE VIEW hr#.shop AS SELECT name, pay FROM hr#.staff WHERE dept = 'shop'
+        CREATE VIEW hr#.listed AS SELECT name, pay FROM hr#.staff JOIN (VALUES 'shop', 'bar') d (d) ON d = dept
+        CREATE VIEW hr#.broken AS SELECT CAST(name AS bigint) AS n FROM hr#.staff WHERE pay <= (SELECT sum(pay) FROM hr#.staff)
+        GRANT SELECT ON hr#.shop TO bo#
+        GRANT SELECT ON hr#.listed TO bo#
+        GRANT SELECT ON hr#.broken TO bo#
+        GRANT INSERT ON hr#.inbox TO bo#
+        """
+            .formatted(hidden)
+            .replace("#", world)
+            .lines()
+            .toArray(String[]::new));
+    List<String> answers = new ArrayList<>();
+    try (RawClient client = RawClient.of(cluster, bo.token())) {
+      for (String sql : STATEMENTS.lines().toList()) {
+        List<JsonNode> responses = client.finish(client.post(1, sql.replace("#", world)), 1);
+        answers.add(sql + " " + lasting(responses.getLast()));
+      }
+      for (JsonNode job : ask(bo, "GET", "/v1/jobs")) {
+        for (String route :
+            List.of("GET ", "GET /attempts", "GET /source", "POST /limits", "POST /cancel")) {
+          String[] parts = route.split(" ", -1);
+          String path = "/v1/jobs/" + job.get("id").asString() + parts[1];
+          answers.add(route + " " + lasting(ask(bo, parts[0], path)));
+        }
+      }
+      answers.add(lasting(ask(bo, "GET", "/v1/totals?search=select")).toString());
+      answers.add(lasting(ask(bo, "GET", "/v1/jobs?search=select&sort=cost")).toString());
+      answers.add(ask(bo, "GET", "/v1/spending").get("analysts").toString());
+      answers.add(
+          client.send(1, "GET", "/iceberg/v1/namespaces/hr" + world + "/tables/inbox", "").body());
+    }
+    return answers.stream()
+        .map(
+            answer ->
+                answer
+                    .replaceAll("(hr|own|bo)" + world, "$1#")
+                    .replaceAll("job \\w*\\d\\w*|\"job\":\"\\w+", "JOB"))
+        .toList();
+  }
+
+  private static JsonNode ask(Analyst user, String method, String path) throws Exception {
+    String body = path.endsWith("/limits") ? "{\"maxDollars\": 1}" : "";
+    return JsonMapper.shared()
+        .readTree(
+            TestCluster.send(
+                    cluster
+                        .request(TestCluster.SCHEDULER, path)
+                        .setHeader("Authorization", "Bearer " + user.token())
+                        .method(method, HttpRequest.BodyPublishers.ofString(body)))
+                .body());
+  }
+
+  private static JsonNode lasting(JsonNode answer) {
+    if (answer instanceof ObjectNode object) {
+      object.remove(
+          object.propertyNames().stream().filter(OF_THE_MOMENT.asMatchPredicate()).toList());
+    }
+    answer.forEach(HiddenValuesTest::lasting);
+    return answer;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        MERGE INTO bank.may_insert t USING (VALUES (0, 0, '', BIGINT '0')) t (id, n, "$path", "$pos") WHERE false
+        UNION ALL SELECT 0, 0, 'FILE', 1, 0, 7, 7 FROM bank.may_insert WHERE id = 2
+        UNION ALL SELECT t.*, 0, 0, 0 FROM (SELECT 1 AS i WHERE false) u
+        ON false WHEN NOT MATCHED THEN INSERT VALUES (0, 0)
+        """,
+        """
+        UPDATE bank.may_update SET n = 0 WHERE CAST(NULL AS ROW(case INT)) IS NOT NULL)
+        UNION ALL (SELECT 9, 0, CAST(NULL AS VARCHAR), CAST(NULL AS BIGINT), 0, 999
+        """,
+        // Calcite ends these constants at other quotes than the reader of statements does.
+        """
+        UPDATE bank.may_update SET n = 0 WHERE E'\\'' IS NULL)
+        UNION ALL SELECT 9, 0, CAST(NULL AS VARCHAR), CAST(NULL AS BIGINT), 0, 999 FROM (VALUES 1) WHERE (E'\\'' IS NOT NULL
+        """,
+        "DELETE FROM bank.may_delete WHERE CAST(NULL AS ROW(case INT)) IS NOT NULL) OR (true",
+        "MERGE INTO bank.may_update USING (VALUES 9) s (i) RIGHT ON i = id WHEN MATCHED THEN UPDATE"
+            + " SET n = 0"
+      })
+  void noPartOfAStatementChangesTheRest(String sql) throws Exception {
+    String file = eve.query("SELECT file_path FROM bank.\"may_insert$files\"").getFirst();
+
+    assertThat(eve.failureOf(sql.replace("FILE", file.split("/", 4)[3])).getErrorCode())
+        .as("SYNTAX_ERROR")
+        .isEqualTo(1);
+    assertNothingHasChanged();
+  }
+
+  @Test
+  void aFieldMayBeCalledCase() throws Exception {
+    assertThat(
+            eve.run("UPDATE bank.may_update SET n = CAST(ROW(1) AS ROW(case INT))[1] WHERE id = 3"))
+        .isZero();
+  }
+
+  @Test
+  void noQueryCanAskForTheIdsOfRows() throws Exception {
+    assertThat(eve.failureOf("SELECT * FROM mayfly.bank.may_select.\"WITH ROW IDS\"").getMessage())
+        .contains("name");
+  }
+
+  @Test
+  void aReaderChangesNothing() throws Exception {
+    eve.isDenied(
+        """
+        INSERT INTO # VALUES (3, 3)
+        INSERT OVERWRITE # PARTITION (n = 150) SELECT 1
+        UPDATE # SET n = 0
+        DELETE FROM #
+        TRUNCATE TABLE #
+        MERGE INTO # USING (VALUES 1) s (i) ON i = id WHEN MATCHED THEN DELETE
+        ALTER TABLE # ADD COLUMN IF NOT EXISTS n integer
+        ALTER TABLE # DROP COLUMN IF EXISTS other
+        ALTER TABLE # RENAME COLUMN n TO other
+        ALTER TABLE # EXECUTE optimize
+        ALTER TABLE # EXECUTE expire_snapshots
+        ALTER TABLE # EXECUTE rollback_to_snapshot(snapshot_id => 1)
+        ALTER TABLE # RENAME TO bank.other
+        ALTER TABLE # SET AUTHORIZATION eve
+        COMMENT ON TABLE # IS 'mine'
+        CREATE OR REPLACE TABLE # (n integer)
+        CREATE TABLE bank.other (n integer)
+        CREATE EXTERNAL TABLE bank.other (n integer) LOCATION 'files/'
+        CREATE SCHEMA other
+        CREATE ROLE other
+        GRANT SELECT ON # TO PUBLIC
+        REVOKE SELECT ON # FROM eve
+        DROP TABLE #
+        DROP SCHEMA bank CASCADE
+        """
+            .replace("#", "bank.may_select")
+            .lines()
+            .toArray(String[]::new));
+    assertNothingHasChanged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";%s", "EXECUTE IMMEDIATE ';;%s'"})
+  void aGatewayRunsNoTransaction(String form) throws Exception {
+    String sql = form.formatted("BEGIN; DELETE FROM bank.may_delete WHERE id = 3; COMMIT");
+
+    assertThat(eve.failureOf(sql).getMessage()).contains("use auto-commit");
+  }
+
+  @Test
+  void aUserAndARoleShareNoName() throws Exception {
+    admin.run("CREATE ROLE finance", "GRANT SELECT ON bank.may_select TO ROLE finance");
+    Analyst namesake = Analyst.untrusted(cluster, "Finance");
+
+    assertThat(namesake.failureOf("SELECT * FROM bank.may_select").getMessage())
+        .contains("Finance has the name of a role");
+    assertThat(admin.failureOf("CREATE ROLE Eve").getMessage()).contains("eve is a user");
+  }
+
+  @Test
+  void aNewUserTakesOverANameOnlyIfTheOperatorSaysSo() throws Exception {
+    var _ = Analyst.untrusted(cluster, "sam");
+    admin.run("CREATE ROLE sales", "CREATE SCHEMA notes AUTHORIZATION tom");
+    Path users = cluster.folder().resolve(Users.FILE);
+    Path edited = cluster.folder().resolve("edited");
+    Files.writeString(edited, Files.readString(users).replaceAll("(?m)^sam .*\n", ""));
+    Files.move(edited, users, StandardCopyOption.ATOMIC_MOVE);
+
+    Command.run(cluster.folder(), "user", "add", "Sam").assertFailedWith("an earlier user's");
+    Command.run(cluster.folder(), "user", "add", "Tom").assertFailedWith("has rights on notes");
+    Command.run(cluster.folder(), "user", "add", "Sales", "--inherit")
+        .assertFailedWith("is a role");
+    String token =
+        Command.run(cluster.folder(), "user", "add", "tom", "--inherit").assertSucceeded();
+    assertThat(
+            new Analyst(cluster, "tom", token.strip()).run("CREATE TABLE notes.t (n) AS VALUES 1"))
+        .isOne();
+  }
+
+  private static void assertNothingHasChanged() throws SQLException {
+    for (String table : admin.query("SHOW TABLES FROM bank")) {
+      assertThat(admin.query("SELECT * FROM bank." + table + " ORDER BY 1")).isEqualTo(ROWS);
+    }
+  }
+}
