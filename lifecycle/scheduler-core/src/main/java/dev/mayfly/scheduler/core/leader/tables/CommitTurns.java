@@ -7,7 +7,10 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.Task;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +20,8 @@ import java.util.stream.Collectors;
 
 /**
  * Lets the commit stages of one table run one after the other, in the order in which they became
- * ready. It only saves work: the seal compares heads whether or not a job had its turn.
+ * ready. It only saves work: the seal compares heads whether or not a job had its turn. So a job
+ * that gets no worker in its turn is passed over, until it does get one.
  */
 final class CommitTurns {
   /** With its other parts, a grant must stay below a megabyte. */
@@ -25,28 +29,89 @@ final class CommitTurns {
 
   private static final int MOST_RIDERS = 500;
 
-  /** The jobs whose commit stages are ready and not sealed, with the ids of their tables. */
-  private final Map<Job, Set<String>> line = new LinkedHashMap<>();
+  /** A worker that is on its way has started by then. */
+  private static final long PATIENCE_MS = 2000;
+
+  private static final class Place {
+    final Job job;
+    final Set<String> tables;
+
+    /** The job's count of grants when it was last seen, and when it was last passed over. */
+    long grants;
+
+    long passedOverAt = -1;
+    long waitedMs;
+
+    Place(Job job) {
+      this.job = job;
+      tables =
+          job.transaction().getWritesList().stream()
+              .filter(write -> write.getAction() == WriteSpec.Action.COMMIT)
+              .map(WriteSpec::getId)
+              .collect(Collectors.toSet());
+    }
+
+    boolean isPassedOver() {
+      return passedOverAt == job.tally(Tally.GRANTS);
+    }
+
+    Task task() {
+      return job.stages().getLast().tasks().getFirst();
+    }
+
+    boolean needsWorker() {
+      return task().runnable() || job.staged().hasOffer();
+    }
+  }
+
+  /** The jobs whose commit stages are ready and not sealed. */
+  private final Map<Job, Place> line = new LinkedHashMap<>();
+
+  private long reviewedAtMs;
 
   /** Puts a job in line if it is not, and returns the first job that it has to wait for. */
   Optional<Job> join(Job job) {
-    line.computeIfAbsent(
-        job,
-        _ ->
-            job.transaction().getWritesList().stream()
-                .filter(write -> write.getAction() == WriteSpec.Action.COMMIT)
-                .map(WriteSpec::getId)
-                .collect(Collectors.toSet()));
+    line.computeIfAbsent(job, Place::new);
     return ahead(job);
   }
 
   Optional<Job> ahead(Job job) {
-    Set<String> tables = line.getOrDefault(job, Set.of());
-    return line.entrySet().stream()
-        .takeWhile(other -> !other.getKey().equals(job))
-        .filter(other -> !Collections.disjoint(other.getValue(), tables))
-        .map(Map.Entry::getKey)
+    Set<String> tables = line.containsKey(job) ? line.get(job).tables : Set.of();
+    return line.values().stream()
+        .takeWhile(other -> !other.job.equals(job))
+        .filter(other -> !other.isPassedOver() && !Collections.disjoint(other.tables, tables))
+        .map(other -> other.job)
         .findFirst();
+  }
+
+  /**
+   * Passes over the jobs that hold a turn and get no worker. Their analysts' other jobs go with
+   * them, or each would cost the same wait. Returns the jobs whose turn may have come.
+   */
+  List<Job> review(long nowMs) {
+    Set<String> taken = new HashSet<>();
+    Set<String> starved = new HashSet<>();
+    for (Place place : line.values()) {
+      long grants = place.job.tally(Tally.GRANTS);
+      boolean holdsTurn = !place.isPassedOver() && Collections.disjoint(taken, place.tables);
+      boolean waits = holdsTurn && place.grants == grants && place.task().runnable();
+      place.waitedMs = waits ? place.waitedMs + nowMs - reviewedAtMs : 0;
+      place.grants = grants;
+      if (!place.isPassedOver()) {
+        taken.addAll(place.tables);
+      }
+      if (place.waitedMs >= PATIENCE_MS) {
+        starved.add(place.job.analyst());
+      }
+    }
+    reviewedAtMs = nowMs;
+    if (starved.isEmpty()) {
+      return List.of();
+    }
+    line.values().stream()
+        .filter(place -> starved.contains(place.job.analyst()) && place.needsWorker())
+        .forEach(place -> place.passedOverAt = place.grants);
+    return List.copyOf(line.keySet());
   }
 
   /** An append makes an offer while it waits, and is given the others' offers in its turn. */
