@@ -141,7 +141,8 @@ final class CommandTraining {
           case "GET /v1/jobs" -> json.writeValueAsBytes(List.of(Samples.job(JobState.SUCCEEDED)));
           case "POST /v1/jobs" -> json.writeValueAsBytes(Samples.job(JobState.RESERVED));
           case "GET /v1/cluster" -> json.writeValueAsBytes(Samples.cluster());
-          case "GET /v1/vouch", "POST /v1/vouch" -> json.writeValueAsBytes(new Vouched(true, ""));
+          case "GET /v1/vouch", "POST /v1/vouch" ->
+              json.writeValueAsBytes(new Vouched(true, "", null));
           case "POST /v1/catalog/read" -> json.writeValueAsBytes(oneSchema());
           case "POST /v1/puts" ->
               json.writeValueAsBytes(new PutStatus("put", List.of(), false, List.of()));

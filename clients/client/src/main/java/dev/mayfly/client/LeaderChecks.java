@@ -2,6 +2,7 @@ package dev.mayfly.client;
 
 import dev.mayfly.scheduler.api.PutRequest;
 import dev.mayfly.scheduler.api.PutStatus;
+import dev.mayfly.scheduler.api.Vouched;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -15,10 +16,10 @@ public interface LeaderChecks {
    * Returns the leader's stamp if the bucket is current, and is refused as {@code STALE} if not.
    * What was done in the bucket between two equal stamps counts.
    */
-  String stamp() throws IOException;
+  Vouched stamp() throws IOException;
 
   /** The same, once a bucket without what was written before this call would be noticed. */
-  String markBucket() throws IOException;
+  Vouched markBucket() throws IOException;
 
   /** Gives a put its place in the order, before it sends its files. */
   PutStatus beginPut(PutRequest request) throws IOException;
@@ -41,13 +42,13 @@ public interface LeaderChecks {
     private Absent() {}
 
     @Override
-    public String stamp() {
-      return "";
+    public Vouched stamp() {
+      return new Vouched(true, "", null);
     }
 
     @Override
-    public String markBucket() {
-      return "";
+    public Vouched markBucket() {
+      return stamp();
     }
 
     @Override

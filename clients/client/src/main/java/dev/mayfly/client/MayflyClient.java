@@ -172,7 +172,7 @@ public final class MayflyClient implements AutoCloseable {
 
   /** Changes a bucket that is current, so that a later loss of the change would be noticed. */
   public <T> T writing(Parallel.Call<T> change) throws IOException {
-    Stamp stamp = Stamp.take(api);
+    Stamp stamp = Stamp.take(store);
     // Otherwise a copy from before the change could have the last marker.
     stamp.mark();
     T result = change.run();
@@ -192,7 +192,7 @@ public final class MayflyClient implements AutoCloseable {
    */
   public <T> T reading(Parallel.Call<T> read) throws IOException {
     try {
-      return Stamp.reading(api, read);
+      return Stamp.reading(store, read);
     } catch (UnavailableException e) {
       throw new UnavailableException(
           "could not check that the bucket is current: "
@@ -222,7 +222,7 @@ public final class MayflyClient implements AutoCloseable {
    */
   public List<Manifest> prune(String output, int keep) throws IOException {
     String path = OutputPaths.normalise(output);
-    Stamp stamp = Stamp.take(api);
+    Stamp stamp = Stamp.take(store);
     Manifests manifests = new Manifests(stamp.guard(store));
     long oldestKept = stamp.vouchFor(() -> manifests.oldestKept(path, keep));
     api.allowPrune(new PruneRequest(path, oldestKept));
@@ -254,14 +254,14 @@ public final class MayflyClient implements AutoCloseable {
                     path, failure == null ? "the removal was cancelled" : failure.message()));
       }
     }
-    Stamp stamp = Stamp.take(api);
+    Stamp stamp = Stamp.take(store);
     Manifests manifests = new Manifests(stamp.guard(store));
     return stamp.vouchFor(() -> manifests.pruneBelow(path, newest.version() + 1));
   }
 
   /** Deletes the rows of a query that a gateway ran. Several gateways may do so at once. */
   public void expire(ManifestKey result) throws IOException {
-    Stamp stamp = Stamp.take(api);
+    Stamp stamp = Stamp.take(store);
     try {
       api.allowPrune(new PruneRequest(result.path(), result.version() + 1));
     } catch (RefusedException e) {

@@ -6,6 +6,7 @@ import dev.mayfly.cli.text.Errors;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Profile;
+import dev.mayfly.client.bucket.Stamp;
 import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
@@ -186,7 +187,7 @@ public final class DoctorCommand extends ReportingCommand {
   }
 
   private static String agreement(MayflyClient client) throws IOException {
-    client.api().requireCurrent();
+    var _ = Stamp.take(client.store());
     return "neither has lost any history";
   }
 

@@ -228,21 +228,21 @@ public final class SchedulerApi implements LeaderChecks {
   }
 
   @Override
-  public String markBucket() throws IOException {
+  public Vouched markBucket() throws IOException {
     return stampIn(leader.call(Request.write("POST", "/v1/vouch", Map.of())));
   }
 
   @Override
-  public String stamp() throws IOException {
+  public Vouched stamp() throws IOException {
     return stampIn(leader.call(Request.get("/v1/vouch")));
   }
 
-  private static String stampIn(Reply reply) throws IOException {
-    String stamp = reply.as(Vouched.class).stamp();
-    if (stamp == null || reply.beforeLevels()) {
+  private static Vouched stampIn(Reply reply) throws IOException {
+    Vouched answer = reply.as(Vouched.class);
+    if (answer.stamp() == null || reply.beforeLevels()) {
       throw earlierCluster();
     }
-    return stamp;
+    return answer;
   }
 
   private static IOException earlierCluster() {

@@ -5,7 +5,6 @@ import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Threads;
-import dev.mayfly.client.bucket.ClusterBucket;
 import dev.mayfly.client.bucket.HeldResult;
 import dev.mayfly.client.bucket.RememberedListings;
 import dev.mayfly.client.bucket.Stamp;
@@ -60,9 +59,7 @@ final class BucketState extends RememberedListings {
   private BucketState(ObjectStore store) {
     super(store);
     journal = new PutJournal(store);
-    start =
-        new FutureTask<>(
-            () -> new Start(Stamp.take(ClusterBucket.refereeOf(store)), journal.view()));
+    start = new FutureTask<>(() -> new Start(Stamp.take(store), journal.view()));
     Threads.start(start);
   }
 

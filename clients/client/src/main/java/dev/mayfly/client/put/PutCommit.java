@@ -3,7 +3,6 @@ package dev.mayfly.client.put;
 import static java.util.function.Predicate.not;
 
 import dev.mayfly.client.Parallel;
-import dev.mayfly.client.bucket.ClusterBucket;
 import dev.mayfly.client.bucket.Stamp;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
@@ -41,7 +40,7 @@ public final class PutCommit implements UnseenUploads.Guard {
     this.turn = turn;
     this.replacement = replacement;
     journal = new PutJournal(store);
-    stamp = Stamp.take(ClusterBucket.refereeOf(store));
+    stamp = Stamp.take(store);
   }
 
   /**

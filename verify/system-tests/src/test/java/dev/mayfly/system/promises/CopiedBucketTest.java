@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Planner;
@@ -14,6 +15,8 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.sql.Sql;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Folders;
 import dev.mayfly.system.fixture.HttpProxy;
@@ -23,7 +26,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +78,36 @@ class CopiedBucketTest {
     latest(1, RERUN).assertFailedWith("another key has replaced");
     assertThat(cluster.lines("latest")).containsExactly("n", "2");
     bill().assertFailedWith("--on-change rerun --replace");
+  }
+
+  @Test
+  void aProfileThatNamesAnotherCopyOfTheBucketIsRefused() throws Exception {
+    put(1, "a.csv", 1);
+    latest(1).assertSucceeded();
+    Profile own = Profile.read(cluster.folder());
+    Map<String, String> settings = new HashMap<>(own.environment());
+    settings.put("MAYFLY_STORAGE_BUCKET", "former");
+    Path stale = Files.createDirectory(folder.resolve("stale"));
+    new Profile(own.schedulers(), own.token(), settings).write(stale);
+    Command.run(stale, "create-bucket").assertSucceeded();
+    ObjectStore former = cluster.store().bucket("former");
+    for (String key : cluster.keys("")) {
+      try {
+        former.put(key, cluster.store().get(key));
+      } catch (NoSuchObjectException swept) {
+        // The leader has just deleted it.
+      }
+    }
+    put(2, "a.csv", 2);
+    latest(2).assertSucceeded();
+
+    String cause = "not the bucket that the cluster uses";
+    Command.run(stale, "put", folder.resolve("a.csv"), "in/3").assertFailedWith(cause);
+    Command.run(stale, "get", "latest", folder.resolve("got")).assertFailedWith(cause);
+    Command.run(stale, "rm", "latest").assertFailedWith(cause);
+    Command.run(stale, "sql", sumOf("in/1")).assertFailedWith(cause);
+    assertThat(former.list("in/3")).isEmpty();
+    assertThat(cluster.lines("latest")).containsExactly("n", "2");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server.http;
 
 import static dev.mayfly.scheduler.server.http.Call.await;
 
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Vouched;
@@ -12,6 +13,7 @@ import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -127,11 +129,16 @@ final class VouchRoutes {
 
   /** A loss may have been found since the look, and its stamp must not be given out. */
   private Vouched stamped() {
-    record Standing(Optional<String> loss, String stamp) {}
-    Standing now = await(driver.query(core -> new Standing(core.loss(), core.state().stamp())));
+    record Standing(Optional<String> loss, String stamp, @Nullable MarkerKey marker) {}
+    Standing now =
+        await(
+            driver.query(
+                core ->
+                    new Standing(
+                        core.loss(), core.state().stamp(), core.state().markers().confirmed())));
     if (now.loss().isPresent()) {
       throw new RefusedException(Refusal.Reason.STALE, now.loss().get());
     }
-    return new Vouched(true, now.stamp());
+    return new Vouched(true, now.stamp(), Objects.toString(now.marker(), null));
   }
 }
