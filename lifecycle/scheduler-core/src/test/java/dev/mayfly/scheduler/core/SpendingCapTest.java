@@ -2,11 +2,14 @@ package dev.mayfly.scheduler.core;
 
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.Rig.idOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.RaiseLimits;
 import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.report.DailyCosts;
@@ -109,5 +112,26 @@ class SpendingCapTest {
     cap("bo", 2);
 
     assertThat(spent()).isPositive().isEqualTo(before);
+  }
+
+  @Test
+  void aJobWhoseCostLimitIsRaisedAsItMeetsTheCapStillFails() {
+    String job = idOf(rig.reserve(ANA, "out"));
+    rig.plan(ANA, job, JobSpec.newBuilder().setMaxDollars(1), stage(1), stage(1, 0));
+    ScriptedWorker worker = rig.dial();
+    cap("ana", 0);
+    rig.logStalled = true;
+    worker.finish();
+    rig.logStalled = false;
+    rig.apply(
+        LogRecord.newBuilder()
+            .setRaiseLimits(RaiseLimits.newBuilder().setJob(job).setAdmin(true).setMaxDollars(2)));
+    assertThat(rig.applied).anyMatch(each -> each.record().hasFail());
+    assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
+
+    rig.passSeconds(1);
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED);
+    assertThat(rig.status(job).failure().message()).contains("daily spending cap");
   }
 }

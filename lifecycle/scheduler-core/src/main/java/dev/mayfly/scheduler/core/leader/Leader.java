@@ -230,6 +230,7 @@ public final class Leader {
       waits.count(outlook, sinceReviewMs);
       limits.review(outlook);
       spending.review();
+      stages.takeHeldBack().forEach(job -> context.serve(job, () -> stages.advance(job)));
       memory.review();
       keptWork.review();
       room.review();

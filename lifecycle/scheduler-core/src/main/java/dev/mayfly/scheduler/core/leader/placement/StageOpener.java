@@ -66,6 +66,9 @@ public final class StageOpener {
   private final Set<Stage> open = new HashSet<>();
   private final Set<Job> awaitingTurn = new LinkedHashSet<>();
 
+  /** The jobs with a stage that is ready, and was not allowed to open. */
+  private final Set<Job> heldBack = new LinkedHashSet<>();
+
   public StageOpener(FairQueue queue, Chores chores, Predicate<Stage> mayOpen) {
     this.mayOpen = mayOpen;
     this.queue = queue;
@@ -83,7 +86,11 @@ public final class StageOpener {
       return;
     }
     for (Stage stage : job.stages()) {
-      if (open.contains(stage) || !stage.ready() || stage.finished() || !mayOpen.test(stage)) {
+      if (open.contains(stage) || !stage.ready() || stage.finished()) {
+        continue;
+      }
+      if (!mayOpen.test(stage)) {
+        heldBack.add(job);
         continue;
       }
       if (stage.inputs().stream()
@@ -96,6 +103,13 @@ public final class StageOpener {
             .forEach(task -> queue.add(task, task.head() != null));
       }
     }
+  }
+
+  /** The jobs to advance again, since the event that they wait for may never come. */
+  public List<Job> takeHeldBack() {
+    List<Job> jobs = List.copyOf(heldBack);
+    heldBack.clear();
+    return jobs;
   }
 
   /** Forgets the lists of these stages, and queues the job's tasks anew. */
