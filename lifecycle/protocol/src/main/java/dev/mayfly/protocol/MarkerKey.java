@@ -27,6 +27,15 @@ public record MarkerKey(long sequence, String writer, long nonce) {
     return level > LAST_UNSTATED_LEVEL ? cluster + "_" + level : cluster;
   }
 
+  /** A marker that no log intends, and that so stops every cluster on its bucket. */
+  public static MarkerKey fence(long sequence, String cluster, long nonce) {
+    return new MarkerKey(sequence, cluster, nonce | Long.MIN_VALUE);
+  }
+
+  public boolean isFence() {
+    return nonce < 0;
+  }
+
   /** Reads a key, if it is a marker's. */
   public static Optional<MarkerKey> parse(String key) {
     Matcher parts = KEY.matcher(key);

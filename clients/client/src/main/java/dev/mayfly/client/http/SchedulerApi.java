@@ -372,7 +372,7 @@ public final class SchedulerApi implements LeaderChecks {
     return leader.call(Request.get(path)).as(type);
   }
 
-  private static String path(String job) {
+  static String path(String job) {
     if (job.isEmpty()) {
       throw new IllegalArgumentException("the job's id is empty");
     }

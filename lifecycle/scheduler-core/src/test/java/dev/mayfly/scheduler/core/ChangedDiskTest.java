@@ -36,9 +36,12 @@ class ChangedDiskTest {
     return flow.run("day/" + day, "total", "total", day);
   }
 
-  /** The changes are the witness, the list of lost jobs, a reissue, a tombstone and a marker. */
+  /**
+   * The changes are the witness, the fence, the list of lost jobs, a reissue, a tombstone and a
+   * marker.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4})
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void anAcceptanceThatIsCutShortChangesNothingOnTheRightDisk(int changesMade) {
     flow.run("start", null, "total", 0);
     Runnable oldDisk = flow.copyDisk();
@@ -56,7 +59,7 @@ class ChangedDiskTest {
     rig.passSeconds(10);
     assertThat(rig.objects)
         .noneMatch(key -> key.contains("manifest-") || key.startsWith(Layout.GIVEN_UP));
-    if (changesMade > 0) {
+    if (changesMade > 1) {
       rig.restartFrom(rig.core.snapshot());
       assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("has not finished");
       flow.acceptLoss();

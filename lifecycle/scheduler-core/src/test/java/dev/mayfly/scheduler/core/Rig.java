@@ -51,10 +51,10 @@ final class Rig {
   static final Event.Caller ANA = new Event.Caller("ana", false);
   static final Event.Caller BO = new Event.Caller("bo", false);
 
-  final Set<String> objects = new LinkedHashSet<>();
-  final Map<String, ByteString> written = new HashMap<>();
-  final Set<String> markers = new TreeSet<>();
-  final List<Effect.WriteManifest> manifests = new ArrayList<>();
+  Set<String> objects = new LinkedHashSet<>();
+  Map<String, ByteString> written = new HashMap<>();
+  Set<String> markers = new TreeSet<>();
+  List<Effect.WriteManifest> manifests = new ArrayList<>();
   final List<Long> invocations = new ArrayList<>();
   final Map<Long, String> functionOf = new HashMap<>();
   final List<Long> watched = new ArrayList<>();
@@ -77,6 +77,7 @@ final class Rig {
   private final List<LogRecord> proposed = new ArrayList<>();
   private final Map<Long, Effect> answers = new HashMap<>();
   private long numbers;
+  private String cluster = "ours";
 
   Rig(int slots) {
     this(slots, Settings.DEFAULTS.stuckAfter());
@@ -134,7 +135,7 @@ final class Rig {
             10_000,
             maxHeldBytes,
             speeds);
-    core = new SchedulerCore(settings, "ours", random, effects::add);
+    core = new SchedulerCore(settings, cluster, random, effects::add);
     core.lead(now);
     settle();
   }
@@ -150,10 +151,52 @@ final class Rig {
     handOverTo(Release.CURRENT);
   }
 
+  /** A new cluster with an empty log, which is given this one's bucket. */
+  Rig rival(String name) {
+    Rig rival = new Rig(settings.slots());
+    rival.objects = objects;
+    rival.written = written;
+    rival.markers = markers;
+    rival.manifests = manifests;
+    rival.now = now;
+    rival.cluster = name;
+    rival.random.setSeed(name.hashCode());
+    rival.loseLog();
+    return rival;
+  }
+
+  /** Returns what puts the bucket back as it is now. */
+  Runnable backUpBucket() {
+    List<String> oldObjects = List.copyOf(objects);
+    Map<String, ByteString> oldBytes = Map.copyOf(written);
+    List<String> oldMarkers = List.copyOf(markers);
+    List<Effect.WriteManifest> oldManifests = List.copyOf(manifests);
+    return () -> {
+      objects.clear();
+      objects.addAll(oldObjects);
+      written.clear();
+      written.putAll(oldBytes);
+      markers.clear();
+      markers.addAll(oldMarkers);
+      manifests.clear();
+      manifests.addAll(oldManifests);
+    };
+  }
+
+  /** Storage loses the objects whose keys begin so. */
+  void lose(String prefix) {
+    assertThat(objects.removeIf(key -> key.startsWith(prefix))).as(prefix).isTrue();
+    written.keySet().removeIf(key -> key.startsWith(prefix));
+  }
+
+  void loseLog() {
+    restartFrom(new SchedulerCore(settings, cluster, random, _ -> {}).snapshot());
+  }
+
   /** A member of another release takes over. */
   void handOverTo(Release release) {
     byte[] state = core.snapshot();
-    core = new SchedulerCore(settings, new Remedies(), release, "ours", random, effects::add);
+    core = new SchedulerCore(settings, new Remedies(), release, cluster, random, effects::add);
     core.restore(state);
     workers.forEach(worker -> worker.connection = 0);
     invocations.clear();
@@ -298,7 +341,7 @@ final class Rig {
     proposed.clear();
     invocations.clear();
     workers.forEach(worker -> worker.connection = 0);
-    core = new SchedulerCore(settings, "ours", random, effects::add);
+    core = new SchedulerCore(settings, cluster, random, effects::add);
     core.restore(snapshot);
     assertThat(core.snapshot()).isEqualTo(snapshot);
     core.lead(now);

@@ -32,9 +32,15 @@ import java.util.stream.IntStream;
 final class TableRig {
   static final Event.Caller ROOT = new Event.Caller("root", true);
 
-  final Rig rig = new Rig(8);
+  final Rig rig;
+
+  /** For a cluster that finds the schema in its bucket. */
+  TableRig(Rig rig) {
+    this.rig = rig;
+  }
 
   TableRig() {
+    this(new Rig(8));
     define(ANA, WriteSpec.newBuilder().setName(name("")).setKind(WriteSpec.Kind.SCHEMA));
   }
 

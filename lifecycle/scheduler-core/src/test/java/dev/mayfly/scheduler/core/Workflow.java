@@ -186,17 +186,10 @@ final class Workflow {
 
   /** Copies storage's disk. Running the result starts storage on that copy. */
   Runnable copyDisk() {
-    List<String> objects = List.copyOf(rig.objects);
-    List<String> markers = List.copyOf(rig.markers);
-    List<Effect.WriteManifest> manifests = List.copyOf(rig.manifests);
+    Runnable bucket = rig.backUpBucket();
     Map<String, Output> held = Map.copyOf(outputs);
     return () -> {
-      rig.objects.clear();
-      rig.objects.addAll(objects);
-      rig.markers.clear();
-      rig.markers.addAll(markers);
-      rig.manifests.clear();
-      rig.manifests.addAll(manifests);
+      bucket.run();
       outputs.clear();
       outputs.putAll(held);
     };

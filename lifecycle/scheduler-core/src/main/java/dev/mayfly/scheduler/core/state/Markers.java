@@ -83,7 +83,8 @@ public final class Markers {
     return Verdict.DONE;
   }
 
-  private long next() {
+  /** The number that the next marker will get. */
+  public long next() {
     return intended.isEmpty() ? floor : newest().sequence() + 1;
   }
 

@@ -249,8 +249,8 @@ final class CatalogRecovery {
   }
 
   /** The bucket is told first, so that no later try can keep a commit that the log has given up. */
-  void close(Runnable then) {
-    SavedCatalog after = afterLoss();
+  void close(Fence fence, Runnable then) {
+    SavedCatalog after = afterLoss(fence);
     CatalogCommit closing =
         CatalogCommit.newBuilder()
             .setSummary(CommitSummary.newBuilder().setId(after.getLast()).setAtMs(context.wallMs()))
@@ -270,11 +270,13 @@ final class CatalogRecovery {
         () -> chain.forEachEarlier(this::markKeysIn, finish));
   }
 
-  private SavedCatalog afterLoss() {
+  private SavedCatalog afterLoss(Fence fence) {
     Catalog logged = context.state.catalog();
-    // Two disks that were mended apart should not have eras of one number.
+    // Two disks that were mended apart should not have eras of one number. And the closing copy
+    // of an earlier try, whose fence was lower, may yet arrive, and must not be the newest.
     long era =
         Math.max(logged.lastSealed().getSequence(), chain.highest())
+            + fence.sequence() * (GAP / Fence.GAP)
             + context.random.nextLong(GAP, 2 * GAP);
     boolean logKnowsMore = !isKept(logged.lastSealed());
     rebuilt.releases().forgetDroppedBeyond(MOST_DROPPED);

@@ -82,7 +82,7 @@ public final class Inquiries {
         onOneDisk -> {
           boolean awaited = context.since(acceptanceAskedAtMs) < AWAITED_MS;
           if (awaited && onOneDisk) {
-            restore(witness, ended);
+            vouching.look(() -> fence(witness, ended));
           } else {
             witness.dismiss();
             if (awaited) {
@@ -94,18 +94,27 @@ public final class Inquiries {
         });
   }
 
+  private void fence(DiskWitness witness, Runnable ended) {
+    // The witness is on the right disk if that came back in time.
+    if (vouching.loss() == null) {
+      witness.giveUp();
+    } else {
+      Fence fence = new Fence(context, vouching.cluster(), witness);
+      fence.raise(() -> restore(witness, fence, ended));
+    }
+  }
+
   /** One missing object can cost every later commit, so an operator must ask for that by name. */
-  private void restore(DiskWitness witness, Runnable ended) {
+  private void restore(DiskWitness witness, Fence fence, Runnable ended) {
     CatalogRecovery catalog = new CatalogRecovery(context, vouching, witness);
     catalog.survey(
         () -> {
           Optional<String> cost = catalog.objection(givesUpCommits);
           if (cost.isEmpty()) {
-            new Restoration(context, vouching, adoption, witness, catalog, ended).start();
+            new Restoration(context, vouching, adoption, witness, fence, catalog, ended).start();
           } else {
             declined = cost.get();
-            witness.dismiss();
-            ended.run();
+            fence.lift(witness::giveUp);
           }
         });
   }

@@ -85,6 +85,12 @@ record MarkerListing(
       return Optional.of(UNFINISHED);
     }
     List<MarkerKey> listed = listed();
+    if (!listed.isEmpty()
+        && listed.getLast().isFence()
+        && listed.getLast().cluster().equals(cluster)
+        && log.isUnknown(listed.getLast())) {
+      return Optional.of(UNFINISHED);
+    }
     // This version confirms a marker before its first receipt. An earlier one may have accepted
     // the loss of that history, but has recalled none of its keys.
     boolean logIsStale =

@@ -46,6 +46,7 @@ final class Restoration {
   private final Vouching vouching;
   private final LostManifests adoption;
   private final DiskWitness witness;
+  private final Fence fence;
   private final CatalogRecovery catalog;
   private final Runnable ended;
   private final Map<String, PathAtLoss> sites = new LinkedHashMap<>();
@@ -56,8 +57,10 @@ final class Restoration {
       Vouching vouching,
       LostManifests adoption,
       DiskWitness witness,
+      Fence fence,
       CatalogRecovery catalog,
       Runnable ended) {
+    this.fence = fence;
     this.catalog = catalog;
     this.context = context;
     this.vouching = vouching;
@@ -103,30 +106,22 @@ final class Restoration {
                   }
                   done.run();
                 }),
-        () -> GivenUpJobs.read(witness, givenUp -> vouching.look(() -> begin(shelved, givenUp))));
+        () -> GivenUpJobs.read(witness, givenUp -> begin(shelved, givenUp)));
   }
 
   private void begin(Contents shelved, GivenUpJobs givenUp) {
-    witness.run(
-        new Effect.ListMarkers(null),
-        listing -> {
-          long marker =
-              MarkerListing.markersIn(listing).keySet().stream()
-                  .mapToLong(MarkerKey::sequence)
-                  .max()
-                  .orElse(0);
-          // The witness is on the right disk if that came back in time.
-          if (vouching.loss() == null) {
-            end();
+    fence.isHighest(
+        stands -> {
+          if (stands) {
+            vouching.log(Vouch.newBuilder().setAccepting(true), () -> settle(shelved, givenUp));
           } else {
-            vouching.log(
-                Vouch.newBuilder().setAccepting(true), () -> settle(shelved, givenUp, marker));
+            end();
           }
         });
   }
 
   /** The log must have its records before a newer version hides why they were made. */
-  private void settle(Contents shelved, GivenUpJobs givenUp, long marker) {
+  private void settle(Contents shelved, GivenUpJobs givenUp) {
     context.count(Metric.LOSSES, "accepted");
     for (PathAtLoss site : sites.values()) {
       givenUp.add(site.sealed(true));
@@ -134,7 +129,8 @@ final class Restoration {
       // An acceptance that was cut short may have left a late manifest as the newest.
       site.newestWhole().ifPresent(key -> givenUp.remove(key.job()));
     }
-    Runnable accept = () -> catalog.close(() -> vouching.acceptLoss(marker, () -> mend(givenUp)));
+    Runnable accept =
+        () -> catalog.close(fence, () -> vouching.acceptLoss(fence, () -> mend(givenUp)));
     // A result that is gone may be the only link between two that stand.
     recall(
         shelved.lost().stream()

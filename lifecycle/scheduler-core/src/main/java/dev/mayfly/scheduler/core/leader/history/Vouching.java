@@ -43,9 +43,6 @@ public final class Vouching {
   /** Old markers are deleted this many at a time. */
   private static final int STALE_MARKERS = 16;
 
-  /** Steps of a lost history may still be on their way, and must land below the new floor. */
-  private static final long GAP_AFTER_LOSS = 1000;
-
   /** A store that takes no write at the first try is not sent markers for ever. */
   private static final int MOST_UNDATED = 8;
 
@@ -175,10 +172,10 @@ public final class Vouching {
     return () -> doubts == before;
   }
 
-  /** Logs that what is lost stays lost, given the number of the bucket's highest marker. */
-  void acceptLoss(long highest, Runnable then) {
+  /** Logs that what is lost stays lost. Any later fence then stops this cluster. */
+  void acceptLoss(Fence fence, Runnable then) {
     log(
-        Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS),
+        Vouch.newBuilder().setAcceptLoss(fence.sequence() + 1),
         () -> raiseLevel(Objects.requireNonNull(judged).level(), then));
   }
 
@@ -190,6 +187,10 @@ public final class Vouching {
     } else {
       then.run();
     }
+  }
+
+  String cluster() {
+    return cluster;
   }
 
   public void tick() {

@@ -1,0 +1,76 @@
+package dev.mayfly.scheduler.core.leader.history;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Stops any other cluster on a bucket, before a loss is accepted there. It is a marker above all
+ * others, which no log has intended. A cluster lists the markers between storing a result and
+ * confirming it, so all that it will ever confirm is in the bucket once the fence stands.
+ */
+final class Fence {
+  /** Markers of a lost history may still be on their way, and must land below it. */
+  static final long GAP = 1000;
+
+  private final LeaderContext context;
+  private final String cluster;
+  private final DiskWitness witness;
+
+  /** The last is the fence. The others were outrun. */
+  private final List<MarkerKey> written = new ArrayList<>();
+
+  Fence(LeaderContext context, String cluster, DiskWitness witness) {
+    this.context = context;
+    this.cluster = cluster;
+    this.witness = witness;
+  }
+
+  /** A cluster ignores a marker below its own last one, so only a listing shows that it stands. */
+  void raise(Runnable then) {
+    highestOther(
+        highest -> {
+          if (!written.isEmpty() && highest < sequence()) {
+            then.run();
+            return;
+          }
+          long above = Math.max(highest, context.state.markers().next());
+          MarkerKey fence =
+              MarkerKey.fence(above + GAP * (written.size() + 1), cluster, context.uniqueNumber());
+          written.add(fence);
+          witness.run(new Effect.Put(fence.toString(), ByteString.EMPTY), _ -> raise(then));
+        });
+  }
+
+  long sequence() {
+    return written.getLast().sequence();
+  }
+
+  /** Calls back with false if another acceptance has begun since, and so has stopped this one. */
+  void isHighest(Consumer<Boolean> then) {
+    highestOther(highest -> then.accept(highest <= sequence()));
+  }
+
+  /** Lets the other cluster go on. Nothing else in the bucket may have been changed. */
+  void lift(Runnable then) {
+    witness.run(
+        new Effect.Delete(written.stream().map(MarkerKey::toString).toList()), _ -> then.run());
+  }
+
+  private void highestOther(LongConsumer then) {
+    witness.run(
+        new Effect.ListMarkers(null),
+        listing ->
+            then.accept(
+                MarkerListing.markersIn(listing).keySet().stream()
+                    .filter(marker -> !written.contains(marker))
+                    .mapToLong(MarkerKey::sequence)
+                    .max()
+                    .orElse(0)));
+  }
+}
