@@ -90,7 +90,7 @@ function columnList({ rows, whole }) {
 function versionList({ rows }) {
   const line = ([committedAt, id, operation, summary], at) => [
     `version-${at}`,
-    moment(Date.parse(`${committedAt.replace(' ', 'T')}Z`)),
+    moment(Date.parse(`${committedAt.split(' ', 2).join('T')}Z`)),
     operation,
     ...['added-records', 'deleted-records', 'total-records'].map((key) => count(BigInt(summary[key] ?? 0))),
     asText(id),

@@ -6,6 +6,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.FunctionLibrary;
+import dev.mayfly.api.plan.Roundings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -48,7 +49,9 @@ public final class Term {
             (schema, first, second) -> {
               Type type = Exprs.commonType(first.type(), second.type());
               return new Expr.Case(
-                  condition.bind(schema), Exprs.cast(first, type), Exprs.cast(second, type));
+                  condition.bind(schema),
+                  Roundings.convert(first, type),
+                  Roundings.convert(second, type));
             });
   }
 

@@ -9,12 +9,19 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.operators.expression.Assignments;
+import dev.mayfly.operators.planner.StoredRoundings;
+import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A value reaches a table's column unchanged, or not at all. */
 class AssignmentsTest {
@@ -70,5 +77,100 @@ class AssignmentsTest {
   void oneThatWouldChangeFails(String constant, String type) {
     assertThatThrownBy(() -> assign(constant, type))
         .hasMessageContaining("The column c is " + type + ", which can't hold");
+  }
+
+  /**
+   * The rows of a query of {@code t (n)}, if they were for a table with one column of this type.
+   */
+  private static List<String> stored(String query, String n, String type, Dialect dialect)
+      throws IOException {
+    SqlSettings settings = SqlSettings.DEFAULT.inDialect(dialect);
+    QueryText text =
+        QueryText.of("WITH t (n) AS (VALUES (%s), (NULL)) ".formatted(n) + query.replace("#", n));
+    Plan rows =
+        Roundings.beingMarked()
+            .call(
+                () ->
+                    new ParsedQuery(text, Set.of(), settings)
+                        .plans(Map.of(), Map.of())
+                        .findFirst()
+                        .orElseThrow());
+    Expr value =
+        Assignments.of(Exprs.column(rows.schema(), 0), new Schema.Column("c", Type.parse(type)));
+    Plan checked = StoredRoundings.refuse(new Plan.Project(rows, List.of(value), List.of("c")));
+    return new JobTester().run(new Output(checked, "csv")).sortedLines();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT CASE WHEN n > 0 THEN n ELSE 0e0 END FROM t",
+        "SELECT coalesce(#, 0e0)",
+        "SELECT try(if(n > 0, n, 0e0)) FROM t",
+        "SELECT greatest(n, 0e0) FROM t",
+        "SELECT nullif(least(n, 1e18), 1e0) FROM t",
+        "SELECT coalesce(coalesce(n, CAST(0 AS FLOAT32)), 0e0) FROM t",
+        "SELECT ARRAY[#, 0e0][1]",
+        "SELECT (ARRAY[n] || ARRAY[0e0])[1] FROM t",
+        "SELECT (ARRAY[0e0] || n)[2] FROM t",
+        "SELECT (ARRAY[n] || 0e0)[1] FROM t",
+        "SELECT array_max(transform(ARRAY[n], x -> coalesce(x, 0e0))) FROM t",
+        "SELECT element_at(map(ARRAY[1, 2], ARRAY[n, 0e0]), 1) FROM t",
+        "SELECT x FROM t, UNNEST(ARRAY[n, 0e0]) AS u (x)",
+        "VALUES (#), (0e0)",
+        "SELECT n FROM t UNION SELECT 0e0 ORDER BY 1 LIMIT 5",
+        "SELECT n FROM t EXCEPT SELECT 0e0",
+        "SELECT n FROM t FULL JOIN (VALUES 0e0) AS u (n) USING (n)",
+        "SELECT DISTINCT coalesce(n, 0e0) FROM t",
+        "SELECT max(coalesce(n, 0e0)) FROM t",
+        "SELECT max_by(coalesce(n, 0e0), n) FROM t",
+        "SELECT array_max(array_agg(coalesce(n, 0e0))) FROM t",
+        "SELECT lag(n, 1, 0e0) OVER (ORDER BY n) FROM t",
+        "SELECT max(coalesce(n, 0e0)) OVER () FROM t",
+        "SELECT (SELECT coalesce(u.n, 0e0) FROM t u WHERE u.n = t.n) FROM t"
+      })
+  void aNumberThatMeetsADoubleIsStoredExactlyOrNotAtAll(String query) throws IOException {
+    for (Dialect dialect : Dialect.values()) {
+      assertThat(stored(query, "CAST(7 AS BIGINT)", "BIGINT", dialect)).contains("7");
+      for (String type : List.of("BIGINT", "DOUBLE")) {
+        assertThatThrownBy(() -> stored(query, "9007199254740993", type, dialect), "%s", dialect)
+            .hasMessageContainingAll("9007199254740993", "would be rounded");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          coalesce(n, 0e0) | 1.00000000000000000001 | INTEGER
+          coalesce(n, 0e0) | 0.10000000000000001 | DECIMAL(20,17)
+          coalesce(n, 0e0) | 1152921504606846976 | DECIMAL(38,0)
+          coalesce(#, 0e0) | '9007199254740993' | BIGINT
+          coalesce(#, TIME '01:00:00') | '23:59:59.9999999' | TIME
+          n | TIMESTAMP '2026-12-31 23:59:59.9999999' | TIMESTAMP
+          """)
+  void norIsAnyOtherValueRoundedOnItsWay(String value, String n, String type) {
+    assertThatThrownBy(() -> stored("SELECT " + value + " FROM t", n, type, Dialect.MAYFLY))
+        .hasMessageContaining("would be rounded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT coalesce(CAST(n AS DOUBLE), 0e0) FROM t",
+        "SELECT CAST(coalesce(n, 0e0) AS BIGINT) FROM t",
+        "SELECT sum(coalesce(n, 0e0)) FROM t",
+        "SELECT coalesce(n, 0e0) * 2 / 2 FROM t",
+        "SELECT n - 1 FROM t WHERE coalesce(n, 0e0) > 0 ORDER BY coalesce(n, 0e0) LIMIT 1",
+        "SELECT max_by(n - 1, coalesce(n, 0e0)) FROM t",
+        "SELECT n - 1 FROM t JOIN (SELECT n AS x FROM t UNION ALL SELECT 0e0) u ON x > 1"
+      })
+  void aRoundingThatIsAskedForOrNotStoredStays(String query) throws IOException {
+    for (Dialect dialect : Dialect.values()) {
+      assertThat(stored(query, "9007199254740993", "BIGINT", dialect)).contains("9007199254740992");
+    }
   }
 }

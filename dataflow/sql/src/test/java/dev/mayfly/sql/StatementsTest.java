@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How statements about stored tables are read. */
 class StatementsTest {
@@ -101,5 +102,41 @@ class StatementsTest {
     assertThatThrownBy(
             () -> parse("SELECT 1 FROM a.t WHERE EXISTS (SELECT 1 FROM b.t WHERE a.t.x = b.t.x)"))
         .hasMessageContaining("give this one an alias");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE IF EXISTS %s",
+        "DROP VIEW %s",
+        "TRUNCATE TABLE %s",
+        "DELETE FROM %s",
+        "UPDATE %s SET a = 1",
+        "INSERT INTO %s VALUES 1",
+        "INSERT OVERWRITE %s VALUES 1",
+        "MERGE INTO %s USING u ON a = b WHEN MATCHED THEN DELETE",
+        "CREATE OR REPLACE TABLE %s (a INT)",
+        "ALTER TABLE %s DROP COLUMN a",
+        "ALTER TABLE u RENAME TO %s",
+        "COMMENT ON COLUMN %s.a IS NULL",
+        "GRANT SELECT ON %s TO bo",
+        "DESCRIBE %s",
+        "BEGIN; DROP TABLE %s; COMMIT"
+      })
+  void aDeclaredNameNeverMeansTheStoredTable(String statement) {
+    String file = "CREATE EXTERNAL TABLE Clicks (a INT) LOCATION 'logs/'; " + statement;
+
+    assertThatThrownBy(() -> Script.readAll(file.formatted("cLicks"), IN_SCHEMA))
+        .hasMessageContaining("clicks is an external table of this file");
+    assertThat(Script.readAll(file.formatted("s.clicks"), IN_SCHEMA)).hasSize(1);
+  }
+
+  @Test
+  void norDoesItBeforeItsDeclaration() {
+    String file = "DROP %s IF EXISTS t; CREATE EXTERNAL TABLE t (a INT) LOCATION 'logs/'; SELECT 1";
+
+    assertThatThrownBy(() -> Script.readAll(file.formatted("TABLE"), IN_SCHEMA))
+        .hasMessageContainingAll("column 22", "t is an external table of this file");
+    assertThat(Script.readAll(file.formatted("SCHEMA"), IN_SCHEMA)).hasSize(2);
   }
 }

@@ -10,6 +10,8 @@ import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.scan.Wanted;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,7 +29,6 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
-import org.apache.iceberg.util.DateTimeUtil;
 import org.apache.iceberg.util.PartitionUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +81,8 @@ final class MetadataTables {
         List.of(
             new Column<>(
                 "committed_at",
-                Type.TIMESTAMP,
-                each -> DateTimeUtil.timestampFromMicros(each.timestampMillis() * 1000)),
+                Type.TIMESTAMP_WITH_TIME_ZONE.withPrecision(3),
+                each -> Instant.ofEpochMilli(each.timestampMillis()).atZone(ZoneOffset.UTC)),
             new Column<>("snapshot_id", Type.BIGINT, Snapshot::snapshotId),
             new Column<>("parent_id", Type.BIGINT, Snapshot::parentId),
             new Column<>("operation", Type.VARCHAR, Snapshot::operation),

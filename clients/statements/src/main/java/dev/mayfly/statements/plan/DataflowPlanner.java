@@ -4,12 +4,14 @@ import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.TableJob;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.submit.JobPlanner;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.operators.planner.StoredRoundings;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.Privilege;
@@ -51,7 +53,9 @@ public record DataflowPlanner(CatalogReader catalog, SqlSettings settings) {
         job,
         () -> {
           try {
-            return planTwice(job, arguments, appends, key);
+            return appends
+                ? Roundings.beingMarked().call(() -> planTwice(job, arguments, true, key))
+                : planTwice(job, arguments, false, key);
           } catch (SqlException e) {
             // Its place is in SQL that the job's author never saw.
             throw new BadInputException(e.problem(), e);
@@ -108,10 +112,11 @@ public record DataflowPlanner(CatalogReader catalog, SqlSettings settings) {
             .toList();
     Identifier.requireDistinct(columns);
     Plan rows =
-        new NewRows(table, settings.dialect()).inserted(result.plan(), columns, Map.of(), place);
+        NewRows.ofDataflow(table, settings.dialect())
+            .inserted(result.plan(), columns, Map.of(), place);
     return TableWrite.append(table)
         .plan(
-            Stream.of(rows),
+            Stream.of(StoredRoundings.refuse(rows)),
             result.tuning(),
             catalog.storage(),
             Costs.of(catalog.storage().speeds()));

@@ -34,7 +34,21 @@ final class NewRows {
   private final List<TableColumn> columns;
   private final Dialect dialect;
 
-  NewRows(Table table, Dialect dialect) {
+  /**
+   * Whether the fields of a row go by their names, as a dataflow's columns do. SQL's go by place.
+   */
+  private final boolean byName;
+
+  static NewRows ofSql(Table table, Dialect dialect) {
+    return new NewRows(table, dialect, false);
+  }
+
+  static NewRows ofDataflow(Table table, Dialect dialect) {
+    return new NewRows(table, dialect, true);
+  }
+
+  private NewRows(Table table, Dialect dialect, boolean byName) {
+    this.byName = byName;
     this.schema = table.schema();
     this.columns = table.definition().columns();
     this.dialect = dialect;
@@ -151,6 +165,7 @@ final class NewRows {
   private Expr assign(Plan query, int from, int column, Place place) {
     Expr value = Exprs.column(query.schema(), from);
     Type type = schema.type(column);
+    requireFields(value, column, place);
     // ARRAY[] and ROW(1, NULL) have text in their types too.
     boolean untyped =
         Constants.allMatch(
@@ -163,12 +178,29 @@ final class NewRows {
 
   /** Converts a constant for a column. */
   Expr assign(Expr.Literal value, int column, Place place) {
+    requireFields(value, column, place);
     if (!Assignments.converts(value.type(), schema.type(column), true)) {
       throw mismatch(value, column, place);
     }
     Expr converted = Assignments.of(value, schema.columns().get(column));
     return new Expr.Literal(
         evaluate(converted, new Batch(new Vector[0], 1), place).get(0), converted.type());
+  }
+
+  private void requireFields(Expr value, int column, Place place) {
+    String problem =
+        switch (Assignments.fieldNames(value.type(), schema.type(column))) {
+          case AGREE -> null;
+          case DIFFER -> byName ? "of other names" : null;
+          case REORDERED -> byName ? null : "in another order";
+          case MIXED -> byName ? "of other names" : "in another order";
+        };
+    if (problem != null) {
+      throw place.error(
+          Code.TYPE_MISMATCH,
+          "The column %s is %s, but is given %s, which has fields %s; build the row anew, or CAST it to match them by place"
+              .formatted(schema.name(column), schema.type(column), value.type(), problem));
+    }
   }
 
   private SqlException mismatch(Expr value, int column, Place place) {

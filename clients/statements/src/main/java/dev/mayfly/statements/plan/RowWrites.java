@@ -3,6 +3,8 @@ package dev.mayfly.statements.plan;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Roundings;
+import dev.mayfly.operators.planner.StoredRoundings;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Write;
@@ -17,6 +19,7 @@ import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,7 +70,15 @@ final class RowWrites {
   private Bound bind(Target target, ParsedQuery query) throws IOException {
     CatalogEntry entry = binder.resolve(List.of(target), query.tables()).requireTable(target);
     Table table = catalog.table(entry);
-    return new Bound(entry, table, new NewRows(table, settings.dialect()), binder.plans(query));
+    return new Bound(entry, table, NewRows.ofSql(table, settings.dialect()), withMarks(query));
+  }
+
+  /** Views are compiled at once, and each way only when it is asked for. */
+  private Stream<Plan> withMarks(ParsedQuery query) throws IOException {
+    Iterator<Plan> ways = Roundings.beingMarked().call(() -> binder.plans(query)).iterator();
+    return Stream.generate(() -> ways)
+        .takeWhile(_ -> Roundings.beingMarked().call(ways::hasNext))
+        .map(Iterator::next);
   }
 
   private Draft write(
@@ -75,7 +86,7 @@ final class RowWrites {
     return Draft.writing(
         Write.commit(bound.entry(), needed.distinct().sorted().toList()),
         how,
-        bound.ways().map(shape));
+        bound.ways().map(shape).map(StoredRoundings::refuse));
   }
 
   private Draft insert(Statement.Insert insert) throws IOException {
@@ -112,12 +123,16 @@ final class RowWrites {
     ParsedQuery query =
         new ParsedQuery(value.compose(List.of("SELECT (", value, ")")), Set.of(), settings);
     if (query.tables().isEmpty()) {
-      Plan row = query.plans(Map.of(), Map.of()).findFirst().orElseThrow();
+      Plan row =
+          Roundings.beingMarked()
+              .call(() -> query.plans(Map.of(), Map.of()).findFirst().orElseThrow());
       if (Constants.onlyValue(row) instanceof Expr.Literal constant) {
         return constant;
       }
     }
-    throw value.place().error(Code.NOT_SUPPORTED, "A partition is named by constants");
+    throw value
+        .place()
+        .error(Code.NOT_SUPPORTED, "A partition is named by constants that need no rounding");
   }
 
   private Draft merge(Bound bound, List<Statement.MergeCase> cases) {

@@ -1,17 +1,24 @@
 package dev.mayfly.operators.expression;
 
+import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.api.plan.SessionZone;
 import dev.mayfly.operators.nested.NestedCasts;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -21,7 +28,64 @@ public final class Assignments {
   /** The function, of a value, its column's name and the key of the session's zone. */
   public static final String NAME = "assign to";
 
+  /** The function of {@link #onTheWay}. */
+  public static final String ON_THE_WAY = "convert unchanged";
+
+  private static final Pattern SEVENTH_DIGIT = Pattern.compile("[.,]\\d{6}0*+[1-9]");
+
+  /** How the names of the fields in a value's rows compare with those in its column's. */
+  public enum FieldNames {
+    /** They are the same, where the value has any. */
+    AGREE,
+    /** Some differ, but none is that of another field. */
+    DIFFER,
+    /** They are the same in another order, and are then stored by name. */
+    REORDERED,
+    /** Some differ, and some are those of other fields. */
+    MIXED;
+
+    private FieldNames and(FieldNames other) {
+      return this == AGREE || this == other ? other : other == AGREE ? this : MIXED;
+    }
+  }
+
   private Assignments() {}
+
+  /** Compares the fields of two types, at any depth. */
+  public static FieldNames fieldNames(Type from, Type to) {
+    if (!from.isNested()
+        || from.kind() != to.kind()
+        || from.fields().size() != to.fields().size()) {
+      return FieldNames.AGREE;
+    }
+    int[] sources = sources(from, to);
+    List<String> given = namesOf(from);
+    List<String> wanted = namesOf(to);
+    FieldNames all = FieldNames.AGREE;
+    for (int at = 0; at < sources.length; at++) {
+      String name = given.get(at);
+      if (sources[at] != at) {
+        all = all.and(FieldNames.REORDERED);
+      } else if (!name.isEmpty() && !name.equals(wanted.get(at))) {
+        all = all.and(wanted.contains(name) ? FieldNames.MIXED : FieldNames.DIFFER);
+      }
+      all = all.and(fieldNames(from.field(sources[at]), to.field(at)));
+    }
+    return all;
+  }
+
+  /** The field that fills each field: the one of its name if all have one, or else of its place. */
+  private static int[] sources(Type from, Type to) {
+    List<String> given = namesOf(from);
+    int[] byName = namesOf(to).stream().mapToInt(given::indexOf).toArray();
+    return IntStream.of(byName).filter(at -> at >= 0).distinct().count() == byName.length
+        ? byName
+        : IntStream.range(0, byName.length).toArray();
+  }
+
+  private static List<String> namesOf(Type type) {
+    return type.fields().stream().map(field -> field.name().toLowerCase(Locale.ROOT)).toList();
+  }
 
   /**
    * Whether values of one type may be stored in a column of another, if they fit.
@@ -30,8 +94,9 @@ public final class Assignments {
    */
   public static boolean converts(Type from, Type to, boolean untyped) {
     if (from.isNested() && from.kind() == to.kind() && from.fields().size() == to.fields().size()) {
+      int[] sources = sources(from, to);
       return IntStream.range(0, to.fields().size())
-          .allMatch(at -> converts(from.field(at), to.field(at), untyped));
+          .allMatch(at -> converts(from.field(sources[at]), to.field(at), untyped));
     }
     return from.equals(to)
         || (from.isNumeric() && to.isNumeric())
@@ -57,10 +122,62 @@ public final class Assignments {
         : new Expr.Call(NAME, List.of(value, Exprs.literal(column.name()), SessionZone.key()), to);
   }
 
+  /**
+   * Converts a value that is on its way to a column, and fails where that would change it.
+   *
+   * @param toExact whether the column holds exact numbers, so that the digits must come back
+   */
+  public static Expr onTheWay(Expr value, Type type, boolean toExact, Expr zone) {
+    return new Expr.Call(ON_THE_WAY, List.of(value, Exprs.literal(toExact), zone), type);
+  }
+
+  /** Whether this constant is one of the {@link Roundings}, and changes its operand. */
+  public static boolean roundsUnasked(Expr constant) {
+    if (constant instanceof Expr.Call call && call.name().equals(Roundings.UNASKED)) {
+      try {
+        var _ =
+            Evaluator.of(
+                    onTheWay(
+                        call.arguments().getFirst(), call.type(), true, call.arguments().getLast()))
+                .evaluate(new Batch(new Vector[0], 1));
+      } catch (ArithmeticException e) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The code for a call of {@link #NAME}. */
   public static ScalarFunction bind(Expr.Call call) {
+    return checked(
+        call,
+        Assignments::isSameNumber,
+        (column, value) ->
+            Reason.INVALID_CAST_ARGUMENT.because(
+                "The column %s is %s, which can't hold %s exactly"
+                    .formatted(column, call.type(), value)));
+  }
+
+  /** The code for a call of {@link #ON_THE_WAY}. No {@code try} may turn its failure into null. */
+  public static ScalarFunction bindOnTheWay(Expr.Call call) {
+    return checked(
+        call,
+        call.arguments().get(1).equals(Exprs.TRUE)
+            ? Assignments::comesBack
+            : Assignments::isSameNumber,
+        (_, value) ->
+            new UnsupportedValueException(
+                "%s would be rounded on its way into the table, where it becomes a %s; if that is meant, write a CAST of it"
+                    .formatted(value, call.type())));
+  }
+
+  /** The failure is given the call's second operand, and the text of the value. */
+  private static ScalarFunction checked(
+      Expr.Call call,
+      BiPredicate<Object, Object> same,
+      BiFunction<String, String, ArithmeticException> failure) {
     Type from = call.arguments().getFirst().type();
-    ScalarFunction.OfRow conversion = exactly(from, call.type(), Casts.zoneOf(call));
+    ScalarFunction.OfRow conversion = exactly(from, call.type(), Casts.zoneOf(call), same);
     return ScalarFunction.strict(
         (in, row, out) -> {
           try {
@@ -68,19 +185,31 @@ public final class Assignments {
           } catch (ArithmeticException e) {
             Vector text = new Vector(Type.VARCHAR);
             Casts.ofRow(from, Type.VARCHAR).apply(in, row, text);
-            throw Reason.INVALID_CAST_ARGUMENT.because(
-                "The column %s is %s, which can't hold %s exactly"
-                    .formatted(in[1].getString(row), call.type(), text.getString(0)));
+            throw failure.apply(String.valueOf(in[1].get(row)), text.getString(0));
           }
         });
   }
 
-  private static ScalarFunction.OfRow exactly(Type from, Type to, int zone) {
+  private static ScalarFunction.OfRow exactly(
+      Type from, Type to, int zone, BiPredicate<Object, Object> same) {
     if (to.isNested()) {
       return from.isNested()
-          ? NestedCasts.byMember(from, to, (member, target) -> exactly(member, target, zone))
+          ? NestedCasts.byMember(
+              from, to, sources(from, to), (member, target) -> exactly(member, target, zone, same))
           : (_, _, _) -> require(false);
     }
+    ScalarFunction.OfRow flat = ofFlat(from, to, zone, same);
+    if (from.equals(Type.VARCHAR) && (to.hasDate() || to.kind().hasSeconds())) {
+      return (in, row, out) -> {
+        require(!SEVENTH_DIGIT.matcher(in[0].getString(row)).find());
+        flat.apply(in, row, out);
+      };
+    }
+    return flat;
+  }
+
+  private static ScalarFunction.OfRow ofFlat(
+      Type from, Type to, int zone, BiPredicate<Object, Object> same) {
     ScalarFunction.OfRow cast = Casts.ofRow(from, to, zone);
     if (to.equals(Type.DATE) && !from.equals(to)) {
       ScalarFunction.OfRow toTime = Casts.ofRow(from, Type.TIMESTAMP);
@@ -103,7 +232,7 @@ public final class Assignments {
       return (in, row, out) -> {
         cast.apply(in, row, out);
         require(
-            isSameNumber(
+            same.test(
                 Objects.requireNonNull(in[0].get(row)),
                 Objects.requireNonNull(out.get(out.size() - 1))));
       };
@@ -117,17 +246,42 @@ public final class Assignments {
     }
   }
 
-  /** A DOUBLE counts as the digits that it prints as, or as those that it rounds back to. */
+  /**
+   * A DOUBLE or a REAL counts as its own value. Beside a decimal or text, it also counts as the
+   * digits that it prints as, and as those that it rounds back to.
+   */
   private static boolean isSameNumber(Object given, Object stored) {
-    if (stored instanceof Double nearest && !Double.isFinite(nearest)) {
+    if (isFloating(stored) && !Double.isFinite(((Number) stored).doubleValue())) {
       return given.toString().chars().noneMatch(Character::isDigit);
+    } else if (given instanceof Number && !isFloating(given) && !(given instanceof BigDecimal)) {
+      return digitsOf(given).compareTo(valueOf(stored)) == 0;
     }
-    BigDecimal wanted = new BigDecimal(given.toString().strip());
-    BigDecimal kept = new BigDecimal(stored.toString());
-    return wanted.compareTo(kept) == 0
-        || (given instanceof Double exact && new BigDecimal(exact).compareTo(kept) == 0)
-        || (stored instanceof Double nearest
-            && new BigDecimal(nearest).round(new MathContext(wanted.precision())).compareTo(wanted)
-                == 0);
+    BigDecimal wanted = digitsOf(given);
+    return wanted.compareTo(digitsOf(stored)) == 0
+        || valueOf(given).compareTo(valueOf(stored)) == 0
+        || (isFloating(stored)
+            && valueOf(stored).round(new MathContext(wanted.precision())).compareTo(wanted) == 0);
+  }
+
+  /** A decimal is made from the digits that a DOUBLE prints as, and an integer from its value. */
+  private static boolean comesBack(Object given, Object met) {
+    if (!isFloating(met) || !Double.isFinite(((Number) met).doubleValue())) {
+      return isSameNumber(given, met);
+    }
+    BigDecimal wanted = digitsOf(given).stripTrailingZeros();
+    return wanted.compareTo(digitsOf(met)) == 0
+        && (wanted.scale() > 0 || wanted.compareTo(valueOf(met)) == 0);
+  }
+
+  private static boolean isFloating(Object number) {
+    return number instanceof Double || number instanceof Float;
+  }
+
+  private static BigDecimal digitsOf(Object number) {
+    return new BigDecimal(number.toString().strip());
+  }
+
+  private static BigDecimal valueOf(Object number) {
+    return isFloating(number) ? new BigDecimal(((Number) number).doubleValue()) : digitsOf(number);
   }
 }

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.ValueException.Reason;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.api.plan.SessionZone;
 import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.expression.Assignments;
@@ -51,6 +52,7 @@ public final class GenericFunctions {
       case "concat_ws" -> TextFunctions::joinTexts;
       case Attempts.RESULT -> Attempts::takeResults;
       case Assignments.NAME -> Assignments.bind(call);
+      case Assignments.ON_THE_WAY -> Assignments.bindOnTheWay(call);
       case Formats.FORMAT -> Formats::format;
       case JsonCasts.TO_JSON -> ScalarFunction.strict(JsonCasts::toJson);
       case JsonCasts.MEMBERS -> ScalarFunction.strict(JsonCasts.members(call.type()));
@@ -61,7 +63,7 @@ public final class GenericFunctions {
       case "pack pair" -> ScalarFunction.strict(new Pairs()::pack);
       case "unpack pair" -> ScalarFunction.strict(Pairs::unpack);
       case "try_cast" -> tryCast(Casts.ofRow(call));
-      case SessionZone.CAST -> ScalarFunction.strict(Casts.ofRow(call));
+      case SessionZone.CAST, Roundings.UNASKED -> ScalarFunction.strict(Casts.ofRow(call));
       case TimeSequence.NAME -> ScalarFunction.strict(new TimeSequence()::append);
       case TRY_QUOTIENT -> ScalarFunction.strict(GenericFunctions::tryQuotient);
       default ->
@@ -84,6 +86,7 @@ public final class GenericFunctions {
             "pack pair",
             "high bits",
             TAGGED,
+            Roundings.UNASKED,
             AnyValue.CANDIDATE,
             AnyValue.CHOSEN,
             COALESCE,

@@ -38,9 +38,15 @@ public final class NestedCasts {
   /** Converts between two types of one shape, with this code for each pair of their fields. */
   public static ScalarFunction.OfRow byMember(
       Type from, Type to, BiFunction<Type, Type, ScalarFunction.OfRow> conversion) {
+    return byMember(from, to, IntStream.range(0, to.fields().size()).toArray(), conversion);
+  }
+
+  /** The same, given which field of the first type each field of the second comes from. */
+  public static ScalarFunction.OfRow byMember(
+      Type from, Type to, int[] sources, BiFunction<Type, Type, ScalarFunction.OfRow> conversion) {
     List<Field> fields =
         IntStream.range(0, to.fields().size())
-            .mapToObj(index -> new Field(from.field(index), to.field(index), conversion))
+            .mapToObj(index -> new Field(from.field(sources[index]), to.field(index), conversion))
             .toList();
     Members members = new Members();
     NestedBuilder built = new NestedBuilder();
@@ -48,7 +54,8 @@ public final class NestedCasts {
       members.open(in[0], row);
       built.clear();
       for (int member = 0; member < members.size(); member++) {
-        fields.get(member % fields.size()).convert(members, member, built);
+        int field = member % fields.size();
+        fields.get(field).convert(members, member - field + sources[field], built);
       }
       if (to.kind() == Type.Kind.MAP) {
         built.orderEntries(0, to);

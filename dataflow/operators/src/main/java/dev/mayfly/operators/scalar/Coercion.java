@@ -5,12 +5,15 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Roundings;
+import dev.mayfly.operators.expression.Assignments;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.function.JsonFunctions;
 import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.nested.NestedComparison;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The implicit conversions. Numbers mix with numbers, and dates with timestamps. A constant in
@@ -121,7 +124,22 @@ public final class Coercion {
   public static List<Expr> unify(List<Expr> exprs) {
     List<Expr> typed = meet(exprs);
     Type type = typed.stream().map(Expr::type).reduce(Exprs::commonType).orElseThrow();
-    return typed.stream().map(each -> fold(Exprs.cast(each, type))).toList();
+    return IntStream.range(0, exprs.size())
+        .mapToObj(
+            at ->
+                Roundings.isMarked(exprs.get(at).type(), type) && isUntyped(exprs.get(at))
+                    ? exprs.get(at)
+                    : typed.get(at))
+        .map(each -> fold(Roundings.convert(each, type)))
+        .toList();
+  }
+
+  /** A constant that is written after the name of its type. */
+  public static Expr written(String text, Type type) {
+    Expr value = constant(Exprs.literal(text), type);
+    return type.kind().hasSeconds() && Roundings.isMarked(Type.VARCHAR, type)
+        ? fold(Roundings.convert(Exprs.literal(text), type))
+        : value;
   }
 
   public static Expr compare(Expr.Comparison comparison, Expr left, Expr right) {
@@ -166,10 +184,10 @@ public final class Coercion {
     return evaluateOrLeave(folded);
   }
 
-  /** Computes an expression that reads no column, unless it fails. */
+  /** Computes an expression that reads no column, unless it fails or that would hide a rounding. */
   static Expr evaluateOrLeave(Expr expr) {
     try {
-      return evaluate(expr);
+      return Assignments.roundsUnasked(expr) ? expr : evaluate(expr);
     } catch (ArithmeticException e) {
       return expr;
     }

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.operators.nested.NestedFunction;
 import java.util.Collection;
 import java.util.List;
@@ -44,7 +45,7 @@ final class NestedCoercion {
   /** A cast, which goes into a constructor so that the value is built once. */
   static Expr convert(Expr value, Type type) {
     if (!NestedFunction.MAKE.isCalledBy(value)) {
-      return Exprs.cast(value, type);
+      return Roundings.convert(value, type);
     }
     List<Expr> members = Exprs.children(value);
     return NestedFunction.MAKE.call(

@@ -56,7 +56,7 @@ final class Literals {
     Type type = TypeNames.inCast(tag, dialect);
     return dialect == Dialect.TRINO && type.kind().hasSeconds()
         ? time(text, type.hasDate())
-        : Coercion.constant(Exprs.literal(text), type);
+        : Coercion.written(text, type);
   }
 
   /** In Trino, a time's text says how many digits its type has, and whether that has a zone. */

@@ -60,7 +60,7 @@ final class AlterReader {
     Target target = names.target(kind);
     if (tokens.skip("RENAME", "TO")) {
       return new Statement.Rename(
-          target, ifExists, new NameReader(tokens, target.name().schema()).target(kind));
+          target, ifExists, names.inSchema(target.name().schema()).target(kind));
     } else if (!ifExists && tokens.skip("SET", "AUTHORIZATION")) {
       return new Statement.SetOwner(target, names.user());
     } else if (kind != Target.Kind.TABLE) {

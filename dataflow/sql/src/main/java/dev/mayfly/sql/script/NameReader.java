@@ -3,6 +3,7 @@ package dev.mayfly.sql.script;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads names, and completes them with the session's schema. */
@@ -10,9 +11,17 @@ final class NameReader {
   private final Tokens tokens;
   private final @Nullable String schema;
 
-  NameReader(Tokens tokens, @Nullable String schema) {
+  /** Hears of each table or view that is named without its schema. */
+  private final Consumer<Identifier> bareNames;
+
+  NameReader(Tokens tokens, @Nullable String schema, Consumer<Identifier> bareNames) {
+    this.bareNames = bareNames;
     this.tokens = tokens;
     this.schema = schema;
+  }
+
+  NameReader inSchema(String other) {
+    return new NameReader(tokens, other, bareNames);
   }
 
   /** Reads the kind of an entry, and refuses by name whatever else a verb is applied to. */
@@ -45,6 +54,9 @@ final class NameReader {
 
   Target complete(Target.Kind kind, List<String> parts, Place place) {
     if (kind != Target.Kind.SCHEMA) {
+      if (parts.size() == 1) {
+        bareNames.accept(new Identifier(parts.getFirst(), place));
+      }
       return new Target(kind, TableName.complete(parts, schema, place), place);
     } else if (parts.size() > 2) {
       throw place.error(SqlException.Code.SYNTAX_ERROR, "A schema's name has one or two parts");

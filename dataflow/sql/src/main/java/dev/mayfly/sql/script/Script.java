@@ -41,8 +41,7 @@ public record Script(
     return scans;
   }
 
-  static Statement statement(Tokens tokens, SqlSettings settings) {
-    NameReader names = new NameReader(tokens, settings.schema());
+  static Statement statement(Tokens tokens, NameReader names, SqlSettings settings) {
     String word = tokens.peek().text().toUpperCase(Locale.ROOT);
     return switch (word) {
       case "SELECT", "WITH", "VALUES", "(" -> new Statement.Query(QueryText.rest(tokens));

@@ -2,6 +2,7 @@ package dev.mayfly.sql.script;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +16,9 @@ final class ScriptReader {
 
   /** Those of the declarations so far, which are part of every later statement. */
   private final List<String> declaredWords = new ArrayList<>();
+
+  /** The tables that statements have named without a schema, outside their queries. */
+  private final Map<String, Identifier> bareNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   ScriptReader(String file, SqlSettings settings) {
     this.tokens = new Tokens(file.replaceFirst("^\uFEFF", ""), settings.parameters());
@@ -85,9 +89,30 @@ final class ScriptReader {
   private Script statement() {
     List<String> words = Stream.concat(declaredWords.stream(), nextWords().stream()).toList();
     Place place = tokens.place();
-    Statement statement = Script.statement(tokens, settings);
+    Statement statement =
+        Script.statement(
+            tokens, new NameReader(tokens, settings.schema(), this::noteBare), settings);
     endStatement();
     return new Script(new TreeMap<>(tables), statement, place, settings, words);
+  }
+
+  private void noteBare(Identifier table) {
+    bareNames.putIfAbsent(table.name(), table);
+    requireOneMeaning(table.name());
+  }
+
+  /**
+   * A name that the file declares, even further on, never stands for a stored table in a change.
+   */
+  private void requireOneMeaning(String name) {
+    Identifier use = bareNames.get(name);
+    if (use != null && tables.containsKey(name)) {
+      throw use.place()
+          .error(
+              SqlException.Code.NOT_SUPPORTED,
+              "%1$s is an external table of this file, which only a query can name. For the stored table, write SCHEMA.%1$s"
+                  .formatted(use.name()));
+    }
   }
 
   private void readDeclarations() {
@@ -99,6 +124,7 @@ final class ScriptReader {
       if (tables.put(name, ExternalTable.read(tokens, settings.dialect())) != null) {
         throw tokens.error(offset, "The table " + name + " is declared twice");
       }
+      requireOneMeaning(name);
       endStatement();
       if (tokens.atEnd()) {
         throw tokens.error(

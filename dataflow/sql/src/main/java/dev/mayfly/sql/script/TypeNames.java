@@ -41,9 +41,9 @@ public final class TypeNames {
           case "INT2" -> Type.SMALLINT;
           case "INT", "INT4" -> Type.INTEGER;
           case "INT8" -> Type.BIGINT;
-          case "REAL", "FLOAT", "FLOAT4" -> dialect == Dialect.TRINO ? Type.REAL : Type.DOUBLE;
+          case "REAL" -> dialect == Dialect.TRINO ? Type.REAL : Type.DOUBLE;
           case "FLOAT32" -> Type.REAL;
-          case "FLOAT8" -> Type.DOUBLE;
+          case "FLOAT", "FLOAT4", "FLOAT8" -> Type.DOUBLE;
           case "TEXT", "STRING" -> Type.VARCHAR;
           case "BINARY", "BLOB", "BYTEA" -> Type.VARBINARY;
           case "DATETIME" -> Type.TIMESTAMP;

@@ -2,6 +2,7 @@ package dev.mayfly.sql.translate;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.expression.Assignments;
@@ -18,9 +19,14 @@ import org.apache.calcite.sql.SqlKind;
 final class SetOperations {
   private SetOperations() {}
 
-  /** Translates an operation whose rows go to these columns of a table, or to none. */
-  static Plan translate(SetOp node, List<Plan> untyped, List<Schema.Column> targets) {
-    List<Plan> inputs = unify(untyped, targets);
+  /**
+   * Translates an operation whose rows go to these columns of a table, or to none.
+   *
+   * @param compared whether they are compared with each other before they are stored
+   */
+  static Plan translate(
+      SetOp node, List<Plan> untyped, List<Schema.Column> targets, boolean compared) {
+    List<Plan> inputs = unify(untyped, targets, compared);
     if (node.kind == SqlKind.UNION) {
       return node.all ? unite(inputs) : Relations.distinct(unite(inputs));
     }
@@ -39,7 +45,8 @@ final class SetOperations {
   }
 
   /** Gives each column one type. A constant stands for its column, so that NULL can take any. */
-  private static List<Plan> unify(List<Plan> inputs, List<Schema.Column> targets) {
+  private static List<Plan> unify(
+      List<Plan> inputs, List<Schema.Column> targets, boolean compared) {
     List<List<Expr>> rows = inputs.stream().map(Relations::row).toList();
     List<List<Expr>> columns =
         IntStream.range(0, rows.getFirst().size())
@@ -47,7 +54,9 @@ final class SetOperations {
                 column -> {
                   List<Expr> values = rows.stream().map(row -> row.get(column)).toList();
                   return Coercion.unify(
-                      targets.isEmpty() ? values : assigned(values, targets.get(column)));
+                      targets.isEmpty() || (compared && !staysApart(values, targets.get(column)))
+                          ? values
+                          : assigned(values, targets.get(column)));
                 })
             .toList();
     return IntStream.range(0, inputs.size())
@@ -57,6 +66,12 @@ final class SetOperations {
                     Relations.source(inputs.get(input)),
                     columns.stream().map(column -> column.get(input)).toList()))
         .toList();
+  }
+
+  /** Whether values that differ still do in their column. A REAL may print as a DOUBLE does. */
+  private static boolean staysApart(List<Expr> values, Schema.Column target) {
+    return target.type().isExact()
+        && values.stream().noneMatch(value -> value.type().equals(Type.REAL));
   }
 
   /** Meeting in a DOUBLE would round exact numbers, so each goes to its column's type by itself. */

@@ -81,7 +81,9 @@ public final class Translator {
     Plan plan =
         new Translator(List.of(), 0, named, allowance, dialect)
             .toward(
-                root.rel, dialect == Dialect.TRINO ? List.of() : targets.apply(root.fields.size()));
+                root.rel,
+                dialect == Dialect.TRINO ? List.of() : targets.apply(root.fields.size()),
+                false);
     if (dialect == Dialect.TRINO) {
       // A view keeps the meaning of its own dialect.
       named.keySet().removeIf(node -> !(node instanceof TableScan));
@@ -94,16 +96,18 @@ public final class Translator {
         query.headings());
   }
 
-  private Plan toward(RelNode node, List<Schema.Column> targets) {
+  /** Translates rows for a table, which a UNION above them may have {@code compared}. */
+  private Plan toward(RelNode node, List<Schema.Column> targets, boolean compared) {
     return node instanceof SetOp set
             && set.kind == SqlKind.UNION
             && targets.size() == set.getRowType().getFieldCount()
         ? SetOperations.translate(
             set,
             set.getInputs().stream()
-                .map(input -> Orderings.unordered(toward(input, targets)))
+                .map(input -> Orderings.unordered(toward(input, targets, compared || !set.all)))
                 .toList(),
-            targets)
+            targets,
+            compared || !set.all)
         : translate(node);
   }
 
@@ -154,7 +158,7 @@ public final class Translator {
               () -> members(join, members, inputs.getFirst()));
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst(), dialect);
-      case SetOp set -> SetOperations.translate(set, inputs, List.of());
+      case SetOp set -> SetOperations.translate(set, inputs, List.of(), true);
       case Sort sort -> Orderings.translate(sort, inputs.getFirst());
       default -> throw new IllegalArgumentException(node.getRelTypeName() + " is not supported");
     };

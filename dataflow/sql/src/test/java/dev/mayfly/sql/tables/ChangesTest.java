@@ -116,6 +116,10 @@ class ChangesTest {
     assertThatThrownBy(() -> overwriting("VALUES (8, 3)"))
         .hasMessageContaining("before its partitioning was changed");
     lake.alter("t", new TableChange.SetPartitioning(List.of()));
+    assertThatThrownBy(() -> overwriting("VALUES (8, 3)"))
+        .hasMessageContaining("before its partitioning was changed");
+    lake.commit("t", lake.deleting("t", "TRUE"));
+    lake.insert("t", "VALUES (7, 1)");
     lake.commit("t", overwriting("VALUES (8, 3)"));
     assertThat(rows()).containsExactly("8,3");
   }

@@ -38,19 +38,20 @@ public record Removals(String name, TableMetadata table, FileIO storage, Commit.
    * @throws BadInputException if rows that are to be replaced may share a file with others
    */
   public List<DataFile> files(List<DataFile> added) {
+    if (removal instanceof Commit.Replaced(Wanted rows)) {
+      new NamedPartitions(rows, table).requireWhole(name);
+    }
     Snapshot current = table.currentSnapshot();
     FileChoice reach = reach(added);
-    if (removal instanceof Commit.WrittenPartitions
-        && reach.manifestsOf(current).stream().anyMatch(this::hasOtherPartitioning)) {
+    if ((removal instanceof Commit.WrittenPartitions || removal instanceof Commit.Replaced)
+        && reach.manifestsOf(current).stream().anyMatch(this::hasUnclearFiles)) {
       throw new BadInputException(
           "%s has files from before its partitioning was changed, so INSERT OVERWRITE can't tell which to replace. Use DELETE and INSERT."
               .formatted(name));
     }
     List<DataFile> reached = reach.in(current, DataFile::copyWithoutStats);
-    if (removal instanceof Commit.Replaced(Wanted rows) && !mixed(reach, rows).isEmpty()) {
-      throw new BadInputException(
-          "INSERT OVERWRITE must name whole partitions of %s, but some files may hold both rows that it names and others. Use DELETE and INSERT."
-              .formatted(name));
+    if (removal instanceof Commit.Replaced(Wanted rows)) {
+      return reached.stream().filter(new NamedPartitions(rows, table)::hold).toList();
     }
     Set<String> staying =
         removal instanceof Commit.Deleted(Wanted rows) ? mixed(reach, rows) : Set.of();
@@ -63,9 +64,12 @@ public record Removals(String name, TableMetadata table, FileIO storage, Commit.
     return new HashSet<>(choice(both).in(table.currentSnapshot(), DataFile::location));
   }
 
-  private boolean hasOtherPartitioning(ManifestFile manifest) {
-    return manifest.partitionSpecId() != table.defaultSpecId()
-        && (manifest.hasAddedFiles() || manifest.hasExistingFiles());
+  private boolean hasUnclearFiles(ManifestFile manifest) {
+    boolean isClear =
+        removal instanceof Commit.Replaced(Wanted rows)
+            ? new NamedPartitions(rows, table).decides(manifest.partitionSpecId())
+            : manifest.partitionSpecId() == table.defaultSpecId();
+    return !isClear && (manifest.hasAddedFiles() || manifest.hasExistingFiles());
   }
 
   private FileChoice choice(Expression filter) {

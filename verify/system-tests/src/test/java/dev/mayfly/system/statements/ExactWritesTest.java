@@ -1,0 +1,169 @@
+package dev.mayfly.system.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.Copying;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A write changes only the rows that were meant, and stores them exactly, or it fails. */
+class ExactWritesTest {
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aFloatColumnKeepsADouble() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "floats");
+    sql.run("CREATE TABLE t (a FLOAT, b ARRAY(FLOAT4)); ALTER TABLE t ADD COLUMN c FLOAT");
+    sql.run("INSERT INTO t SELECT x, ARRAY[x], x FROM (VALUES 1234567.89e0) v (x)");
+
+    assertThat(sql.rows("SELECT a, b[1], c FROM t"))
+        .containsExactly("1234567.89 1234567.89 1234567.89");
+  }
+
+  @Test
+  void aUnionComparesItsRowsBeforeTheyAreRounded() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "unions");
+    sql.run("CREATE TABLE t (id BIGINT, r REAL)");
+    sql.run(
+        "INSERT INTO t (VALUES (1, 1e0), (1, 1.00000000001e0)) UNION SELECT 1e0, 1.00000000002e0"
+            + " UNION SELECT 9007199254740993, 2");
+
+    assertThat(sql.rows("SELECT * FROM t ORDER BY id"))
+        .containsExactly("1 1.0", "1 1.0", "1 1.0", "9007199254740993 2.0");
+  }
+
+  @Test
+  void noStatementStoresANumberThatADoubleHasRounded() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "meeting");
+    sql.run("CREATE TABLE t AS SELECT 9007199254740993 AS id");
+    sql.run("CREATE VIEW v AS SELECT coalesce(id, 0e0) AS x FROM t");
+
+    for (String change :
+        List.of(
+            "INSERT INTO t SELECT x FROM v",
+            "INSERT OVERWRITE t SELECT ARRAY[id, 0e0][1] FROM t",
+            "BEGIN; UPDATE t SET id = greatest(id, 0e0); INSERT INTO t VALUES 1; COMMIT",
+            "MERGE INTO t USING v ON id = 1 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT"
+                + " VALUES (x)")) {
+      sql.assertRefused(change, "9007199254740993 would be rounded");
+    }
+    sql.run("UPDATE t SET id = id + 2 WHERE coalesce(id, 0e0) > 0");
+    assertThat(sql.rows("SELECT * FROM t")).containsExactly("9007199254740995");
+  }
+
+  @Test
+  void theFieldsOfARowAreNeverSwapped() throws Exception {
+    Analyst sql = Analyst.inNewSchema(cluster, "fields");
+    sql.run(
+        """
+        CREATE TABLE a (id BIGINT, spots ARRAY(ROW(lon INTEGER, lat INTEGER)));
+        CREATE TABLE b (id BIGINT, spots ARRAY(ROW(lat BIGINT, lon INTEGER)));
+        CREATE TABLE c (id BIGINT, spots ARRAY(ROW(north INTEGER, east INTEGER)));
+        INSERT INTO a SELECT 1, ARRAY[ROW(10, 59)]
+        """);
+
+    sql.assertRefused("INSERT INTO b SELECT * FROM a", "fields in another order");
+    copy("a", "b").assertSucceeded();
+    copy("a", "c").assertFailedWith("fields of other names");
+    sql.run("UPDATE a SET id = 9007199254740993");
+    copy("a", "b").assertFailedWith("9007199254740993 would be rounded");
+    assertThat(sql.rows("SELECT id, spots[1].lat, spots[1].lon FROM b")).containsExactly("1 59 10");
+  }
+
+  private static Command copy(String from, String to) throws Exception {
+    return Command.run(
+        cluster.folder(),
+        "submit",
+        TestJar.path(),
+        Copying.class.getName(),
+        "fields." + from,
+        "fields." + to);
+  }
+
+  @Test
+  void anOverwriteNamesOnlyColumnsThatArePartitionsThemselves() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "named");
+    sql.run(
+        "CREATE TABLE t (seen, d, pay) WITH (partitioning = ARRAY['day(seen)', 'day(d)']) AS"
+            + " VALUES (TIMESTAMP '2027-01-04 06:00:00', DATE '2027-01-04', 5)");
+
+    for (String partition : List.of("seen = DATE '2027-01-04'", "pay = 5", "pay = 6")) {
+      sql.assertRefused(
+          "INSERT OVERWRITE t PARTITION (" + partition + ") SELECT NULL, NULL",
+          "must name whole partitions");
+    }
+    sql.run("INSERT OVERWRITE t PARTITION (d = '2027-01-04') SELECT NULL, pay + 1 FROM t");
+    assertThat(sql.rows("SELECT pay FROM t")).containsExactly("6");
+  }
+
+  @Test
+  void anOverwriteReplacesThePartitionOfAnyValue() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "odd");
+    sql.run(
+        """
+        CREATE TABLE t (x DOUBLE, r REAL, n INTEGER, d DECIMAL(38,0), z TIMESTAMP WITH TIME ZONE, b VARBINARY)
+        WITH (partitioning = ARRAY['x', 'r', 'n', 'd', 'z', 'b']);
+        INSERT INTO t VALUES (7, 7, 7, 7, '2027-01-04 07:00:00 UTC', X'07');
+        ALTER TABLE t ALTER COLUMN n SET DATA TYPE BIGINT
+        """);
+    List<String> partitions =
+        List.of(
+            "x = 0e0, r = nan()",
+            "n = 9223372036854775807, d = 12345678901234567890123",
+            "z = '2027-01-04 07:00:00 Europe/Oslo', b = X'ff'",
+            "x = nan(), d = NULL");
+    for (String partition : partitions) {
+      String overwrite =
+          "INSERT OVERWRITE t PARTITION (" + partition + ") SELECT NULL, NULL, NULL, NULL";
+      sql.run(overwrite + ";" + overwrite + " WHERE false");
+    }
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("7");
+    sql.run("INSERT OVERWRITE t PARTITION (n = 7) SELECT * FROM t WHERE false");
+    assertThat(sql.rows("SELECT n FROM t")).isEmpty();
+  }
+
+  @Test
+  void anOverwriteIsRefusedBesideFilesThatItCannotTellApart() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "earlier");
+    sql.run("CREATE TABLE t (a, b) WITH (partitioning = ARRAY['a']) AS VALUES (1, 1), (2, 2)");
+    String refusal = "before its partitioning was changed";
+
+    sql.run("ALTER TABLE t SET PROPERTIES partitioning = ARRAY[]");
+    sql.assertRefused("INSERT OVERWRITE t VALUES (2, 3)", refusal);
+    sql.run("ALTER TABLE t SET PROPERTIES partitioning = ARRAY['b', 'a']");
+    sql.assertRefused("INSERT OVERWRITE t PARTITION (b = 2) VALUES 3", refusal);
+    sql.assertRefused("INSERT OVERWRITE t PARTITION (b = 9) VALUES 3", refusal);
+    sql.run("INSERT OVERWRITE t PARTITION (a = 2) VALUES 3");
+    assertThat(sql.rows("SELECT * FROM t ORDER BY a")).containsExactly("1 1", "2 3");
+  }
+
+  @Test
+  void theTimeOfACommitIsAnInstant() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "times");
+    sql.run("CREATE TABLE t AS SELECT 1 AS n");
+
+    assertThat(sql.rows("SELECT CAST(committed_at AS VARCHAR) FROM \"t$snapshots\""))
+        .singleElement()
+        .asString()
+        .endsWith(" UTC");
+  }
+}
