@@ -5,15 +5,16 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one scan must know of its statement's other scans of its table, so that all of them set aside the
- * same records, and each is counted once.
+ * What one scan must know of its statement's other scans of its table, so that all of them set
+ * aside the same records, and each is counted once.
  *
  * @param columns the declared columns that any of them reads. A bad value in one makes a bad record
  *     for this scan too.
  * @param scan this one's number among the job's scans, from 1, or zero if it does not know them
  * @param parts a number for each folder that only some of them read, which is the same for folders
  *     that the same ones read
- * @param statement its place in a transaction, from zero. Each statement has its own count and limit.
+ * @param statement its place in a transaction, from zero. Each statement has its own count and
+ *     limit.
  */
 public record OtherScans(List<Integer> columns, int scan, Map<String, Integer> parts, int statement)
     implements Serializable {

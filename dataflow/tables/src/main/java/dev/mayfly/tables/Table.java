@@ -2,12 +2,15 @@ package dev.mayfly.tables;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
+import dev.mayfly.tables.commit.OwnRows;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -54,7 +58,19 @@ public final class Table implements Snapshots {
   /** Whether a plan may depend on all its files, without a scan that says so. */
   volatile boolean isDescribedInAPlan;
 
+  final Commit.@Nullable Spared spared;
+
   private Table(String name, String bucket, TableMetadata metadata, FileIO storage) {
+    this(name, bucket, metadata, storage, null);
+  }
+
+  private Table(
+      String name,
+      String bucket,
+      TableMetadata metadata,
+      FileIO storage,
+      Commit.@Nullable Spared spared) {
+    this.spared = spared;
     this.name = name;
     this.bucket = bucket;
     this.metadata = metadata;
@@ -94,6 +110,45 @@ public final class Table implements Snapshots {
   /** The same table, with a head that lists all its snapshots and not just the latest. */
   public Table withHistory() {
     return new Table(name, bucket, History.whole(metadata, storage), storage);
+  }
+
+  /**
+   * The same table, for a write that must fail, with this message, if rows that it removes have
+   * changed since a version in the catalog.
+   */
+  public Table sparing(long version, String refusal) {
+    return new Table(name, bucket, metadata, storage, new Commit.Spared(version, refusal));
+  }
+
+  /** Whether other commits have changed what some plans would read of those rows. */
+  public boolean hasDisturbed(OwnRows own, List<Plan> plans) {
+    List<Wanted> reads = new ArrayList<>();
+    for (Plan plan : plans) {
+      // A statement that changes rows in place takes them nowhere else.
+      reads.addAll(readsOf(plan, index -> !index.fields().contains(StoredField.PATH)));
+    }
+    return own.areDisturbedIn(holding(reads));
+  }
+
+  /** The same for a reader of the whole table. */
+  public boolean hasDisturbed(OwnRows own) {
+    return own.areDisturbedIn(holding(List.of(Wanted.EVERYTHING)));
+  }
+
+  /** Taken from the plan as it is written, since planning may answer a scan from the metadata. */
+  List<Wanted> readsOf(Plan plan, Predicate<SnapshotIndex> counts) {
+    if (isDescribedInAPlan) {
+      return List.of(Wanted.EVERYTHING);
+    }
+    List<Wanted> reads = new ArrayList<>();
+    for (Plan.Scan scan : Planner.scansOf(plan)) {
+      if (scan.index() instanceof SnapshotIndex index
+          && index.identity().table().equals(metadata.uuid())
+          && counts.test(index)) {
+        reads.add(new Wanted(index.fields(), Exprs.and(scan.conditions())));
+      }
+    }
+    return reads;
   }
 
   /** The table as it would be after a change. */

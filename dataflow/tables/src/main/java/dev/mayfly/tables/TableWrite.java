@@ -16,7 +16,6 @@ import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.Removals;
 import dev.mayfly.tables.metadata.IcebergTypes;
-import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.DataFileSink;
 import dev.mayfly.tables.write.WrittenFile;
@@ -143,19 +142,8 @@ public final class TableWrite {
     }
   }
 
-  /** Taken from the plan as it is written, since planning may answer a scan from the metadata. */
   List<Wanted> readsOf(Plan plan) {
-    if (table.isDescribedInAPlan) {
-      return List.of(Wanted.EVERYTHING);
-    }
-    List<Wanted> reads = new ArrayList<>();
-    for (Plan.Scan scan : Planner.scansOf(plan)) {
-      if (scan.index() instanceof SnapshotIndex index
-          && index.identity().table().equals(table.metadata.uuid())) {
-        reads.add(new Wanted(index.fields(), Exprs.and(scan.conditions())));
-      }
-    }
-    return reads;
+    return table.readsOf(plan, _ -> true);
   }
 
   Commit commit(List<Wanted> reads, Commit.Removal removal) {
@@ -168,7 +156,8 @@ public final class TableWrite {
             now.uuid(),
             now.currentSchemaId(),
             now.defaultSpecId(),
-            snapshot == null ? null : snapshot.snapshotId()),
+            snapshot == null ? null : snapshot.snapshotId(),
+            table.spared),
         now.metadataFileLocation() == null ? TableMetadataParser.toJson(now) : null,
         reads,
         removal);

@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Makes all of one statement's scans of a table that allows bad records agree on which records those are, and on which
- * of its folders they have in common.
+ * Makes all of one statement's scans of a table that allows bad records agree on which records
+ * those are, and on which of its folders they have in common.
  */
 final class LenientTables implements Serializable {
   private static final long serialVersionUID = 1;

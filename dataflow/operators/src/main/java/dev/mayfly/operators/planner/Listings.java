@@ -57,7 +57,8 @@ final class Listings implements AutoCloseable {
    */
   void start(List<Plan> plans) {
     // An index is asked only for each scan's final conditions, which spare most of its reads.
-    plans.stream().flatMap(plan -> ColumnReads.scans(Rewrites.withFiltersOnScans(plan)).stream())
+    plans.stream()
+        .flatMap(plan -> ColumnReads.scans(Rewrites.withFiltersOnScans(plan)).stream())
         .filter(scan -> scan.index() == null)
         .collect(Collectors.groupingBy(Listings::tableOf, LinkedHashMap::new, Collectors.toList()))
         .values()

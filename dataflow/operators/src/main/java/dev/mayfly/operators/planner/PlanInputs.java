@@ -14,7 +14,7 @@ public final class PlanInputs {
   private final Sizes sizes;
 
   PlanInputs(Listings listings, Previews previews, Sizes sizes) {
-this.previews = previews;
+    this.previews = previews;
     this.listings = listings;
     this.sizes = sizes;
   }
@@ -51,11 +51,7 @@ this.previews = previews;
 
   /** Whether the text that a scan makes of a file's nested values may depend on its other files. */
   public boolean comparesFiles(Plan.Scan scan) {
-    return previews
-        .survey(scan, files(scan), listings.files(scan))
-        .get()
-        .values()
-        .stream()
+    return previews.survey(scan, files(scan), listings.files(scan)).get().values().stream()
         .anyMatch(shape -> !shape.isPlain());
   }
 }

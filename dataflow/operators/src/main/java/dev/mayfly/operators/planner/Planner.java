@@ -139,7 +139,8 @@ public final class Planner {
       Plan plan =
           new Rewrites(way.groupsFirst() ? sizes : sizes.forKeptParts(), costs, listings)
               .apply(typed.get(index));
-      LastRewrite.Result result = way.last().apply(plan, new PlanInputs(listings, previews.get(index), sizes));
+      LastRewrite.Result result =
+          way.last().apply(plan, new PlanInputs(listings, previews.get(index), sizes));
       results.add(new Round.Result(Plans.steps(result.plan()), result.destination()));
     }
     Destination.LastStage last =

@@ -33,7 +33,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads a little of a table on the client, for what no single task can know. Each result of a job has its own, so that one statement can't change how another reads. */
+/**
+ * Reads a little of a table on the client, for what no single task can know. Each result of a job
+ * has its own, so that one statement can't change how another reads.
+ */
 final class Previews {
   private static final long FIRST_BYTES = 256 << 10;
   private static final int MOST_STEPS = 8;

@@ -1,6 +1,5 @@
 package dev.mayfly.operators.planner;
 
-import java.util.function.BiFunction;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.PlanningTask;
@@ -15,8 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,7 +116,14 @@ final class Round implements PlanningTask {
         Plan plan = result.plan();
         RangeSort rangeSort = new RangeSort(plan, stages, exchanges, sizes, job.costs());
         Flow flow =
-            new Compiler(scan -> scans.apply(number, scan), sizes, exchanges, joins, firstRows, rangeSort).compile(plan);
+            new Compiler(
+                    scan -> scans.apply(number, scan),
+                    sizes,
+                    exchanges,
+                    joins,
+                    firstRows,
+                    rangeSort)
+                .compile(plan);
         if (flow.isForked()) {
           throw new IllegalStateException("The last stage lacks the rows that left its flow");
         }

@@ -1,6 +1,5 @@
 package dev.mayfly.operators.planner;
 
-import java.util.function.BiFunction;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.FileIndex;
 import dev.mayfly.api.plan.Plan;
@@ -28,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,7 +117,7 @@ final class Scans implements Serializable {
     private final int result;
 
     private Reading(Plan.Scan scan, OtherScans others, Use use, int result) {
-this.result = result;
+      this.result = result;
       this.scan = scan;
       this.others = others;
       this.use = use;
@@ -238,8 +237,11 @@ this.result = result;
   private boolean pinned;
 
   Scans(Listings listings, List<Previews> previews, int slots, Tuning tuning) {
-this.previews = previews;
-lenient = IntStream.range(0, previews.size()).mapToObj(LenientTables::new).toArray(LenientTables[]::new);
+    this.previews = previews;
+    lenient =
+        IntStream.range(0, previews.size())
+            .mapToObj(LenientTables::new)
+            .toArray(LenientTables[]::new);
     this.listings = listings;
     this.bytesPerTask = tuning.bytesPerTask();
     this.slots = Math.max(1, slots);

@@ -1,11 +1,10 @@
 package dev.mayfly.sql.tables;
 
-import java.io.InputStream;
-import dev.mayfly.api.task.FolderChoice;
-import dev.mayfly.api.task.InputFile;
-import dev.mayfly.api.task.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.FolderChoice;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.sql.Sql;
@@ -13,6 +12,7 @@ import dev.mayfly.sql.reference.DuckDb;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.TableWrites;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,11 +76,16 @@ class RandomTransactionsTest {
     }
   }
 
-  /** Lists only the needed folders of {@code many}, as a cluster does for outputs and large tables. */
+  /**
+   * Lists only the needed folders of {@code many}, as a cluster does for outputs and large tables.
+   */
   private record Skipping(Catalog all) implements Catalog {
     @Override
-    public List<InputFile> survey(String location, HiddenFiles hidden, FolderChoice folders) throws IOException {
-      return resolve(location).stream().filter(file -> !location.equals("many") || folders.takes(file.folder())).toList();
+    public List<InputFile> survey(String location, HiddenFiles hidden, FolderChoice folders)
+        throws IOException {
+      return resolve(location).stream()
+          .filter(file -> !location.equals("many") || folders.takes(file.folder()))
+          .toList();
     }
 
     @Override
@@ -146,7 +151,8 @@ class RandomTransactionsTest {
           new TableWrites.Rows(
               TableWrite.append(lake.table(name)), Stream.of(Sql.compile(TABLES + query))));
     }
-    var job = TableWrites.plan(writes, lake.tuning, new Skipping(lake.tester.catalog()), lake.costs);
+    var job =
+        TableWrites.plan(writes, lake.tuning, new Skipping(lake.tester.catalog()), lake.costs);
     assertThat(lake.attempt(names, job)).isInstanceOf(TableCommit.NewHeads.class);
     List<List<String>> rows = new ArrayList<>();
     for (String name : names) {

@@ -57,7 +57,7 @@ record Append(Commit.Planned planned, List<File> files) {
     if (in.readByte() != FORMAT) {
       return Optional.empty();
     }
-    var planned = new Commit.Planned(in.readUTF(), in.readInt(), in.readInt(), null);
+    var planned = new Commit.Planned(in.readUTF(), in.readInt(), in.readInt(), null, null);
     List<File> files = new ArrayList<>();
     while (in.available() > 0) {
       var object = new StoredObject(in.readUTF(), in.readLong(), in.readInt(), in.readLong());

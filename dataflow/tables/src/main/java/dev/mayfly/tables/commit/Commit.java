@@ -26,8 +26,12 @@ public record Commit(
   public static final String VERSION = "mayfly.version";
 
   /** The table as the statement saw it. */
-  public record Planned(String uuid, int schema, int partitioning, @Nullable Long snapshot)
+  public record Planned(
+      String uuid, int schema, int partitioning, @Nullable Long snapshot, @Nullable Spared spared)
       implements Serializable {}
+
+  /** Has a commit fail if rows that it removes have changed since a {@link #VERSION}. */
+  public record Spared(long version, String refusal) implements Serializable {}
 
   /** The files that go without being read. Files that a tally names go too. */
   public sealed interface Removal extends Serializable {}

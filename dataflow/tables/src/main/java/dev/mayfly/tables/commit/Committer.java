@@ -63,6 +63,7 @@ final class Committer {
             .filter(Tally::namesFile)
             .map(Tally::path)
             .collect(Collectors.toSet());
+    requireSpared(reads, own.files());
     conflict = catchUp(reads, rewritten, own.files());
     if (conflict.isPresent()) {
       return next.conflict(conflict.get());
@@ -103,6 +104,22 @@ final class Committer {
       }
     }
     return taken;
+  }
+
+  private void requireSpared(List<Wanted> reads, List<DataFile> added) {
+    Commit.Spared spared = commit.planned().spared();
+    if (spared == null) {
+      return;
+    }
+    FileChoice removed =
+        commit.removal() instanceof Commit.Nothing || commit.removal() instanceof Commit.Deleted
+            ? next.holding(reads)
+            : removals().reach(added);
+    if (Conflicts.afterVersion(spared.version(), next.table(), next.storage())
+        .map(since -> since.touch(removed))
+        .orElse(true)) {
+      throw new BadInputException(spared.refusal());
+    }
   }
 
   private Removals removals() {

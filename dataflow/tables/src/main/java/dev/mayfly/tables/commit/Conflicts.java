@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -27,6 +29,10 @@ final class Conflicts {
   private static final int CONCURRENT_COMMITS = 8;
 
   private record Step(@Nullable Snapshot parent, Snapshot commit) {
+    long version() {
+      return versionOf(commit);
+    }
+
     boolean compacts() {
       return commit.operation().equals(DataOperations.REPLACE);
     }
@@ -51,13 +57,35 @@ final class Conflicts {
 
   /** Gives nothing if the planned snapshot has expired, or is no ancestor of the current one. */
   static Optional<Conflicts> since(Commit.Planned planned, TableMetadata head, FileIO storage) {
-    return since(planned, head).or(() -> since(planned, History.whole(head, storage)));
+    Predicate<@Nullable Snapshot> isPlanned =
+        snapshot ->
+            Objects.equals(planned.snapshot(), snapshot == null ? null : snapshot.snapshotId());
+    return since(isPlanned, head).or(() -> since(isPlanned, History.whole(head, storage)));
   }
 
-  private static Optional<Conflicts> since(Commit.Planned planned, TableMetadata now) {
+  /** The commits after a version in the catalog, unless the rows of that version have expired. */
+  static Optional<Conflicts> afterVersion(long version, TableMetadata head, FileIO storage) {
+    Predicate<@Nullable Snapshot> isEarlier =
+        snapshot -> snapshot == null || versionOf(snapshot) <= version;
+    return since(isEarlier, head).or(() -> since(isEarlier, History.whole(head, storage)));
+  }
+
+  private static long versionOf(Snapshot snapshot) {
+    return Long.parseLong(Objects.requireNonNull(snapshot.summary().get(Commit.VERSION)));
+  }
+
+  /** What the commits of some versions, other than compactions, did to these files. */
+  List<Change> changes(LongPredicate versions, FileChoice files) {
+    return new Conflicts(steps.stream().filter(step -> versions.test(step.version())).toList())
+        .changes(false, files)
+        .toList();
+  }
+
+  private static Optional<Conflicts> since(
+      Predicate<@Nullable Snapshot> isStart, TableMetadata now) {
     List<Step> steps = new ArrayList<>();
     Snapshot commit = now.currentSnapshot();
-    while (!Objects.equals(planned.snapshot(), commit == null ? null : commit.snapshotId())) {
+    while (!isStart.test(commit)) {
       Snapshot parent =
           commit == null || commit.parentId() == null ? null : now.snapshot(commit.parentId());
       if (commit == null || (parent == null && commit.parentId() != null)) {
