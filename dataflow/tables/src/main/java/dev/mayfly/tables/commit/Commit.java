@@ -42,7 +42,7 @@ public record Commit(
   /** Those of every partition that gets a new file. */
   public record WrittenPartitions() implements Removal {}
 
-  /** Those that hold these rows. Every file, old or new, must hold only such rows or none. */
+  /** Those of the {@link NamedPartitions} that these rows fill. Every new file must lie in them. */
   public record Replaced(Wanted rows) implements Removal {}
 
   /** Those that are known to hold only these rows, which count as changed. */

@@ -5,7 +5,6 @@ import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.scan.FileChoice;
-import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.Tally;
 import java.io.IOException;
@@ -20,8 +19,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.TableMetadata;
 
 /** One run of a {@link Commit} on one base. */
 final class Committer {
@@ -68,6 +65,7 @@ final class Committer {
     if (conflict.isPresent()) {
       return next.conflict(conflict.get());
     }
+    refuseStrayRows(own.files());
     List<DataFile> unread = removals().files(own.files());
     List<DataFile> removed = new ArrayList<>(next.find(rewritten, reads));
     if (removed.size() != rewritten.size()) {
@@ -85,7 +83,6 @@ final class Committer {
         new Change(
             removed,
             Stream.concat(added.stream(), taken.values().stream().flatMap(List::stream)).toList()));
-    refuseStrayRows(own.files());
     return new TableCommit.NewHeads(
         List.of(Heads.store(context, next.storage(), next.table(), next.gains(added))),
         count(own, unread) + NextHead.rowsOf(appended),
@@ -164,21 +161,11 @@ final class Committer {
   }
 
   private void refuseStrayRows(List<DataFile> added) {
-    if (commit.removal() instanceof Commit.Replaced(Wanted rows)) {
-      TableMetadata table = next.table();
-      List<ManifestFile> manifests =
-          table.currentSnapshot().allManifests(next.storage()).stream()
-              .filter(each -> next.storage().hasWritten(each.path()))
-              .toList();
-      Set<String> outside =
-          new HashSet<>(
-              new FileChoice(table, next.storage(), Filters.allBut(rows, table))
-                  .in(manifests, DataFile::location));
-      if (added.stream().anyMatch(file -> outside.contains(file.location()))) {
-        throw new BadInputException(
-            "INSERT OVERWRITE has rows for other partitions of %s than it names."
-                .formatted(commit.table()));
-      }
+    if (commit.removal() instanceof Commit.Replaced(Wanted rows)
+        && !added.stream().allMatch(new NamedPartitions(rows, next.table())::hold)) {
+      throw new BadInputException(
+          "INSERT OVERWRITE has rows for other partitions of %s than it names."
+              .formatted(commit.table()));
     }
   }
 
