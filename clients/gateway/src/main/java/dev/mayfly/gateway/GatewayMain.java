@@ -11,15 +11,14 @@ import dev.mayfly.http.Durations;
 import dev.mayfly.http.HttpServer;
 import dev.mayfly.http.LogRotation;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -88,8 +87,7 @@ public final class GatewayMain {
           "it needs a planner of at least 32 MB, and times above zero");
     }
     var tls = Tls.fromEnvironment(environment).serverContext();
-    if (tls == null
-        && !Stream.of(InetAddress.getAllByName(bind)).allMatch(InetAddress::isLoopbackAddress)) {
+    if (tls == null && !ClearText.isLoopback(bind)) {
       throw new IllegalArgumentException(
           "tokens would cross the network in the clear on " + bind + "; set " + Tls.KEYSTORE);
     }

@@ -6,6 +6,7 @@ import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.platform.server.PlatformServer;
 import dev.mayfly.platform.server.PlatformSettings;
 import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -158,6 +159,7 @@ final class PlatformCommand implements Callable<Integer> {
       profile = profile.with(override.getKey(), override.getValue());
     }
     Credentials keys = Credentials.fromEnvironment(System.getenv(), PlatformClient.KEY_PREFIX);
+    ClearText.refuseOn(bind, System.getenv());
     Tls tls = Tls.fromEnvironment(System.getenv());
     var settings = new PlatformSettings(folder, bind, port, linkPort, hostTimeout, keys, tls);
     try (PlatformServer server = PlatformServer.start(settings, profile)) {

@@ -3,6 +3,8 @@ package dev.mayfly.cli.operate;
 import dev.mayfly.cluster.ClusterSpec.ExternalStore;
 import dev.mayfly.cluster.Secrets;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.http.ClearText;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +27,7 @@ final class ExternalStoreOptions {
   private String region = StorageSettings.DEFAULT_REGION;
 
   Optional<ExternalStore> store() {
+    endpoints.forEach(url -> ClearText.refuseTo(URI.create(url), System.getenv()));
     return endpoints.isEmpty()
         ? Optional.empty()
         : Optional.of(new ExternalStore(List.copyOf(endpoints), bucket, region));

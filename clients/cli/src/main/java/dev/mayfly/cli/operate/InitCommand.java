@@ -5,6 +5,7 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Secrets;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.http.ClearText;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -52,6 +53,8 @@ public final class InitCommand extends Subcommand {
     if (ownStore.isEmpty() == external.store().isEmpty()) {
       throw new IllegalArgumentException("give either --storage or --storage-endpoint");
     }
+    Stream.concat(schedulers.stream(), ownStore.stream())
+        .forEach(url -> ClearText.refuseTo(url, System.getenv()));
     StorageSettings storage =
         external
             .store()

@@ -1,5 +1,6 @@
 package dev.mayfly.gateway.iceberg;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.client.Parallel;
@@ -10,10 +11,14 @@ import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.tables.commit.ViewProperties;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /** Answers with a table's head as it is stored. Thread-safe. */
@@ -21,7 +26,17 @@ final class Heads {
   /** For all the heads that are being read. Further requests wait their turn. */
   private static final int MOST_BYTES = 48 << 20;
 
+  /**
+   * A materialized view has a part for each file that it read, which may be behind another's view.
+   */
+  private static final Pattern STORED_PARTS =
+      Pattern.compile(
+          "(\"(?:%s|%s)\"\\s*:\\s*\")[^\"]*+"
+              .formatted(
+                  Pattern.quote(ViewProperties.INDEX), Pattern.quote(ViewProperties.OBJECTS)));
+
   private final Semaphore memory = new Semaphore(MOST_BYTES, true);
+  private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
   private final ObjectStore store;
   private final String bucket;
 
@@ -31,15 +46,21 @@ final class Heads {
   }
 
   /** No job pins the head, so it may expire or be dropped before it is read. */
-  Response loadCurrent(Parallel.Call<Head> current) throws IOException, InterruptedException {
+  Response loadCurrent(String user, boolean trusted, Parallel.Call<Head> current)
+      throws IOException, InterruptedException {
+    // With two places each in the queue for memory, no user can fill it.
+    Semaphore turn = turns.computeIfAbsent(user, _ -> new Semaphore(2, true));
+    turn.acquire();
     try {
-      return load(current.run());
+      return load(current.run(), trusted);
     } catch (RestError perhapsExpired) {
-      return load(current.run());
+      return load(current.run(), trusted);
+    } finally {
+      turn.release();
     }
   }
 
-  private Response load(Head head) throws IOException, InterruptedException {
+  private Response load(Head head, boolean trusted) throws IOException, InterruptedException {
     if (head.size() > MOST_BYTES) {
       throw unusable(head, "has over " + (MOST_BYTES >> 20) + " MiB; expire some snapshots");
     }
@@ -57,7 +78,14 @@ final class Heads {
         throw unusable(head, "is damaged: it fails its checksum");
       }
       body[body.length - 1] = '}';
-      return Response.json(200, body);
+      return Response.json(
+          200,
+          trusted
+              ? body
+              : STORED_PARTS
+                  .matcher(new String(body, ISO_8859_1))
+                  .replaceAll("$1")
+                  .getBytes(ISO_8859_1));
     } catch (NoSuchObjectException | ObjectChangedException e) {
       throw unusable(head, "is missing or cut short");
     } finally {

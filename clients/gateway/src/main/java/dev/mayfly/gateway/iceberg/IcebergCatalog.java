@@ -162,7 +162,10 @@ public final class IcebergCatalog {
   private Response load(User user, EntryName name) throws IOException, InterruptedException {
     CatalogRequest request = CatalogRequest.selecting(List.of(name), List.of(name));
     try {
-      return heads.loadCurrent(() -> Objects.requireNonNull(find(user, request).head()));
+      return heads.loadCurrent(
+          user.name(),
+          user.signedIn().trusted(),
+          () -> Objects.requireNonNull(find(user, request).head()));
     } catch (RefusedException e) {
       requireDenial(e);
       requireVisible(user, name);

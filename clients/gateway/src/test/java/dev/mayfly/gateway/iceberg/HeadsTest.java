@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.http.Response;
 import dev.mayfly.scheduler.api.catalog.Head;
+import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.MemoryStore;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class HeadsTest {
   private final MemoryStore store = new MemoryStore();
@@ -26,7 +32,8 @@ class HeadsTest {
     store.put("new", "{}".getBytes(UTF_8));
 
     Response response =
-        heads.loadCurrent(List.of(emptyObjectAt("old"), emptyObjectAt("new")).iterator()::next);
+        heads.loadCurrent(
+            "ana", true, List.of(emptyObjectAt("old"), emptyObjectAt("new")).iterator()::next);
 
     assertThat(((Response.Bytes) response.body()).bytes())
         .asString(UTF_8)
@@ -34,10 +41,45 @@ class HeadsTest {
   }
 
   @Test
+  @Timeout(120)
+  void oneUsersSlowHeadsLeaveRoomForOthers() throws Exception {
+    store.put("head", "{}".getBytes(UTF_8));
+    var storageAnswers = new CompletableFuture<Void>();
+    var shared =
+        new Heads(
+            new ForwardingStore(store) {
+              @Override
+              public InputStream read(String key, long offset, long length, String etag)
+                  throws IOException {
+                if (key.equals("slow")) {
+                  storageAnswers.join();
+                }
+                return store.read(key, offset, length, etag);
+              }
+            },
+            "lake");
+    try {
+      for (int count = 0; count < 10; count++) {
+        Thread reader =
+            Thread.startVirtualThread(
+                new FutureTask<>(
+                    () -> shared.loadCurrent("ana", false, () -> new Head("slow", 16 << 20, 0))));
+        while (reader.getState() != Thread.State.WAITING) {
+          Thread.sleep(1);
+        }
+      }
+      assertThat(shared.loadCurrent("bo", false, () -> emptyObjectAt("head")).status())
+          .isEqualTo(200);
+    } finally {
+      storageAnswers.complete(null);
+    }
+  }
+
+  @Test
   void aDamagedHeadIsNotServed() throws Exception {
     store.put("head", "[]".getBytes(UTF_8));
 
-    assertThatThrownBy(() -> heads.loadCurrent(() -> emptyObjectAt("head")))
+    assertThatThrownBy(() -> heads.loadCurrent("ana", true, () -> emptyObjectAt("head")))
         .hasMessageContaining("fails its checksum");
   }
 }

@@ -42,6 +42,19 @@ final class MinioDiskNames {
     return names;
   }
 
+  /** Every bucket on the disks, whatever the key's policy lets it list. */
+  static Set<String> buckets(S3Transport transport) throws IOException {
+    String folder = SYSTEM + "/buckets/";
+    Set<String> names = new TreeSet<>();
+    for (String path :
+        inspect(transport, SYSTEM, "buckets/*/.metadata.bin", transport.newRetries())) {
+      if (path.contains(folder)) {
+        names.add(path.substring(path.lastIndexOf(folder) + folder.length()).split("/", 2)[0]);
+      }
+    }
+    return names;
+  }
+
   /** A pattern that matches a name, and perhaps a few more. */
   static String literally(String name) {
     return name.replaceAll("[*\\[\\\\]", "?");

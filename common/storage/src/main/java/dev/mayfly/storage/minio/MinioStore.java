@@ -57,6 +57,13 @@ public final class MinioStore extends ForwardingStore implements RemoteStore {
     return new MinioStore(new S3Store(quorum.transport), quorum, limits, ownBucket);
   }
 
+  /** The other buckets whose files this key can read from the disks. It fails on other stores. */
+  public Set<String> otherBucketsInReach() throws IOException {
+    Set<String> buckets = MinioDiskNames.buckets(quorum.transport);
+    buckets.remove(ownBucket);
+    return buckets;
+  }
+
   @Override
   public StorageSettings settings() {
     return plain.settings();

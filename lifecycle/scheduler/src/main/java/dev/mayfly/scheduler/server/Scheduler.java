@@ -31,6 +31,7 @@ import dev.mayfly.scheduler.server.workers.WorkerPort;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RemoteStore;
+import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.minio.NodeWatch;
 import java.io.IOException;
@@ -85,6 +86,7 @@ final class Scheduler implements AutoCloseable {
       throw new IllegalArgumentException("the environment variable " + SECRET + " is not set");
     }
     tickets = new Tickets(secret);
+    ClearText.refuseOn(options.bind, environment);
     tls = Tls.fromEnvironment(environment);
     platformKeys = Credentials.fromEnvironment(environment, "MAYFLY_PLATFORM");
     directory =

@@ -3,6 +3,7 @@ package dev.mayfly.storage.server;
 import dev.mayfly.http.LogRotation;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.server.faults.FaultInjector;
 import dev.mayfly.storage.server.faults.FaultProfile;
@@ -73,6 +74,7 @@ public final class StorageMain implements Callable<Integer> {
   public Integer call() {
     Map<String, String> environment = System.getenv();
     try {
+      ClearText.refuseOn(bind, environment);
       StorageServer server =
           StorageServer.start(
               folder,

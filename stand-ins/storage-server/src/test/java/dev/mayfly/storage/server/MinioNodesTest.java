@@ -12,6 +12,7 @@ import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.storage.minio.MinioStore;
 import dev.mayfly.storage.minio.NodeWatch;
 import dev.mayfly.storage.minio.StorageNodes;
 import dev.mayfly.storage.signing.SigV4;
@@ -51,6 +52,18 @@ final class MinioNodesTest {
   @AfterEach
   void stop() throws InterruptedException {
     minio.stopAll();
+  }
+
+  @Test
+  void aKeyThatMayInspectDisksIsKnownToReachOtherBuckets() throws Exception {
+    start(4);
+    try (var analysts = (MinioStore) Stores.open(store.settings())) {
+      assertThat(analysts.otherBucketsInReach()).isEmpty();
+
+      store.bucket("payroll").ensureBucket();
+
+      assertThat(analysts.otherBucketsInReach()).containsExactly("payroll");
+    }
   }
 
   private void start(int nodes) throws Exception {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -195,6 +196,31 @@ class GatewayLimitsTest {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void noRoleServesTheNetworkInTheClearUnlessItIsTrusted(@TempDir Path dir) throws Exception {
+    // This address is kept for documentation, so no machine could listen on it.
+    for (String role :
+        List.of(
+            "storage",
+            "platform",
+            "scheduler --id a --member a=127.0.0.1:1:2:3 --platform "
+                + cluster.nodes().url("platform"))) {
+      Object[] words =
+          Stream.concat(
+                  Stream.of(role.split(" ", -1)), Stream.of("--bind=192.0.2.1", "--dir=" + dir))
+              .toArray();
+      Command.run(cluster.folder(), words)
+          .assertFailedWith("in the clear", "MAYFLY_TRUSTED_NETWORK");
+    }
+    Object[] init = {"init", "--scheduler=http://localhost:1", "--storage=http://192.0.2.1:9000"};
+    Command.run(dir.resolve("new"), init).assertFailedWith("in the clear");
+
+    Process trusting =
+        Command.start(
+            dir.resolve("new"), dir.resolve("out"), Map.of("MAYFLY_TRUSTED_NETWORK", "1"), init);
+    assertThat(trusting.waitFor()).isZero();
   }
 
   @Test

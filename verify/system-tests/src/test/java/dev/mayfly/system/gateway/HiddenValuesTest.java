@@ -150,6 +150,19 @@ class HiddenValuesTest {
       answers.add(ask(bo, "GET", "/v1/spending").get("analysts").toString());
       answers.add(
           client.send(1, "GET", "/iceberg/v1/namespaces/hr" + world + "/tables/inbox", "").body());
+      assertThat(
+              client.send(1, "GET", "/iceberg/v1/namespaces/own" + world + "/tables/m", "").body())
+          .as("a view's stored parts show which files have values that it asks for")
+          .satisfies(
+              head ->
+                  assertThat(
+                          JsonMapper.shared()
+                              .readTree(head)
+                              .at("/metadata/properties")
+                              .properties())
+                      .filteredOn(each -> each.getKey().matches("mayfly.view.(index|objects)"))
+                      .extracting(each -> each.getValue().asString())
+                      .containsExactly("", ""));
     }
     return answers.stream()
         .map(
