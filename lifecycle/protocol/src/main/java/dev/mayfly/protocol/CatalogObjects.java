@@ -46,6 +46,9 @@ public final class CatalogObjects {
 
   public static final String RELEASE_LIST_HEADING = "mayfly released 1";
 
+  /** The largest mark. */
+  public static final int MARK_BYTES = 1 << 20;
+
   private static final int FORMAT = 1;
 
   /** The leading zero leaves room above any number that a stranger's object may have. */
@@ -53,6 +56,8 @@ public final class CatalogObjects {
 
   private static final Pattern SUMMARY =
       Pattern.compile(SUMMARIES + "(0\\d{15})-\\p{XDigit}{1,16}");
+
+  private static final Pattern MARK = Pattern.compile(MARKS + "\\p{XDigit}{64}-(\\d{1,16})");
 
   private CatalogObjects() {}
 
@@ -127,6 +132,12 @@ public final class CatalogObjects {
         + era;
   }
 
+  /** The era in the name of a mark, or -1 for any other name. */
+  public static long eraOfMark(String name) {
+    Matcher parts = MARK.matcher(name);
+    return parts.matches() ? Long.parseLong(parts.group(1)) : -1;
+  }
+
   public static ByteString encode(MessageLite content) {
     byte[] bytes = content.toByteArray();
     return CatalogObject.newBuilder()
@@ -154,7 +165,12 @@ public final class CatalogObjects {
 
   /** Reads a mark, unless it is damaged or is another key's. */
   public static Optional<CommitSummary> mark(String key, ByteString stored) {
-    return decode(stored, CommitSummary.parser()).filter(mark -> mark.getKey().equals(key));
+    return anyMark(stored).filter(mark -> mark.getKey().equals(key));
+  }
+
+  /** Reads the mark of whichever key, unless it is damaged. */
+  public static Optional<CommitSummary> anyMark(ByteString stored) {
+    return decode(stored, CommitSummary.parser());
   }
 
   private static Optional<CatalogObject> intact(ByteString stored) {
@@ -163,7 +179,8 @@ public final class CatalogObjects {
             object -> object.getCrc32C() == (int) Hashes.crc32c(object.getContent().toByteArray()));
   }
 
-  private static <T> Optional<T> decode(ByteString stored, Parser<T> parser) {
+  /** Reads what {@link #encode} wrote, unless it is damaged. */
+  public static <T> Optional<T> decode(ByteString stored, Parser<T> parser) {
     return intact(stored)
         .filter(object -> object.getFormatVersion() == FORMAT)
         .flatMap(object -> parse(object.getContent(), parser));

@@ -13,21 +13,27 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Steps;
+import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out what a key has been spent on. Only a job that holds the key may trust that it was not.
  */
-record SpentKeys(LeaderContext context, Chores chores) {
-  private static final int MARK_BYTES = 1 << 20;
+record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouching) {
+  /** For those who hold no key, and so need no proof that a mark is absent. */
+  SpentKeys(LeaderContext context, Chores chores) {
+    this(context, chores, null);
+  }
 
   /** What a statement under a key is. */
   sealed interface Standing {}
@@ -86,17 +92,40 @@ record SpentKeys(LeaderContext context, Chores chores) {
                 () -> then.accept(unknown));
           }
         };
-    ask(
+    askVouchedDisk(
         mark,
         wanted,
         () ->
             chores.runForAll(
-                new Effect.Get(mark, MARK_BYTES),
+                new Effect.Get(mark, CatalogObjects.MARK_BYTES),
                 wanted,
                 got ->
                     CatalogObjects.mark(key.key(), ((Event.Got) got).bytes())
                         .ifPresentOrElse(verify, () -> then.accept(unknown))),
         () -> then.accept(new Unspent()));
+  }
+
+  /**
+   * That a mark is absent counts only on a disk with the log's last marker. After any other, a new
+   * marker shows when the right one is back.
+   */
+  private void askVouchedDisk(
+      String mark, BooleanSupplier wanted, Runnable there, Runnable absent) {
+    if (vouching == null) {
+      ask(mark, wanted, there, absent);
+      return;
+    }
+    new VouchedDisk(context.state.markers(), chores)
+        .run(
+            new Effect.FindKey(mark),
+            wanted,
+            found -> {
+              if (found instanceof Event.Listed(List<String> keys)) {
+                (keys.isEmpty() ? absent : there).run();
+              } else {
+                vouching.mark(() -> askVouchedDisk(mark, wanted, there, absent));
+              }
+            });
   }
 
   private void ask(String object, BooleanSupplier wanted, Runnable there, Runnable absent) {

@@ -75,7 +75,7 @@ public final class Transactions {
     this.context = context;
     this.vouching = vouching;
     this.proceed = job -> context.serve(job, () -> proceed.accept(job));
-    keys = new SpentKeys(context, chores);
+    keys = new SpentKeys(context, chores, vouching);
     copies = new Copies(context, chores, vouching);
     summaries = new Summaries(context, chores, vouching);
     deletions = new Deletions(context, chores, vouching, summaries);
