@@ -2,40 +2,35 @@ package dev.mayfly.statements;
 
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.http.SchedulerApi;
-import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Statement.IfExists;
-import dev.mayfly.sql.script.TableName;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * The tables that a keyed file fills and later drops or replaces itself. A spent key is refused
  * once its table has gone, but a repeat of such a file must get past those statements.
  *
- * @param later the changes that follow this one in its file
+ * @param place that of the statement whose key was refused
  */
-record OwnDrops(Statement.Change change, CommitKey key, List<PreparedSql> later) {
+record OwnDrops(SqlFile file, int place) {
   /** Whether the key was refused only for tables that the file is known to have taken away. */
   boolean explain(RefusedException refusal, SchedulerApi api) throws IOException {
-    Set<TableName> filled = new HashSet<>();
+    Map<EntryName, Statement.Change> filled = new HashMap<>();
     int gone = 0;
-    for (Statement.Change step : stepsOf(change)) {
+    for (Statement.Change step : file.changesAt(place)) {
       gone += follow(step, filled);
-      if (stepsOf(change).size() == 1 || surelyWritesRows(step)) {
-        filled.add(step.target().name());
+      if (file.changesAt(place).size() == 1 || surelyWritesRows(step)) {
+        filled.put(SqlFile.nameOf(step.target()), step);
       }
     }
-    for (PreparedSql statement : later) {
-      OwnDrops next = statement.ownDrops();
-      if (next == null) {
-        break;
-      }
-      int taken = stepsOf(next.change).stream().mapToInt(step -> follow(step, filled)).sum();
-      if (taken > 0 && !next.hasCommitted(api)) {
+    for (int later = place + 1; later < file.size(); later++) {
+      int taken = file.changesAt(later).stream().mapToInt(step -> follow(step, filled)).sum();
+      if (taken > 0 && !new OwnDrops(file, later).hasCommitted(api)) {
         break;
       }
       gone += taken;
@@ -45,26 +40,44 @@ record OwnDrops(Statement.Change change, CommitKey key, List<PreparedSql> later)
 
   private boolean hasCommitted(SchedulerApi api) throws IOException {
     try {
-      return api.catalog().key(key).repeat() != null;
+      return api.catalog().key(Objects.requireNonNull(file.keyAt(place))).repeat() != null;
     } catch (RefusedException e) {
       return explain(e, api);
     }
   }
 
-  /** Applies a step to the names of some tables, and returns how many of those it takes away. */
-  private static int follow(Statement.Change step, Set<TableName> names) {
-    if (step instanceof Statement.Rename rename && names.remove(rename.target().name())) {
-      names.add(rename.to().name());
+  /** Applies a step to the names of some entries, and returns how many of those it takes away. */
+  static <T> int follow(Statement.Change step, Map<EntryName, T> entries) {
+    int before = entries.size();
+    if (step instanceof Statement.Rename rename) {
+      T moved = entries.remove(SqlFile.nameOf(rename.target()));
+      if (moved != null) {
+        entries.put(SqlFile.nameOf(rename.to()), moved);
+      }
+    } else if (step instanceof Statement.Drop || creates(step)) {
+      entries.keySet().removeIf(name -> concerns(step, name));
     }
-    boolean takesAway =
+    return before - entries.size();
+  }
+
+  /** Whether a step names an entry, or its schema. */
+  static boolean concerns(Statement.Change step, EntryName name) {
+    EntryName target = SqlFile.nameOf(step.target());
+    return target.equals(name) || target.equals(EntryName.ofSchema(name.schema()));
+  }
+
+  /** Whether a step that has committed has surely made a new table or view. */
+  static boolean creates(Statement.Change step) {
+    IfExists ifExists =
         switch (step) {
-          case Statement.Drop _ -> true;
-          case Statement.CreateTable create -> create.ifExists() == IfExists.REPLACE;
-          case Statement.CreateTableAs create -> create.ifExists() == IfExists.REPLACE;
-          case Statement.CreateMaterializedView create -> create.ifExists() == IfExists.REPLACE;
-          default -> false;
+          case Statement.CreateTable create -> create.ifExists();
+          case Statement.CreateTableAs create -> create.ifExists();
+          case Statement.CreateView create -> create.ifExists();
+          case Statement.CreateMaterializedView create -> create.ifExists();
+          case Statement.CreateExternalTable create -> create.ifExists();
+          default -> IfExists.SKIP;
         };
-    return takesAway && names.remove(step.target().name()) ? 1 : 0;
+    return ifExists != IfExists.SKIP;
   }
 
   private static boolean surelyWritesRows(Statement.Change step) {
@@ -72,11 +85,5 @@ record OwnDrops(Statement.Change change, CommitKey key, List<PreparedSql> later)
         || (step instanceof Statement.CreateTableAs create
             && create.withData()
             && create.ifExists() != IfExists.SKIP);
-  }
-
-  private static List<Statement.Change> stepsOf(Statement.Change change) {
-    return change instanceof Statement.Transaction transaction
-        ? transaction.steps().stream().map(step -> (Statement.Change) step.statement()).toList()
-        : List.of(change);
   }
 }

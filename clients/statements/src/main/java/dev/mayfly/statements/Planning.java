@@ -10,10 +10,14 @@ import dev.mayfly.statements.catalog.SystemTables;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneId;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** What every planning of one statement or job runs under: its clock, its zone and its catalog. */
-record Planning(MayflyClient client, SystemTables system, Instant now, ZoneId zone) {
+record Planning(MayflyClient client, SystemTables system, InstantSource clock, ZoneId zone) {
   /** A mistake in a statement about a busy table is met this often too. */
   private static final int MOST_PLANS = 3;
 
@@ -21,11 +25,10 @@ record Planning(MayflyClient client, SystemTables system, Instant now, ZoneId zo
     T with(I means) throws IOException;
   }
 
-  Planning(MayflyClient client, SystemTables system, Session session) {
-    this(client, system, session.clock().instant(), session.sql().timeZone());
-  }
-
-  /** Runs a step, and again if it fails while a table changes. */
+  /**
+   * Runs a step, and again if it fails while a table changes. Each run reads the clock once, when
+   * it first needs the time.
+   */
   <T> T run(StoreCatalog storage, Step<CatalogReader, T> step) throws IOException {
     for (int plans = 1; ; plans++) {
       WatchedEntries entries = new WatchedEntries(client.api().catalog()::read);
@@ -37,8 +40,13 @@ record Planning(MayflyClient client, SystemTables system, Instant now, ZoneId zo
               new WholeObjects(client)::open,
               system,
               client.api()::me);
+      AtomicReference<@Nullable Instant> now = new AtomicReference<>();
+      InstantSource once =
+          () ->
+              Objects.requireNonNull(
+                  now.updateAndGet(read -> read == null ? clock.instant() : read));
       try {
-        return new SessionTime(now, zone, storage::willReadClock).during(() -> step.with(catalog));
+        return new SessionTime(once, zone, storage::willReadClock).during(() -> step.with(catalog));
       } catch (UnavailableException | InterruptedIOException e) {
         throw e;
       } catch (IOException | RuntimeException e) {

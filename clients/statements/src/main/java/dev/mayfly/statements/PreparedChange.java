@@ -12,19 +12,22 @@ import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the catalog, with its key and its tries. Each try plans it anew. */
-public final class PreparedChange {
+public final class PreparedChange implements TryPlanner {
   private final MayflyClient client;
   private final String type;
   private final @Nullable CommitKey key;
-  private final Submission submission;
+  private final Function<EarlierTry, Submission> submissions;
+  private final Consumer<CommitStatus> committed;
   private final @Nullable OwnDrops drops;
 
   /** Stays with a job until it has ended. */
@@ -38,22 +41,31 @@ public final class PreparedChange {
     private static final long serialVersionUID = 1;
   }
 
+  /** The consumer hears of its commit, or of the one that it repeats. */
   PreparedChange(
       MayflyClient client,
       String type,
       @Nullable CommitKey key,
-      Submission submission,
-      @Nullable OwnDrops drops) {
+      Function<EarlierTry, Submission> submissions,
+      @Nullable OwnDrops drops,
+      Consumer<CommitStatus> committed) {
+    this.committed = committed;
     this.drops = drops;
     this.client = client;
     this.type = type;
     this.key = key;
-    this.submission = submission;
+    this.submissions = submissions;
   }
 
   /** As {@link Submission#repeatable}. */
   public PreparedChange repeatable(boolean declared) {
-    return new PreparedChange(client, type, key, submission.repeatable(declared), drops);
+    return new PreparedChange(
+        client,
+        type,
+        key,
+        submissions.andThen(plain -> plain.repeatable(declared)),
+        drops,
+        committed);
   }
 
   /** Its first words, such as INSERT. */
@@ -61,27 +73,40 @@ public final class PreparedChange {
     return type;
   }
 
-  /**
-   * Makes one try, and returns as soon as its job is durable, if it needs one.
-   *
-   * @param options may give the try a name and a submit key
-   */
-  public Outcome start(UnaryOperator<Submission> options, Consumer<String> reserved)
+  /** Its job is a repeat only if another send of its key has started that. */
+  @Override
+  public Outcome start(
+      EarlierTry before, UnaryOperator<Submission> options, Consumer<String> reserved)
       throws IOException {
-    Submission thisTry = options.apply(submission);
+    Submission thisTry = options.apply(submissions.apply(before));
     if (hasStarted(thisTry.key())) {
       return submit(thisTry, reserved);
     }
-    AtomicReference<@Nullable String> failed = new AtomicReference<>();
-    Optional<Outcome> earlier = earlierSend(failed::set);
-    try {
-      return earlier.isPresent()
-          ? earlier.get()
-          : submit(thisTry.resumingIfKept(failed.get()), reserved);
-    } catch (SqlException | BadInputException e) {
-      // Another send may have committed meanwhile, and taken the name that this one wants.
-      return earlierSend(_ -> {}).orElseThrow(() -> e);
+    AtomicReference<@Nullable CommitKeyStatus> failed = new AtomicReference<>();
+    Outcome earlier = earlierSend(failed::set).orElse(null);
+    if (earlier == null) {
+      CommitKeyStatus known = failed.get();
+      try {
+        return submit(known == null ? thisTry : retry(known, before, options), reserved);
+      } catch (SqlException | BadInputException e) {
+        // Another send may have committed meanwhile, and taken the name that this one wants.
+        earlier = earlierSend(_ -> {}).orElseThrow(() -> e);
+      }
     }
+    // What was found may be this very try, which another client has just started.
+    return hasStarted(thisTry.key()) ? submit(thisTry, reserved) : earlier;
+  }
+
+  private Submission retry(
+      CommitKeyStatus known, EarlierTry before, UnaryOperator<Submission> options)
+      throws IOException {
+    EarlierTry earlier = before;
+    if (before.equals(EarlierTry.NONE) && known.lastTry() != null) {
+      LocalDate today =
+          new EarlierTry(submissions.apply(before).resumption().origin()).day().orElseThrow();
+      earlier = Replanning.earlierTry(client, known.lastTry()).forRetryOn(today);
+    }
+    return options.apply(submissions.apply(earlier)).resumingIfKept(known.resumable());
   }
 
   /** A try that has spent the key is no repeat of itself. */
@@ -92,9 +117,9 @@ public final class PreparedChange {
   /**
    * What has become of an earlier send of its key.
    *
-   * @param resumable hears of the job of one that has failed, and whose work is kept
+   * @param failed hears of any that has failed
    */
-  private Optional<Outcome> earlierSend(Consumer<String> resumable) throws IOException {
+  private Optional<Outcome> earlierSend(Consumer<CommitKeyStatus> failed) throws IOException {
     if (key == null) {
       return Optional.empty();
     }
@@ -110,7 +135,7 @@ public final class PreparedChange {
     if (known.repeat() != null) {
       return Optional.of(finished(known.repeat(), true));
     }
-    Optional.ofNullable(known.resumable()).ifPresent(resumable);
+    failed.accept(known);
     return known.running() == null
         ? Optional.empty()
         : Optional.of(new Outcome.Change(type, client.api().status(known.running()).asRepeat()));
@@ -118,7 +143,8 @@ public final class PreparedChange {
 
   private Outcome submit(Submission thisTry, Consumer<String> reserved) throws IOException {
     try {
-      return new Outcome.Change(type, client.submit(thisTry, reserved));
+      JobStatus job = client.submit(thisTry, reserved);
+      return new Outcome.Change(type, job.repeat() ? client.api().status(job.id()) : job);
     } catch (NothingToCommit e) {
       return new Outcome.Finished(type, null, null, false);
     }
@@ -130,26 +156,31 @@ public final class PreparedChange {
    * @throws StatementFailedException if its last try has failed
    */
   public Outcome.Finished commit(String name, Follower follower) throws IOException {
-    for (int tries = 1; ; tries++) {
-      Outcome outcome = start(plain -> plain.named(name), _ -> {});
-      if (!(outcome instanceof Outcome.Change started)) {
-        return (Outcome.Finished) outcome;
-      }
-      JobStatus job = follower.follow(started.job());
-      if (job.state() == JobState.SUCCEEDED) {
-        return finished(Objects.requireNonNull(job.commit()), started.job().repeat());
-      } else if (!PreparedSql.isTriedAgain(job, tries)) {
-        throw new StatementFailedException(job);
-      }
+    Outcome outcome = start(EarlierTry.NONE, plain -> plain.named(name), _ -> {});
+    if (!(outcome instanceof Outcome.Change started)) {
+      return (Outcome.Finished) outcome;
     }
+    JobStatus job = new StatementDriver(client, follower).finish(started.job(), this);
+    if (job.state() != JobState.SUCCEEDED) {
+      throw new StatementFailedException(job);
+    }
+    CommitStatus commit = Objects.requireNonNull(job.commit());
+    Outcome.Finished done = finished(commit, job.repeat());
+    // The closing of a try names a repeated commit, but only the key tells what that wrote.
+    return done.repeat()
+            && commit.committedAt() == 0
+            && earlierSend(_ -> {}).orElse(done) instanceof Outcome.Finished known
+        ? known
+        : done;
   }
 
   /** The same, under a plain name. */
   public Outcome.Finished commit() throws IOException {
-    return commit(submission.name(), job -> client.await(job.id()));
+    return commit(submissions.apply(EarlierTry.NONE).name(), job -> client.await(job.id()));
   }
 
   private Outcome.Finished finished(CommitStatus commit, boolean sentBefore) {
+    committed.accept(commit);
     return new Outcome.Finished(
         type,
         commit.rows(),

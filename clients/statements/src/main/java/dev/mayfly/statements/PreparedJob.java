@@ -9,6 +9,8 @@ import dev.mayfly.statements.plan.DataflowPlanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,7 +21,7 @@ public record PreparedJob(
     MayflyClient client, Path jar, String className, List<String> arguments, Session session) {
   /** For a job that ends with {@code write}. */
   public Submission publishingAt(String output) {
-    return submission(output, null);
+    return submission(output, null, EarlierTry.NONE);
   }
 
   /**
@@ -31,7 +33,13 @@ public record PreparedJob(
             ? null
             : new CommitKey(
                 session.key(), StatementHash.of(session.sql(), wordsOf(Files.readAllBytes(jar))));
-    return new PreparedChange(client, "INSERT", key, submission(Submission.NO_OUTPUT, key), null);
+    return new PreparedChange(
+        client,
+        "INSERT",
+        key,
+        earlier -> submission(Submission.NO_OUTPUT, key, earlier),
+        null,
+        _ -> {});
   }
 
   private List<String> wordsOf(byte[] code) {
@@ -39,17 +47,26 @@ public record PreparedJob(
     return Stream.concat(Stream.of(digest, className), arguments.stream()).toList();
   }
 
-  private Submission submission(String output, @Nullable CommitKey key) {
-    Planning scope = new Planning(client, new SystemTables(List.of()), session);
+  private Submission submission(String output, @Nullable CommitKey key, EarlierTry earlier) {
+    Instant now = session.clock().instant();
+    var scope =
+        new Planning(
+            client,
+            new SystemTables(List.of()),
+            InstantSource.fixed(now),
+            session.sql().timeZone());
     boolean appends = output.equals(Submission.NO_OUTPUT);
     Submission.TablePlanning planning =
         (job, storage) ->
-            scope.run(
-                storage,
-                catalog ->
-                    new DataflowPlanner(catalog, session.sql()).plan(job, arguments, appends, key));
+            new NewerWork(earlier, List.of(), session)
+                .plan(
+                    scope,
+                    storage,
+                    catalog ->
+                        new DataflowPlanner(catalog, session.sql())
+                            .plan(job, arguments, appends, key));
     return Submission.ofTableJob(jar, className, arguments, planning, output)
         .limitedTo(session.limits())
-        .madeFrom(SessionOrigin.of(session, scope.now()));
+        .madeFrom(SessionOrigin.of(session, now));
   }
 }

@@ -3,19 +3,19 @@ package dev.mayfly.statements;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.UnavailableException;
-import dev.mayfly.client.submit.ClassOrigin;
 import dev.mayfly.client.submit.Recipe;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record PreparedResume(
     MayflyClient client, String job, JobLimits limits, boolean repeatable, @Nullable Path jar) {
-  /** Submits the failed job's work once, with some changes. */
-  private interface Start {
-    JobStatus with(UnaryOperator<Submission> changes) throws IOException;
-  }
 
   public static PreparedResume of(MayflyClient client, String job) {
     return new PreparedResume(client, job, JobLimits.DEFAULTS, false, null);
@@ -62,143 +58,69 @@ public record PreparedResume(
 
   /** The same. After a conflict it is planned again, as any statement is. */
   public JobStatus run(PreparedChange.Follower follower) throws IOException {
-    JobStatus last = lastOfLine(job);
-    if (!last.id().equals(job) && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
-      return followAnothers(last, follower);
+    var driver = new StatementDriver(client, follower);
+    StatementStatus statement = client.api().catalog().statement(job);
+    JobStatus last = statement.asOneJob();
+    boolean hasGoneOn = !last.id().equals(job) || statement.job().needsANewPlan();
+    if (hasGoneOn && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
+      return driver.finish(statement.job().asRepeat(), null);
     }
-    Tries tries;
-    JobStatus started;
+    TryPlanner planner;
+    JobStatus heir;
     try {
-      tries = triesOf(last);
-      started = tries.first();
+      Optional<Recipe> kept = Recipe.read(client.api(), client.store(), last.id());
+      if (kept.isEmpty()) {
+        throw refusal(last, whyNoRecipe(client.api().catalog().statement(last.id())));
+      }
+      planner = plannerOf(last, kept.get());
+      heir = startHeir(last, kept.get(), planner);
     } catch (UnavailableException | InterruptedIOException e) {
       throw e;
     } catch (IOException | SqlException | BadInputException e) {
       // The scheduler lets a job have one heir. A rival's can stop this one at any step.
-      JobStatus winner = lastOfLine(last.id());
+      JobStatus winner = client.api().catalog().statement(last.id()).job();
       if (winner.id().equals(last.id())) {
         throw e;
       }
-      return followAnothers(winner, follower);
+      return driver.finish(winner.asRepeat(), null);
     }
-    JobStatus ended = follower.follow(started);
-    for (int made = 1; PreparedSql.isTriedAgain(ended, made); made++) {
-      started = tries.after(ended);
-      ended = follower.follow(started);
-    }
-    return started.repeat() ? ended.asRepeat() : ended;
+    return driver.finish(heir, planner);
   }
 
-  /** The last job that has gone on with this one's request, as its heir or after a conflict. */
-  private JobStatus lastOfLine(String first) throws IOException {
-    JobStatus heir = client.lastHeir(first);
-    JobStatus next = NextTry.last(client.api(), heir);
-    return next.id().equals(heir.id()) ? heir : lastOfLine(next.id());
+  private TryPlanner plannerOf(JobStatus failed, Recipe recipe) throws IOException {
+    return Replanning.of(client, failed, recipe, jar)
+        .with(plain -> keyed(plain, failed).repeatable(repeatable || recipe.repeatable()));
   }
 
-  /** The recipe went with the work, so only the command that took it can plan again. */
-  private JobStatus followAnothers(JobStatus heir, PreparedChange.Follower follower)
+  /** Under one key, rivals share the path's reservation, and one can finish a killed submit. */
+  private static Submission keyed(Submission plain, JobStatus failed) {
+    return plain.key() != null || failed.output().equals(Submission.NO_OUTPUT)
+        ? plain
+        : plain.withKey("resuming " + failed.id()).retrying(true).allowingLoop(true);
+  }
+
+  private JobStatus startHeir(JobStatus failed, Recipe recipe, TryPlanner planner)
       throws IOException {
-    JobStatus ended = follower.follow(heir.asRepeat());
-    return ended.needsANewPlan() ? run(follower) : ended.asRepeat();
-  }
-
-  /** The submits of a resume: the failed job's heir, and those that follow a conflict. */
-  private record Tries(JobStatus failed, Recipe recipe, Start start) {
-    JobStatus first() throws IOException {
-      return start.with(plain -> keyed(plain).resuming(failed.id()));
-    }
-
-    JobStatus after(JobStatus ended) throws IOException {
-      return start.with(
-          plain -> recipe.key().isEmpty() ? NextTry.after(ended, plain) : keyed(plain));
-    }
-
-    private Submission keyed(Submission plain) {
-      if (failed.output().equals(Submission.NO_OUTPUT)) {
-        return plain;
-      }
-      // Under one key, rivals share the path's reservation, and one can finish a killed submit.
-      boolean hadKey = !recipe.key().isEmpty();
-      return plain
-          .withKey(hadKey ? recipe.key() : "resuming " + failed.id())
-          .retrying(true)
-          .onChange(recipe.onChange())
-          .allowingLoop(recipe.allowLoop() || !hadKey);
-    }
-  }
-
-  private Tries triesOf(JobStatus failed) throws IOException {
-    Optional<Recipe> kept = Recipe.read(client.api(), client.store(), failed.id());
-    if (kept.isEmpty()) {
-      throw refusal(failed, whyNoRecipe(client.api().status(failed.id())));
-    }
-    Recipe recipe = kept.get();
-    Start plain = plainStart(failed, recipe.origin());
-    String description = client.api().source(failed.id()).text();
     JobLimits old = failed.limits();
     JobLimits all =
         new JobLimits(
             limits.deadlineMs() == null ? old.deadlineMs() : limits.deadlineMs(),
             limits.maxDollars() == null ? old.maxDollars() : limits.maxDollars(),
             limits.priority() == null ? old.priority() : limits.priority());
-    Start asBefore =
-        changes ->
-            plain.with(
-                submission ->
-                    changes
-                        .apply(submission)
-                        .named(failed.name())
-                        .describedAs(description)
-                        .limitedTo(all)
-                        .repeatable(repeatable || recipe.repeatable())
-                        .replacing(recipe.replace()));
-    return new Tries(failed, recipe, asBefore);
+    EarlierTry earlier = new EarlierTry(recipe.origin()).resumedFrom(failed.id());
+    UnaryOperator<Submission> asHeir =
+        plain -> earlier.passOn(plain).named(failed.name()).limitedTo(all).resuming(failed.id());
+    return switch (planner.start(earlier, asHeir, _ -> {})) {
+      case Outcome.Change started -> started.job();
+      case Outcome.Query started -> started.job();
+      case Outcome.Finished done when done.repeat() ->
+          throw refusal(failed, "its key has since committed, in job " + done.job());
+      default -> throw refusal(failed, "its statement now has nothing to change");
+    };
   }
 
-  private Start plainStart(JobStatus failed, Map<String, String> origin) throws IOException {
-    String output = failed.output();
-    boolean commits = output.equals(Submission.NO_OUTPUT);
-    PreparedSql sql = PreparedSql.in(origin, client).orElse(null);
-    ResultFiles files = ResultFiles.in(origin).orElse(null);
-    if (sql != null && commits) {
-      return starting(sql.asChange(), failed);
-    } else if (sql != null && files != null) {
-      return starting(
-          sql.publishing(failed.name(), files, storage -> sql.plan(storage, files::write), output));
-    }
-    ClassOrigin code =
-        ClassOrigin.in(origin, jar)
-            .orElseThrow(
-                () ->
-                    refusal(
-                        failed,
-                        "only the program that planned it can plan it again, with"
-                            + " Submission.resuming"));
-    Optional<Session> session = SessionOrigin.in(origin);
-    if (session.isEmpty()) {
-      return starting(Submission.of(code.jar(), code.className(), code.arguments(), output));
-    }
-    var tables =
-        new PreparedJob(client, code.jar(), code.className(), code.arguments(), session.get());
-    return commits ? starting(tables.appending(), failed) : starting(tables.publishingAt(output));
-  }
-
-  private Start starting(Submission submission) {
-    return changes -> client.submit(changes.apply(submission));
-  }
-
-  private Start starting(PreparedChange change, JobStatus failed) {
-    return changes ->
-        switch (change.start(changes, _ -> {})) {
-          case Outcome.Change started -> started.job();
-          case Outcome.Finished done when done.repeat() ->
-              throw refusal(failed, "its key has since committed, in job " + done.job());
-          default -> throw refusal(failed, "its statement now has nothing to change");
-        };
-  }
-
-  private String whyNoRecipe(JobStatus failed) throws IOException {
+  private String whyNoRecipe(StatementStatus statement) throws IOException {
+    JobStatus failed = statement.asOneJob();
     if (failed.state() != JobState.FAILED) {
       return "it has not failed; its state is " + failed.state().name().toLowerCase(Locale.ROOT);
     } else if (!failed.analyst().equals(client.api().me().name())) {
@@ -208,16 +130,16 @@ public record PreparedResume(
     } else if (failed.resume() instanceof JobStatus.Resume(_, _, _, String by, _) && by != null) {
       return "its work went to job " + by + ", which is another request; see what that has written";
     }
-    return whyNoneIsKept(failed)
+    return whyNoneIsKept(statement)
         + "; unless `mayfly jobs` shows a later try, submit it again, under its key if it had one";
   }
 
-  private static String whyNoneIsKept(JobStatus failed) {
-    if (failed.canBeResumed()) {
+  private static String whyNoneIsKept(StatementStatus statement) {
+    if (statement.job().canBeResumed()) {
       return "its recipe is lost, or is not one that this release reads";
     }
-    return failed.needsANewPlan()
-        ? "it needed a new plan, which its client may be running as another job"
+    return statement.job().needsANewPlan()
+        ? Objects.requireNonNull(statement.asOneJob().failure()).message()
         : "none of its work is kept, since it had committed none, failed in a way that keeps none,"
             + " or has given it up";
   }

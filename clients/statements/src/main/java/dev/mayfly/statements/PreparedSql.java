@@ -6,19 +6,22 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
+import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.sql.script.ExternalTable;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
+import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
 import dev.mayfly.tables.MaterializedView;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,36 +40,25 @@ import org.jspecify.annotations.Nullable;
  * its clock stays at the time when it was read.
  */
 public final class PreparedSql {
-  /** Each conflict means that a rival has committed, so this many racing writers all succeed. */
-  public static final int MOST_TRIES = 10;
+  private static final String LATER = "later statements";
 
   /** A refresh looks through this many for one that found a stored part damaged. */
   private static final int RECENT_FAILURES = 200;
 
   private final MayflyClient client;
   private final SystemTables system;
-  private final String sql;
+  private final SqlFile file;
+  private final int place;
   private final Session session;
   private final Script script;
-  private final Planning planning;
 
-  /** The statements that follow it in its file. */
-  private final List<PreparedSql> later;
-
-  PreparedSql(
-      MayflyClient client,
-      SystemTables system,
-      String sql,
-      Script script,
-      Session session,
-      List<PreparedSql> later) {
-    this.later = later;
+  PreparedSql(MayflyClient client, SystemTables system, SqlFile file, int place) {
     this.client = client;
     this.system = system;
-    this.sql = sql;
-    this.session = session;
-    this.planning = new Planning(client, system, session);
-    this.script = script;
+    this.file = file;
+    this.place = place;
+    session = file.sessionAt(place);
+    script = file.scriptAt(place);
     if (!session.trusted()) {
       refuseLocations(script);
     }
@@ -112,7 +105,9 @@ public final class PreparedSql {
     return client
         .catalog()
         .inOneState(
-            storage -> planning(storage, planner -> planner.rows().findFirst().orElseThrow()));
+            storage ->
+                planningAt(file.received)
+                    .run(storage, catalog -> plannerIn(catalog).rows().findFirst().orElseThrow()));
   }
 
   /**
@@ -123,16 +118,56 @@ public final class PreparedSql {
   public PlannedTransaction plan(StoreCatalog storage, Function<Plan, Output> write)
       throws IOException {
     return script.statement() instanceof Statement.Change change
-        ? planning(storage, planner -> planner.change(change, commitKey()))
-        : planning(storage, planner -> planner.query(write));
+        ? plan(storage, change, EarlierTry.NONE)
+        : planningAt(file.received).run(storage, checked(planner -> planner.query(write)));
   }
 
-  private <T> T planning(StoreCatalog storage, Planning.Step<StatementPlanner, T> step)
+  private PlannedTransaction plan(StoreCatalog storage, Statement.Change change, EarlierTry earlier)
       throws IOException {
-    return planning.run(
-        storage,
-        catalog ->
-            step.with(new StatementPlanner(script, catalog, storage::columns, this::damagedParts)));
+    Planning.Step<CatalogReader, PlannedTransaction> step =
+        checked(planner -> planner.change(change, file.keyAt(place)));
+    if (!(change instanceof Statement.RefreshMaterializedView) || earlier.resumes().isPresent()) {
+      return new NewerWork(earlier, file.changesAt(place), session)
+          .plan(planningAt(earlier.clock().orElse(file.received)), storage, step);
+    }
+    // A refresh reads the clock after its view's head, so no earlier refresh had a later time.
+    var read = new AtomicReference<>(file.received);
+    InstantSource clock = () -> read.updateAndGet(_ -> session.clock().instant());
+    return new NewerWork(EarlierTry.NONE, List.of(change), session)
+        .plan(new Planning(client, system, clock, session.sql().timeZone()), storage, step)
+        .noting(SessionOrigin.ofClock(Objects.requireNonNull(read.get())));
+  }
+
+  /**
+   * The same query as a retry of an output's key, with any clock that it keeps from a failed job.
+   */
+  public PreparedSql retrying(String key) throws IOException {
+    JobStatus last = client.api().key(key).job();
+    if (last == null || !last.state().ended() || last.state() == JobState.SUCCEEDED) {
+      return this;
+    }
+    return Replanning.earlierTry(client, last.id())
+        .forRetryOn(session.dayAt(file.received))
+        .clock()
+        .map(then -> new PreparedSql(client, system, file.receivedAt(then), place))
+        .orElse(this);
+  }
+
+  private Planning.Step<CatalogReader, PlannedTransaction> checked(
+      Planning.Step<StatementPlanner, PlannedTransaction> step) {
+    return catalog -> {
+      StatementPlanner planner = plannerIn(catalog);
+      PlannedTransaction planned = step.with(planner);
+      return new EarlierSteps(file, place).check(planned, planner.compiled(), catalog);
+    };
+  }
+
+  private Planning planningAt(Instant now) {
+    return new Planning(client, system, InstantSource.fixed(now), session.sql().timeZone());
+  }
+
+  private StatementPlanner plannerIn(CatalogReader catalog) {
+    return new StatementPlanner(script, catalog, catalog.storage()::columns, this::damagedParts);
   }
 
   private List<MaterializedView.Damage> damagedParts() throws IOException {
@@ -146,13 +181,29 @@ public final class PreparedSql {
         .toList();
   }
 
-  /** Makes one try, and returns as soon as its job is durable, if it needs one. */
+  /** Makes its first try, and returns as soon as its job is durable, if it needs one. */
   public Outcome start(Launch launch) throws IOException {
-    UnaryOperator<Submission> keyed =
-        plain -> plain.withKey(launch.submitKey()).firstTriedAt(launch.firstTriedAt());
-    if (changeType().isPresent()) {
-      return asChange().start(plain -> keyed.apply(plain).named(launch.name()), launch.reserved());
-    }
+    return planner(launch.output())
+        .start(
+            EarlierTry.NONE,
+            plain ->
+                plain
+                    .named(launch.name())
+                    .withKey(launch.submitKey())
+                    .firstTriedAt(launch.firstTriedAt()),
+            launch.reserved());
+  }
+
+  /** What makes its tries. A query writes its rows to this output. */
+  public TryPlanner planner(QueryOutput output) {
+    return changeType().isPresent()
+        ? asChange()
+        : (_, options, reserved) -> startQuery(output, options, reserved);
+  }
+
+  private Outcome startQuery(
+      QueryOutput output, UnaryOperator<Submission> options, Consumer<String> reserved)
+      throws IOException {
     Optional<Outcome.Rows> answer = answer();
     if (answer.isPresent()) {
       return answer.get();
@@ -161,21 +212,29 @@ public final class PreparedSql {
     Function<Plan, Output> write =
         rows -> {
           columns.set(rows.schema());
-          return launch.output().write(rows);
+          return output.write(rows);
         };
-    Submission query =
-        launch.output().submission(launch.name(), List.of(hash()), storage -> plan(storage, write));
-    JobStatus job = client.submit(inSession(keyed.apply(query)), launch.reserved());
+    Submission query = output.submission("query", List.of(hash()), storage -> plan(storage, write));
+    JobStatus job = client.submit(options.apply(inSession(query, file.received)), reserved);
     return new Outcome.Query(job, columns.get());
   }
 
   /** Only for a statement that has a {@link #changeType}. */
   public PreparedChange asChange() {
     Statement.Change change = (Statement.Change) script.statement();
+    return new PreparedChange(
+        client,
+        change.type(),
+        file.keyAt(place),
+        earlier -> submission(change, earlier),
+        new OwnDrops(file, place),
+        commit -> file.committed(place, commit));
+  }
+
+  private Submission submission(Statement.Change change, EarlierTry earlier) {
     Submission.Transacting work =
         storage -> {
-          PlannedTransaction planned =
-              planning(storage, planner -> planner.change(change, commitKey()));
+          PlannedTransaction planned = plan(storage, change, earlier);
           if (planned.transaction().writes().isEmpty() && session.key() == null) {
             throw new PreparedChange.NothingToCommit();
           }
@@ -183,57 +242,49 @@ public final class PreparedSql {
         };
     String name = change.type().toLowerCase(Locale.ROOT);
     Submission plain = Submission.transacting(name, List.of(hash()), work, Submission.NO_OUTPUT);
-    return new PreparedChange(client, change.type(), commitKey(), inSession(plain), ownDrops());
+    return inSession(plain, earlier.clock().orElse(file.received));
   }
 
-  /** Null unless it is a change with a key. */
-  @Nullable OwnDrops ownDrops() {
-    CommitKey key = commitKey();
-    return key != null && script.statement() instanceof Statement.Change change
-        ? new OwnDrops(change, key, later)
-        : null;
-  }
-
-  private Submission inSession(Submission plain) {
+  private Submission inSession(Submission plain, Instant now) {
     return plain
         .limitedTo(session.limits())
         .describedAs(description())
-        .madeFrom(SessionOrigin.of(session, planning.now()))
-        .madeFrom(Map.of("sql", sql, "later statements", String.valueOf(later.size())));
+        .madeFrom(SessionOrigin.of(session, now))
+        .madeFrom(origin(file.sql, file.size() - place - 1));
   }
 
-  /** The statement that a job was made from, if it was, without the others of its file. */
+  /** What says which statement of a text a job was made from. */
+  static Map<String, String> origin(String sql, int laterStatements) {
+    return Map.of(RecipeInSource.SQL, sql, LATER, String.valueOf(laterStatements));
+  }
+
+  /** The statement that a job was made from, if it was. */
   static Optional<PreparedSql> in(Map<String, String> origin, MayflyClient client) {
-    String sql = origin.get("sql");
-    if (sql == null) {
+    String later = origin.get(LATER);
+    String sql = origin.get(RecipeInSource.SQL);
+    if (later == null) {
       return Optional.empty();
+    } else if (sql == null) {
+      throw Replanning.tooLong();
     }
     Session session = SessionOrigin.in(origin).orElseThrow();
-    Script script =
-        Script.readAll(sql, session.sql())
-            .reversed()
-            .get(Integer.parseInt(origin.get("later statements")));
+    List<Script> scripts = Script.readAll(sql, session.sql());
+    int place = scripts.size() - Integer.parseInt(later) - 1;
     return Optional.of(
-        new PreparedSql(client, new SystemTables(List.of()), sql, script, session, List.of()));
+        new PreparedSql(
+            client,
+            new SystemTables(List.of()),
+            SqlFile.around(sql, scripts, place, origin),
+            place));
   }
 
   /** The submit of a query that is published. Its planning must write the same files. */
   public Submission publishing(
       String name, ResultFiles files, Submission.Transacting work, String output) {
-    return inSession(Submission.transacting(name, files.source(sql, session.sql()), work, output))
+    return inSession(
+            Submission.transacting(name, files.source(file.sql, session.sql()), work, output),
+            file.received)
         .madeFrom(files.origin());
-  }
-
-  /**
-   * Whether a job has met a conflict or a damaged part of a view, and its statement has tries left
-   * after this many.
-   */
-  public static boolean isTriedAgain(JobStatus ended, int tries) {
-    return ended.needsANewPlan() && tries < MOST_TRIES;
-  }
-
-  private @Nullable CommitKey commitKey() {
-    return session.key() == null ? null : new CommitKey(session.key(), hash());
   }
 
   private String hash() {
@@ -245,6 +296,6 @@ public final class PreparedSql {
     StringBuilder text = new StringBuilder();
     new TreeMap<>(session.sql().parameters())
         .forEach((name, value) -> text.append("-- --param " + name + "=" + value + "\n"));
-    return text + sql;
+    return text + file.sql;
   }
 }

@@ -4,6 +4,7 @@ import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.sql.script.SqlSettings;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.LocalDate;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,10 @@ public record Session(
   /** Stops the clock at a time. */
   public Session at(Instant time) {
     return new Session(sql, key, limits, trusted, InstantSource.fixed(time));
+  }
+
+  LocalDate dayAt(Instant time) {
+    return LocalDate.ofInstant(time, sql.timeZone());
   }
 
   public Session withSql(SqlSettings settings) {

@@ -1,5 +1,6 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.SqlSettings;
@@ -23,12 +24,17 @@ final class SessionOrigin {
     Map<String, String> origin = new HashMap<>();
     Optional.ofNullable(sql.schema()).ifPresent(schema -> origin.put("schema", schema));
     Optional.ofNullable(session.key()).ifPresent(key -> origin.put("key", key));
+    origin.put(RecipeInSource.TRY, "1");
     origin.put("dialect", sql.dialect().name());
     origin.put("zone", sql.timeZone().getId());
     origin.put("trusted", String.valueOf(session.trusted()));
-    origin.put("clock", String.valueOf(ChronoUnit.NANOS.between(Instant.EPOCH, now)));
+    origin.putAll(ofClock(now));
     sql.parameters().forEach((name, value) -> origin.put(PARAMETER + name, value));
     return origin;
+  }
+
+  static Map<String, String> ofClock(Instant now) {
+    return Map.of("clock", String.valueOf(ChronoUnit.NANOS.between(Instant.EPOCH, now)));
   }
 
   static Optional<Session> in(Map<String, String> origin) {

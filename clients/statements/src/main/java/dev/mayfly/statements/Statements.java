@@ -13,10 +13,11 @@ import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.tables.metadata.MetadataCache;
 import java.io.IOException;
-import java.util.Arrays;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * Runs SQL on a cluster. Thread-safe. A statement that is wrong throws {@link SqlException}.
@@ -51,8 +52,13 @@ public final class Statements {
 
   /** Reads a statement's text, and asks the cluster nothing. */
   public PreparedSql prepare(String sql, Session session) {
-    return new PreparedSql(
-        client, system, sql, Script.read(sql, session.sql()), session, List.of());
+    return prepare(sql, session, session.clock().instant());
+  }
+
+  /** The same for a statement that was received earlier, and takes that time for the present. */
+  public PreparedSql prepare(String sql, Session session, Instant received) {
+    var file = new SqlFile(sql, List.of(Script.read(sql, session.sql())), session, received);
+    return new PreparedSql(client, system, file, 0);
   }
 
   /**
@@ -60,19 +66,11 @@ public final class Statements {
    * key, so that a file which grows does not run it again. The second has that key and {@code #2}.
    */
   public List<PreparedSql> prepareAll(String sql, Session session) {
-    List<Script> scripts = Script.readAll(sql, session.sql());
-    List<PreparedSql> all = Arrays.asList(new PreparedSql[scripts.size()]);
-    for (int at = 0; at < all.size(); at++) {
-      Session own =
-          session.key() == null || at == 0
-              ? session
-              : session.withKey(session.key() + "#" + (at + 1));
-      all.set(
-          at,
-          new PreparedSql(
-              client, system, sql, scripts.get(at), own, all.subList(at + 1, all.size())));
-    }
-    return all;
+    var file =
+        new SqlFile(sql, Script.readAll(sql, session.sql()), session, session.clock().instant());
+    return IntStream.range(0, file.size())
+        .mapToObj(at -> new PreparedSql(client, system, file, at))
+        .toList();
   }
 
   /** Makes {@linkplain PreparedSql#start one try} of a statement. */
@@ -108,20 +106,14 @@ public final class Statements {
     if (query.changeType().isPresent()) {
       throw new IllegalArgumentException("this is no query, so call execute");
     }
-    return query(query, 1);
-  }
-
-  private Outcome.Rows query(PreparedSql query, int tries) throws IOException {
     String path = Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
-    Outcome outcome =
-        query.start(new Launch("query", null, null, new QueryOutput.Parquet(path), _ -> {}));
+    TryPlanner planner = query.planner(new QueryOutput.Parquet(path));
+    Outcome outcome = planner.start(EarlierTry.NONE, plain -> plain, _ -> {});
     if (!(outcome instanceof Outcome.Query started)) {
       return (Outcome.Rows) outcome;
     }
-    JobStatus job = client.await(started.job().id());
-    if (PreparedSql.isTriedAgain(job, tries)) {
-      return query(query, tries + 1);
-    } else if (job.state() != JobState.SUCCEEDED) {
+    JobStatus job = new StatementDriver(client).finish(started.job(), planner);
+    if (job.state() != JobState.SUCCEEDED) {
       throw new StatementFailedException(job);
     }
     Manifest result = client.newest(path);

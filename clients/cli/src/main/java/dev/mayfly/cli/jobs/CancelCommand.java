@@ -6,7 +6,6 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.statements.NextTry;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -38,9 +37,8 @@ public final class CancelCommand extends ReportingCommand {
   /** It waits out an outage as long as a submit does, or the job would outlast its cancel. */
   private JobStatus cancel() throws IOException {
     try (MayflyClient client = connectPatiently()) {
-      JobStatus job = client.api().cancel(id);
-      JobStatus last = NextTry.last(client.api(), job);
-      return last.id().equals(job.id()) ? job : client.api().cancel(last.id());
+      var _ = client.api().cancel(id);
+      return client.api().catalog().statement(id).asOneJob();
     } catch (UnavailableException e) {
       throw new IOException(
           "job %s may still run and publish, so cancel it again: %s".formatted(id, e.getMessage()),

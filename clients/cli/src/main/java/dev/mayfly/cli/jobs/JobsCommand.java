@@ -4,6 +4,7 @@ import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.cli.text.Table;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -17,7 +18,11 @@ public final class JobsCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     List<JobStatus> jobs =
-        api().jobs().stream().sorted(Comparator.comparingLong(JobStatus::reservedAt)).toList();
+        api().jobs().stream()
+            .filter(job -> !job.output().startsWith(GatewayKeys.CLOSED))
+            .map(job -> job.statementGoesOn() ? job.asQueuedAgain() : job)
+            .sorted(Comparator.comparingLong(JobStatus::reservedAt))
+            .toList();
     Table table =
         new Table().row("JOB", "NAME", "ANALYST", "STATE", "STARTED", "TIME", "COST", "OUTPUT");
     for (JobStatus job : jobs) {

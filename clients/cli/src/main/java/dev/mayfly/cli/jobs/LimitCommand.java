@@ -24,7 +24,7 @@ public final class LimitCommand extends ReportingCommand {
     if (raised.equals(JobLimits.DEFAULTS)) {
       throw new IllegalArgumentException("give --deadline, --max-cost or both");
     }
-    JobStatus job = api().raiseLimits(id, raised);
+    JobStatus job = api().raiseLimits(api().catalog().statement(id).job().id(), raised);
     report(job, List.of(JobText.heading(job), JobText.limits(job.limits())));
     return true;
   }

@@ -11,18 +11,15 @@ import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
-import dev.mayfly.statements.NextTry;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.ResultFiles;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import java.io.IOException;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -31,14 +28,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code mayfly sql}. */
 @Command(
@@ -90,10 +83,6 @@ public final class SqlCommand extends SubmittingCommand {
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
 
-  @Spec private CommandSpec command;
-
-  private @Nullable DetachedSql thisTry;
-
   /** A query, and how its job writes the rows. */
   private record Request(QueryText text, PreparedSql sql, ResultFiles files) {}
 
@@ -108,10 +97,8 @@ public final class SqlCommand extends SubmittingCommand {
       return runOnGateway(text, session);
     }
     try (MayflyClient client = explain ? connect() : connectPatiently()) {
-      long now = System.currentTimeMillis();
-      thisTry = new DetachedSql(1, givenOptions(), text.sql().length(), now);
-      List<PreparedSql> all =
-          new Statements(client).prepareAll(text.sql(), session.at(Instant.ofEpochMilli(now)));
+
+      List<PreparedSql> all = new Statements(client).prepareAll(text.sql(), session);
       return (all.size() == 1 || runAllButLast(client, text, all))
           && run(client, text, all.getLast());
     } catch (SqlException e) {
@@ -140,51 +127,6 @@ public final class SqlCommand extends SubmittingCommand {
       }
     }
     return true;
-  }
-
-  private List<String> givenOptions() {
-    return command.commandLine().getParseResult().matchedOptionsSet().stream()
-        .filter(option -> !option.inherited())
-        .flatMap(
-            option ->
-                option.typeInfo().isBoolean()
-                    ? Stream.of(option.longestName())
-                    : option.originalStringValues().stream()
-                        .map(value -> option.longestName() + "=" + value))
-        .toList();
-  }
-
-  @Override
-  protected Submission detached(Submission submission) {
-    return Objects.requireNonNull(thisTry)
-        .before(submission.description())
-        .map(submission::describedAs)
-        .orElse(submission);
-  }
-
-  /** Starts the try that follows a detached job's conflict, or finds it. */
-  Outcome startAfter(JobStatus ended, DetachedSql last, String file, MayflyClient client)
-      throws IOException {
-    thisTry = new DetachedSql(last.tries() + 1, last.options(), last.characters(), last.clockMs());
-    PreparedSql sql =
-        new Statements(client)
-            .prepareAll(file, session().at(Instant.ofEpochMilli(last.clockMs())))
-            .getLast();
-    UnaryOperator<Submission> following = plain -> NextTry.after(ended, plain);
-    if (sql.changeType().isPresent()) {
-      return sql.asChange()
-          .start(plain -> following.apply(detached(plain).named(ended.name())), _ -> {});
-    }
-    var text = new QueryText(ended.name(), "the query", file);
-    Submission query = withOptions(detached(submission(request(text, sql), output())));
-    String key = key();
-    if (key == null) {
-      return new Outcome.Query(client.submit(following.apply(query)), null);
-    }
-    JobStatus latest = client.api().key(key).job();
-    boolean isFollowed = latest != null && !latest.id().equals(ended.id());
-    return new Outcome.Query(
-        isFollowed ? Objects.requireNonNull(latest) : client.submit(query.retrying(true)), null);
   }
 
   private Request request(QueryText text, PreparedSql sql) {
@@ -227,7 +169,9 @@ public final class SqlCommand extends SubmittingCommand {
     } else if (sql.changeType().isPresent()) {
       return change(client, sql.asChange(), text.name());
     } else if (publishes()) {
-      return submit(client, submission(request, output()));
+      String key = key();
+      PreparedSql query = key != null && retries() ? sql.retrying(key) : sql;
+      return submit(client, submission(request(text, query), output()));
     }
     Optional<Outcome.Rows> answer = sql.answer();
     if (answer.isPresent()) {
@@ -271,8 +215,9 @@ public final class SqlCommand extends SubmittingCommand {
 
   private PlannedTransaction plan(Request request, StoreCatalog catalog) throws IOException {
     try {
+      boolean isFirstTry = columns == null;
       PlannedTransaction planned = request.sql().plan(catalog, plan -> output(plan, request));
-      boolean isFirstTry = Objects.requireNonNull(thisTry).tries() == 1;
+
       if (isFirstTry && key() != null && publishes() && !catalog.clockReadings().isEmpty()) {
         terminal()
             .note(

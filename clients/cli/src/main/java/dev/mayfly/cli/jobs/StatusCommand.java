@@ -3,7 +3,6 @@ package dev.mayfly.cli.jobs;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.statements.NextTry;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -16,7 +15,10 @@ public final class StatusCommand extends ReportingCommand {
 
   @Override
   protected boolean run() throws IOException {
-    JobStatus job = NextTry.last(api(), api().status(id));
+    JobStatus job = api().catalog().statement(id).asOneJob();
+    if (!job.id().equals(id)) {
+      terminal().note(JobText.goesOnAs(id, job));
+    }
     report(job, JobText.full(job));
     return true;
   }

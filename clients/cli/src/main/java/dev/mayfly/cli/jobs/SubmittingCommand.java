@@ -9,10 +9,12 @@ import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OnChange;
+import dev.mayfly.statements.EarlierTry;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedChange;
-import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.statements.StatementFailedException;
+import dev.mayfly.statements.TryPlanner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -116,6 +118,10 @@ public abstract class SubmittingCommand extends FollowingCommand {
     return key;
   }
 
+  protected final boolean retries() {
+    return retry;
+  }
+
   protected final JobLimits limits() {
     return limits.with(priority);
   }
@@ -150,10 +156,10 @@ public abstract class SubmittingCommand extends FollowingCommand {
             "its job may still run");
     // Nothing of it is kept for a key to return.
     Submission unkeyed = withOptions(plain).retrying(false).withKey(null);
-    JobStatus job = await(client, client.submit(unkeyed, reserved::set).id());
-    for (int tries = 1; PreparedSql.isTriedAgain(job, tries); tries++) {
-      job = await(client, client.submit(unkeyed, reserved::set).id());
-    }
+    TryPlanner planner =
+        (earlier, options, check) ->
+            TryPlanner.of(client, unkeyed).start(earlier, options, check.andThen(reserved::set));
+    JobStatus job = driverOf(client).finish(client.submit(unkeyed, reserved::set), planner);
     Runtime.getRuntime().removeShutdownHook(cancel);
     return job.state() == JobState.SUCCEEDED || conclude(job);
   }
@@ -166,22 +172,18 @@ public abstract class SubmittingCommand extends FollowingCommand {
   }
 
   protected final boolean submit(MayflyClient client, Submission plain) throws IOException {
-    JobStatus job = submitOrAbandon(client, withOptions(detach ? detached(plain) : plain));
+    abandonSubmitsAtExit(client);
+    JobStatus job = client.submit(withOptions(plain));
     if (job.repeat()) {
       terminal().note(JobText.repeat(job));
     } else if (!detach) {
       noteAccepted(job);
     }
     if (!detach) {
-      JobStatus ended = await(client, job.id());
-      // A plain key that is repeated returns its job, whatever became of that.
-      for (int tries = 1;
-          (retry || !job.repeat()) && PreparedSql.isTriedAgain(ended, tries);
-          tries++) {
-        job = submitOrAbandon(client, withOptions(plain).retrying(key != null));
-        ended = await(client, job.id());
-      }
-      return conclude(job.repeat() ? ended.asRepeat() : ended);
+      return conclude(driverOf(client).finish(job, TryPlanner.of(client, withOptions(plain))));
+    } else if (job.state() == JobState.FAILED) {
+      JobStatus statement = client.api().catalog().statement(job.id()).asOneJob();
+      job = job.repeat() ? statement.asRepeat() : statement;
     }
     report(job, List.of(job.id()));
     // A repeated key can name a job that has already gone wrong.
@@ -199,7 +201,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
     try {
       Outcome outcome =
           detach
-              ? change.start(plain -> detached(plain.named(shown(plainName))), _ -> {})
+              ? change.start(EarlierTry.NONE, plain -> plain.named(shown(plainName)), _ -> {})
               : change.commit(shown(plainName), job -> follow(client, job));
       if (outcome instanceof Outcome.Change started) {
         report(started.job(), List.of(started.job().id()));
@@ -216,16 +218,17 @@ public abstract class SubmittingCommand extends FollowingCommand {
   protected final boolean changeFirst(MayflyClient client, PreparedChange change, String plainName)
       throws IOException {
     try {
-      terminal().note(CommitText.of(change.commit(shown(plainName), job -> follow(client, job))));
+      Outcome.Finished done = change.commit(shown(plainName), job -> follow(client, job));
+      terminal().note(CommitText.of(done));
+      if (done.repeat() && onChange() == OnChange.RERUN) {
+        throw new IllegalArgumentException(
+            "--on-change rerun can't run this file on what is there now, since its %s has committed under its key, and does so only once; give a new key, or leave the option out to go on from that commit"
+                .formatted(done.type()));
+      }
       return true;
     } catch (StatementFailedException e) {
       return conclude(e.job());
     }
-  }
-
-  /** What is submitted if this command will not wait for the job. */
-  protected Submission detached(Submission submission) {
-    return submission;
   }
 
   protected final boolean hasOutput() {
@@ -258,8 +261,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
     return ended;
   }
 
-  private JobStatus submitOrAbandon(MayflyClient client, Submission submission) throws IOException {
-    abandonSubmitsAtExit(client);
-    return client.submit(submission);
+  private StatementDriver driverOf(MayflyClient client) {
+    return new StatementDriver(client, job -> await(client, job.id()));
   }
 }

@@ -157,6 +157,11 @@ public final class JobText {
     return "output: " + (job.manifest() == null ? job.output() : job.manifest());
   }
 
+  /** Says that a later try or a resume stands for the job that a user has named. */
+  public static String goesOnAs(String named, JobStatus later) {
+    return "job " + named + " has gone on as job " + later.id();
+  }
+
   /** Says that a submit started nothing. */
   public static String repeat(JobStatus job) {
     return format(

@@ -1,18 +1,34 @@
 package dev.mayfly.client.http;
 
 import dev.mayfly.client.http.Transport.Request;
+import dev.mayfly.scheduler.api.CloseRequest;
+import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import java.io.IOException;
 
-/** The scheduler's routes for the catalog of tables. They fail as {@link SchedulerApi}'s do. */
+/** The scheduler's routes for tables and statements. They fail as {@link SchedulerApi}'s do. */
 public final class CatalogApi {
   private final LeaderCalls leader;
 
   CatalogApi(LeaderCalls leader) {
     this.leader = leader;
+  }
+
+  /** Says how far the statement of a job has got. */
+  public StatementStatus statement(String job) throws IOException {
+    return leader
+        .call(Request.get(SchedulerApi.path(job) + "/statement"))
+        .as(StatementStatus.class);
+  }
+
+  /** Settles whether a submit key has a job. If it has none, it never will. */
+  public CloseRequest.Result close(CloseRequest request) throws IOException {
+    return leader
+        .call(Request.write("POST", "/v1/key/close", request))
+        .as(CloseRequest.Result.class);
   }
 
   /** Resolves names, or lists, as of one place in the log and for this user. */

@@ -39,6 +39,8 @@ final class EncodedJob {
   /** Empty if its work is not to be kept after a failure. */
   private final byte[] recipe;
 
+  private final String source;
+
   EncodedJob(
       PlannedTransaction planned,
       @Nullable JobJar jobJar,
@@ -68,8 +70,10 @@ final class EncodedJob {
     }
     List<byte[]> uses = new ArrayList<>(code);
     uses.add(shipped);
-    Optional<Recipe> kept = tasks == 0 ? Optional.empty() : Recipe.of(submission, catalog, jar);
-    recipe = kept.isEmpty() ? new byte[0] : kept.get().encode();
+    Optional<Recipe> kept = Recipe.of(submission, planned, catalog, jar);
+    source =
+        cut(RecipeInSource.of(submission, planned.transaction().key(), kept), Limits.JOB_SOURCE);
+    recipe = tasks == 0 || kept.isEmpty() ? new byte[0] : kept.get().encode();
     uses.add(recipe);
     graph.stages().forEach(stage -> stage.tasks().forEach(task -> uses.add(task.payload())));
     this.parts = new Parts(uses);
@@ -190,7 +194,7 @@ final class EncodedJob {
         stages,
         graph.format(),
         columns,
-        cut(submission.description(), Limits.JOB_SOURCE),
+        source,
         submission.limits(),
         transaction.equals(Transaction.reading(List.of())) ? null : transaction,
         recipe.length == 0

@@ -3,16 +3,29 @@ package dev.mayfly.client.submit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A planned job, with what it reads of the catalog and what it changes there.
  *
  * @param graph it ends in a commit stage if any write is staged, though that may be planned later
  * @param uploads the heads that the writes name
+ * @param notes what planning has found, for {@link Resumption#origin}
  */
 public record PlannedTransaction(
-    TaskGraph graph, Transaction transaction, List<HeadUpload> uploads) {
+    TaskGraph graph, Transaction transaction, List<HeadUpload> uploads, Map<String, String> notes) {
+  public PlannedTransaction(TaskGraph graph, Transaction transaction, List<HeadUpload> uploads) {
+    this(graph, transaction, uploads, Map.of());
+  }
+
+  /** The same, with more notes. */
+  public PlannedTransaction noting(Map<String, String> more) {
+    Map<String, String> all = new HashMap<>(notes);
+    all.putAll(more);
+    return new PlannedTransaction(graph, transaction, uploads, all);
+  }
 
   /** A change of definitions alone, which starts no worker. */
   public static PlannedTransaction ofDefinitions(

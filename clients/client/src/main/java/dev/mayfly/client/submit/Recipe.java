@@ -8,6 +8,7 @@ import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
@@ -44,26 +45,35 @@ public record Recipe(
   private static final int FORMAT = 1;
 
   /** Empty for a result that is only printed, which nobody could fetch after a resume. */
-  static Optional<Recipe> of(Submission submission, StoreCatalog catalog, byte[] jar) {
+  static Optional<Recipe> of(
+      Submission submission, PlannedTransaction planned, StoreCatalog catalog, byte[] jar) {
     if (submission.output().startsWith(Layout.PRINTED)) {
       return Optional.empty();
     }
     Map<String, String> origin = new HashMap<>(submission.resumption().origin());
+    origin.putAll(planned.notes());
     if (jar.length > 0) {
       origin.put(ClassOrigin.JAR_HASH, Parts.sha256(jar));
     }
-    boolean publishes = !submission.output().equals(Submission.NO_OUTPUT);
+    String key = Objects.requireNonNullElse(submission.key(), "");
+    boolean isUsers =
+        !submission.output().equals(Submission.NO_OUTPUT)
+            && !key.startsWith(StatementStatus.NextTry.AFTER);
     return Optional.of(
         new Recipe(
             catalog.slots(),
             catalog.speeds().share(),
             submission.output(),
-            publishes ? Objects.requireNonNullElse(submission.key(), "") : "",
+            isUsers ? key : "",
             submission.replace(),
             submission.onChange(),
             submission.allowLoop(),
             submission.resumption().repeatable(),
             origin));
+  }
+
+  Recipe withOrigin(Map<String, String> other) {
+    return new Recipe(slots, share, output, key, replace, onChange, allowLoop, repeatable, other);
   }
 
   /** That of one of this user's jobs, if it can still be resumed. */
@@ -111,7 +121,7 @@ public record Recipe(
     return bytes.toByteArray();
   }
 
-  private static Optional<Recipe> decode(byte[] bytes) throws IOException {
+  static Optional<Recipe> decode(byte[] bytes) throws IOException {
     DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
     if (in.read() != FORMAT) {
       return Optional.empty();

@@ -17,6 +17,7 @@ import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class Submitter {
   /** Each further plan means that another job has published, so this is no race without end. */
   private static final int MOST_PLANS = 10;
+
+  private static final long SHORTEST_WAIT_MS = 1000;
 
   private final SchedulerApi api;
   private final ObjectStore store;
@@ -285,7 +288,7 @@ public final class Submitter {
       if (abandoned) {
         throw new IOException("the submit was given up");
       }
-      JobStatus job = api.reserve(reservation);
+      JobStatus job = reserve(reservation, submission);
       try {
         reserved.accept(job.id());
       } catch (RuntimeException e) {
@@ -308,6 +311,23 @@ public final class Submitter {
     }
   }
 
+  /**
+   * The history can move past the time of a submit that waits for room, and has sent no plan yet.
+   */
+  private JobStatus reserve(ReserveRequest reservation, Submission submission)
+      throws IOException, ReservationEnded {
+    try {
+      return api.reserve(reservation);
+    } catch (RefusedException e) {
+      if (e.refusal().reason() == Refusal.Reason.EXPIRED
+          && submission.firstTriedAt() == null
+          && System.currentTimeMillis() - reservation.firstTriedAt() > SHORTEST_WAIT_MS) {
+        throw new ReservationEnded(e);
+      }
+      throw e;
+    }
+  }
+
   /** A change of tables has a key of another kind, and its user can't give it a submit key. */
   private static String safeRepeat(Submission submission, String key, EncodedJob encoded) {
     if (submission.resumption().required()) {
@@ -325,7 +345,7 @@ public final class Submitter {
       throws IOException, ReservationEnded {
     try {
       encoded.upload(store, job);
-      return api.submit(job, encoded.request(submission), reservation.inputHash());
+      return sendPlan(job, encoded.request(submission), reservation);
     } catch (UnavailableException | InterruptedIOException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
@@ -335,6 +355,20 @@ public final class Submitter {
       }
       releaseAfter(e, reservation);
       throw e;
+    }
+  }
+
+  private JobStatus sendPlan(String job, SubmitRequest plan, ReserveRequest reservation)
+      throws IOException {
+    try {
+      return api.submit(job, plan, reservation.inputHash());
+    } catch (RefusedException e) {
+      if (e.refusal().reason() != Refusal.Reason.STALE) {
+        throw e;
+      }
+      // A leader that doubts the bucket does not say whether an earlier copy of the request got in.
+      releaseAfter(e, reservation);
+      throw new UnavailableException(e.refusal().message());
     }
   }
 

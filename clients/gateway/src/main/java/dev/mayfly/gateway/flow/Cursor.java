@@ -3,7 +3,6 @@ package dev.mayfly.gateway.flow;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.protocol.GatewayKeys;
-import dev.mayfly.scheduler.api.JobStatus;
 import org.jspecify.annotations.Nullable;
 
 /** How far a statement has got. Its client holds it, as the URI to ask next. */
@@ -17,10 +16,18 @@ public sealed interface Cursor {
    *
    * @param clock the time of {@code now()} in every round
    * @param statement null if it is too long for a URI, and so is in the bucket
-   * @param round one more than the conflicts that it has met
+   * @param round part of its submit key. Only a gateway of 0.5.0 counts it up, after a conflict
+   * @param after the job that needs a new plan, or null for the try under its own submit key
+   * @param joined whether that job is another send's. A gateway of 0.5.0 leaves it out
    */
   record Planning(
-      String id, long clock, long receivedAt, @Nullable ClientStatement statement, int round)
+      String id,
+      long clock,
+      long receivedAt,
+      @Nullable ClientStatement statement,
+      int round,
+      @Nullable String after,
+      @Nullable Boolean joined)
       implements Cursor {
     String submitKey() {
       return "statement-" + id + "#" + round;
@@ -30,9 +37,16 @@ public sealed interface Cursor {
       return GatewayKeys.RESULTS + id;
     }
 
-    /** Every gateway makes the same next round, from the job that met the conflict. */
-    Planning after(JobStatus conflicted) {
-      return new Planning(id, clock, conflicted.endedAt(), statement, round + 1);
+    Planning following(String job) {
+      return new Planning(id, clock, receivedAt, statement, round, job, joined);
+    }
+
+    boolean hasJoined() {
+      return Boolean.TRUE.equals(joined);
+    }
+
+    Planning joining(boolean anothersJob) {
+      return new Planning(id, clock, receivedAt, statement, round, after, anothersJob);
     }
   }
 

@@ -49,7 +49,7 @@ public final class Cursors {
       store.put(GatewayKeys.STATEMENTS + id, encrypt(GatewayKeys.STATEMENTS + id, json));
     }
     long now = System.currentTimeMillis();
-    return new Cursor.Planning(id, now, now, inline ? statement : null, 1);
+    return new Cursor.Planning(id, now, now, inline ? statement : null, 1, null, null);
   }
 
   ClientStatement statementOf(Cursor.Planning cursor) throws IOException {

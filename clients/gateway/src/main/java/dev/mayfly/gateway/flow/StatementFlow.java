@@ -1,8 +1,9 @@
 package dev.mayfly.gateway.flow;
 
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
-import dev.mayfly.gateway.flow.SubmitKeys.Closing;
+import dev.mayfly.client.http.CatalogApi;
 import dev.mayfly.gateway.planning.PlanAnswer;
 import dev.mayfly.gateway.planning.PlanRequest;
 import dev.mayfly.gateway.planning.Planners;
@@ -14,15 +15,20 @@ import dev.mayfly.gateway.protocol.QueryResults;
 import dev.mayfly.gateway.protocol.StatementError;
 import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.manifest.Manifest;
+import dev.mayfly.scheduler.api.CloseRequest;
+import dev.mayfly.scheduler.api.Closing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.statements.StatementDriver;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +40,6 @@ import org.slf4j.LoggerFactory;
 public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages) {
   private static final Logger LOG = LoggerFactory.getLogger(StatementFlow.class);
   private static final Duration POLL = Duration.ofSeconds(1);
-  private static final int MOST_ROUNDS = 10;
 
   /** Fills in a response, and returns the next cursor unless the statement has ended. */
   public Optional<Cursor> advance(User user, Cursor cursor, QueryResults results)
@@ -52,15 +57,26 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
 
   /** Stops a statement, wherever it is being planned, unless it has been sealed. */
   public void cancel(User user, Cursor cursor) throws IOException {
-    Optional<String> job =
-        switch (cursor) {
-          case Cursor.Planning planning ->
-              SubmitKeys.close(user.api(), planning, Closing.REFUSED).map(JobStatus::id);
-          case Cursor.Running running -> Optional.of(running.job());
-          case Cursor.Reading _ -> Optional.empty();
-        };
-    if (job.isPresent()) {
-      SubmitKeys.cancelUnlessTooLate(user.api(), job.get());
+    switch (cursor) {
+      case Cursor.Planning planning -> cancel(user, planning, planning.after());
+      case Cursor.Running running -> cancel(user, running.origin(), running.job());
+      case Cursor.Reading _ -> {}
+    }
+  }
+
+  private static void cancel(User user, Cursor.Planning origin, @Nullable String job)
+      throws IOException {
+    Closing cancelled = Closing.cancelledBy(user.name());
+    String own =
+        job == null ? close(user, origin, cancelled).job() : ownJob(user, origin, cancelled);
+    for (String each : Stream.of(job, own).filter(Objects::nonNull).distinct().toList()) {
+      try {
+        var _ = user.api().cancel(each);
+      } catch (RefusedException tooLate) {
+        if (tooLate.refusal().reason() != Refusal.Reason.CONFLICT) {
+          throw tooLate;
+        }
+      }
     }
   }
 
@@ -69,13 +85,14 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     Optional<PlanAnswer> answer =
         planners.answer(
             user.name(),
-            cursor.submitKey(),
+            cursor.submitKey() + " " + cursor.after(),
             () ->
                 new PlanRequest(
                     user.token(),
                     user.signedIn(),
                     cursors.statementOf(cursor),
                     cursor.submitKey(),
+                    cursor.after(),
                     cursor.receivedAt(),
                     cursor.clock(),
                     cursor.output()));
@@ -87,15 +104,12 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
         results.content(content);
         yield Optional.empty();
       }
-      case PlanAnswer.Started started ->
-          Optional.of(new Cursor.Running(cursor, started.job(), started.updateType()));
-      case PlanAnswer.NothingToDo(String type) -> {
-        Optional<JobStatus> twins = SubmitKeys.close(user.api(), cursor, Closing.NOTHING_TO_DO);
-        if (twins.isEmpty()) {
-          results.content(Content.ofChange(type, null, null, false));
-        }
-        yield twins.map(job -> new Cursor.Running(cursor, job.id(), type));
-      }
+      case PlanAnswer.Started(String job, String type, boolean joined) ->
+          cursor.after() == null
+              ? Optional.of(new Cursor.Running(cursor.joining(joined), job, type))
+              : goOn(user, new Cursor.Running(cursor, job, type), results);
+      case PlanAnswer.NothingToDo(String type) ->
+          settled(user, cursor, close(user, cursor, Closing.NOTHING_TO_DO), type, results);
       case PlanAnswer.Failed(StatementError error) ->
           failUnlessSettled(user, cursor, error, results);
       case PlanAnswer.Queued _ -> {
@@ -109,41 +123,93 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
   /** A planner may have submitted just before it died, and another gateway's may be about to. */
   private Optional<Cursor> failUnlessSettled(
       User user, Cursor.Planning cursor, StatementError error, QueryResults results)
-      throws IOException {
+      throws IOException, InterruptedException {
     ClientStatement statement = cursors.statementOf(cursor);
     if (error.name() == ErrorName.PERMISSION_DENIED) {
       LOG.info("denied {}: {}", user.name(), Json.MAPPER.writeValueAsString(error.message()));
     }
-    if (error.name() == ErrorName.SYNTAX_ERROR || !statement.mayWrite()) {
+    // A cancel that has closed the key shows as a rejection.
+    if (cursor.after() == null
+        && (error.name() == ErrorName.SYNTAX_ERROR
+            || (!statement.mayWrite() && error.name() != ErrorName.QUERY_REJECTED))) {
       throw new StatementException(error);
     }
-    Optional<JobStatus> started = SubmitKeys.close(user.api(), cursor, Closing.REFUSED);
-    if (started.isEmpty()) {
-      if (!SubmitKeys.hadNothingToDo(user.api(), cursor)) {
-        throw new StatementException(error);
+    Closing refused = Closing.refused(error.message());
+    CloseRequest.Result result;
+    if (cursor.after() == null) {
+      result = close(user, cursor, refused);
+    } else {
+      StatementStatus due = user.api().catalog().statement(cursor.after());
+      if (due.next() != null) {
+        StatementDriver.end(user.api(), due, refused);
       }
-      results.content(Content.ofChange(statement.firstWord(), null, null, false));
+      result =
+          new CloseRequest.Result(
+              cursor.after(), user.api().catalog().statement(cursor.after()).closing());
     }
-    return started.map(
-        job ->
-            new Cursor.Running(
-                cursor,
-                job.id(),
-                job.output().equals(cursor.output()) ? null : statement.firstWord()));
+    // A gateway of 0.5.0 gives no reason.
+    if (refused.equals(result.closing()) || Closing.refused("").equals(result.closing())) {
+      return fail(user, cursor, new StatementException(error), statement.firstWord());
+    }
+    return settled(user, cursor, result, statement.firstWord(), results);
+  }
+
+  /** Goes on from what the log says of a try that this gateway has not started. */
+  private Optional<Cursor> settled(
+      User user,
+      Cursor.Planning cursor,
+      CloseRequest.Result result,
+      String type,
+      QueryResults results)
+      throws IOException, InterruptedException {
+    String job = result.job();
+    if (job != null) {
+      boolean isQuery = user.api().status(job).output().equals(cursor.output());
+      return goOn(user, new Cursor.Running(cursor, job, isQuery ? null : type), results);
+    }
+    Closing closing = Objects.requireNonNull(result.closing());
+    if (closing.success().isEmpty()) {
+      throw closing.cause() == Closing.Cause.CANCELLED
+          ? cancelledBy(closing.detail())
+          : ErrorName.QUERY_REJECTED.because(
+              "Another request has ended the statement: " + closing.detail());
+    }
+    results.content(Content.ofChange(type, null, null, false));
+    return Optional.empty();
   }
 
   private Optional<Cursor> follow(User user, Cursor.Running cursor, QueryResults results)
       throws IOException, InterruptedException {
-    JobStatus job = status(user, cursor);
+    JobStatus job = remembered(() -> status(user, cursor));
+    return job.state() == JobState.FAILED
+        ? goOn(user, cursor, results)
+        : report(user, cursor, job, results);
+  }
+
+  /** Moves to wherever the statement of a job has got. */
+  private Optional<Cursor> goOn(User user, Cursor.Running cursor, QueryResults results)
+      throws IOException, InterruptedException {
+    StatementStatus statement = remembered(() -> user.api().catalog().statement(cursor.job()));
+    JobStatus last = statement.asOneJob();
+    Cursor.Planning origin = cursor.origin().joining(cursor.origin().hasJoined() || last.repeat());
+    if (statement.next() != null) {
+      results.progress(last);
+      return Optional.of(origin.following(last.id()));
+    }
+    return report(user, new Cursor.Running(origin, last.id(), cursor.updateType()), last, results);
+  }
+
+  private Optional<Cursor> report(
+      User user, Cursor.Running cursor, JobStatus job, QueryResults results)
+      throws IOException, InterruptedException {
     CommitStatus commit = job.commit();
     CommitStatus.Outcome outcome = commit == null ? null : commit.outcome();
     results.progress(job);
     if (!job.state().ended()) {
       return Optional.of(cursor);
-    } else if (job.needsANewPlan() && cursor.origin().round() < MOST_ROUNDS) {
-      return Optional.of(cursor.origin().after(job));
     } else if (job.state() != JobState.SUCCEEDED) {
-      throw failureOf(job, outcome);
+      return fail(
+          user, cursor.origin().following(job.id()), failureOf(job, outcome), cursor.updateType());
     } else if (cursor.updateType() == null) {
       return advance(
           user,
@@ -155,41 +221,94 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
                 cursor.updateType(),
                 commit == null ? null : commit.rows(),
                 commit == null ? null : commit.job(),
-                outcome == CommitStatus.Outcome.REPEAT)
+                outcome == CommitStatus.Outcome.REPEAT || cursor.origin().hasJoined())
             .withBadRecords(job.counts().badRecords()));
     return Optional.empty();
   }
 
-  /** A query's first page is made while its job is being published. */
-  private JobStatus status(User user, Cursor.Running cursor) throws IOException {
-    try {
-      if (cursor.updateType() == null) {
-        String sealed = user.api().seal(cursor.job(), POLL).manifest();
-        if (sealed == null) {
-          return user.api().status(cursor.job());
+  /**
+   * A write that has followed another send's job has not used its own submit key, under which a
+   * late copy of its first request could still start one, or may have.
+   */
+  private static Optional<Cursor> fail(
+      User user, Cursor.Planning cursor, StatementException failure, @Nullable String updateType)
+      throws IOException {
+    String failed = cursor.after();
+    if (failed != null && updateType != null) {
+      String own = ownJob(user, cursor, Closing.refused(failure.error().message()));
+      CatalogApi api = user.api().catalog();
+      if (own != null && !own.equals(failed)) {
+        JobStatus its = api.statement(own).asOneJob();
+        if (!its.state().ended() || its.state() == JobState.SUCCEEDED) {
+          return Optional.of(new Cursor.Running(cursor.joining(false), own, updateType));
         }
-        pages.expect(
-            user.name(),
-            cursor.id(),
-            Manifest.parse("the seal", sealed.getBytes(StandardCharsets.UTF_8)));
       }
-      return user.api().status(cursor.job(), POLL);
+    }
+    throw failure;
+  }
+
+  /**
+   * Closes the submit key of a statement that has a job anyway, and returns any job under that key.
+   */
+  private static @Nullable String ownJob(User user, Cursor.Planning cursor, Closing why)
+      throws IOException {
+    try {
+      return close(user, cursor, why).job();
+    } catch (StatementException tooOldToStart) {
+      return null;
+    }
+  }
+
+  private static CloseRequest.Result close(User user, Cursor.Planning cursor, Closing why)
+      throws IOException {
+    return remembered(
+        () ->
+            user.api()
+                .catalog()
+                .close(new CloseRequest(cursor.submitKey(), cursor.receivedAt(), why)));
+  }
+
+  private static <T> T remembered(Parallel.Call<T> question) throws IOException {
+    try {
+      return question.run();
     } catch (RefusedException e) {
-      if (e.refusal().reason() == Refusal.Reason.NOT_FOUND) {
-        throw SubmitKeys.forgotten();
+      if (e.refusal().reason() == Refusal.Reason.NOT_FOUND
+          || e.refusal().reason() == Refusal.Reason.EXPIRED) {
+        throw ErrorName.ABANDONED_QUERY.because(
+            "The statement is older than the history of jobs, so it is not known whether it took"
+                + " effect");
       }
       throw e;
     }
+  }
+
+  /** A query's first page is made while its job is being published. */
+  private JobStatus status(User user, Cursor.Running cursor) throws IOException {
+    if (cursor.updateType() == null) {
+      String sealed = user.api().seal(cursor.job(), POLL).manifest();
+      if (sealed == null) {
+        return user.api().status(cursor.job());
+      }
+      pages.expect(
+          user.name(),
+          cursor.id(),
+          Manifest.parse("the seal", sealed.getBytes(StandardCharsets.UTF_8)));
+    }
+    return user.api().status(cursor.job(), POLL);
+  }
+
+  private static StatementException cancelledBy(String user) {
+    return JobStatus.CLIENT_TIMEOUT.equals(user)
+        ? ErrorName.ABANDONED_QUERY.because(
+            "Query was canceled, since its client had stopped asking about it")
+        : ErrorName.USER_CANCELED.because("Query was canceled by " + user);
   }
 
   private static StatementException failureOf(
       JobStatus job, CommitStatus.@Nullable Outcome outcome) {
     JobStatus.Failure failure = job.failure();
     if (failure == null) {
-      return JobStatus.CLIENT_TIMEOUT.equals(job.cancelledBy())
-          ? ErrorName.ABANDONED_QUERY.because(
-              "Query was canceled, since its client had stopped asking about it")
-          : ErrorName.USER_CANCELED.because("Query was canceled by " + job.cancelledBy());
+      return cancelledBy(String.valueOf(job.cancelledBy()));
     }
     ErrorName name =
         switch (outcome) {

@@ -14,8 +14,10 @@ public sealed interface PlanAnswer {
   /** It is a write that would change nothing, unless another planner has found otherwise. */
   record NothingToDo(String updateType) implements PlanAnswer {}
 
-  /** Its job is durable. A query has no update type. */
-  record Started(String job, @Nullable String updateType) implements PlanAnswer {}
+  /**
+   * Its job is durable. A query has no update type. It has joined that job if it is another send's.
+   */
+  record Started(String job, @Nullable String updateType, boolean joined) implements PlanAnswer {}
 
   /** This planner has given it up, which does not show that no job was started. */
   record Failed(StatementError error) implements PlanAnswer {}

@@ -22,6 +22,7 @@ import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.gateway.protocol.TrinoTypes;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.script.SqlException;
@@ -33,6 +34,7 @@ import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.QueryOutput;
 import dev.mayfly.statements.Session;
+import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.statements.Statements;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -105,6 +107,14 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     if (answered.isPresent()) {
       return new PlanAnswer.Done(answered.get());
     }
+    PreparedSql prepared = runner.prepare(sql, session(), Instant.ofEpochMilli(request.clock()));
+    if (request.after() != null) {
+      StatementStatus due = client.api().catalog().statement(request.after());
+      if (due.next() != null) {
+        new StatementDriver(client).start(due, prepared.planner(new StoredRows(request.output())));
+      }
+      return new PlanAnswer.Started(request.after(), prepared.changeType().orElse(null), false);
+    }
     var launch =
         new Launch(
             jobName(sql, own.tokensOf(sql)),
@@ -112,15 +122,16 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
             request.receivedAt(),
             new StoredRows(request.output()),
             _ -> {});
-    PreparedSql prepared = runner.prepare(sql, session());
+
     if (prepared.changeType().equals(Optional.of("COMMIT"))) {
       throw SessionStatements.noTransactions();
     }
     return switch (prepared.start(launch)) {
       case Outcome.Rows rows ->
           new PlanAnswer.Done(SessionStatements.contentOf(rows.columns(), rows.rows()));
-      case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), null);
-      case Outcome.Change change -> new PlanAnswer.Started(change.job().id(), change.type());
+      case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), null, false);
+      case Outcome.Change change ->
+          new PlanAnswer.Started(change.job().id(), change.type(), change.job().repeat());
       case Outcome.Finished done when done.job() == null -> new PlanAnswer.NothingToDo(done.type());
       case Outcome.Finished done ->
           new PlanAnswer.Done(
@@ -143,8 +154,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     SqlSettings settings =
         SqlSettings.DEFAULT.inDialect(Dialect.TRINO).inSchema(isSystem ? null : statement.schema());
     return SessionProperties.apply(
-            properties, new Session(settings, null, JobLimits.DEFAULTS, request.user().trusted()))
-        .at(Instant.ofEpochMilli(request.clock()));
+        properties, new Session(settings, null, JobLimits.DEFAULTS, request.user().trusted()));
   }
 
   /** Tools such as dbt start every statement with much the same comment. */

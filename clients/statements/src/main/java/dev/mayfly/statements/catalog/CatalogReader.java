@@ -29,7 +29,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** Reads the catalog and its heads, for one planning of one statement. Thread-safe. */
 public final class CatalogReader {
@@ -52,6 +54,9 @@ public final class CatalogReader {
 
   /** A write finds its conflicts from the reads of the very same object. */
   private final Map<Read, Table> tables = new ConcurrentHashMap<>();
+
+  /** What is done to a table as it is opened, by its entry's id. */
+  private final Map<String, UnaryOperator<Table>> guards = new ConcurrentHashMap<>();
 
   /** Every use of one in a statement reads the same version. */
   private final Map<List<?>, OutsideTable> outsideTables = new ConcurrentHashMap<>();
@@ -116,7 +121,22 @@ public final class CatalogReader {
             new StoredObject(head.key(), head.size(), head.crc32c(), 0),
             bucket,
             storage);
-    return tables.computeIfAbsent(Read.of(entry), _ -> opened);
+    return tables.computeIfAbsent(
+        Read.of(entry),
+        _ -> guards.getOrDefault(entry.id(), UnaryOperator.identity()).apply(opened));
+  }
+
+  /** Applies {@link Table#sparing} to a table that has yet to be opened. */
+  public void spare(String id, long version, String refusal) {
+    guards.put(id, table -> table.sparing(version, refusal));
+  }
+
+  /** An entry that this planning has read. */
+  public synchronized Optional<CatalogEntry> entry(Read read) {
+    return listings.values().stream()
+        .flatMap(List::stream)
+        .filter(entry -> entry.id().equals(read.id()) && entry.version() == read.version())
+        .findFirst();
   }
 
   /** The Iceberg table that an external table stands for, as it is now. */

@@ -15,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What all of a statement's names mean, as of one place in the log. */
-final class ResolvedNames {
+public final class ResolvedNames {
   private final Map<EntryName, CatalogEntry> entries = new LinkedHashMap<>();
 
   ResolvedNames(List<CatalogEntry> found) {
@@ -23,7 +23,7 @@ final class ResolvedNames {
   }
 
   /** The entry that a name needs. That of {@code t$files} is {@code t}. */
-  static EntryName entryName(TableName name, Place place) {
+  public static EntryName entryName(TableName name, Place place) {
     if (!name.catalog().equals(TableName.CATALOG)) {
       throw place.error(
           Code.CATALOG_NOT_FOUND,

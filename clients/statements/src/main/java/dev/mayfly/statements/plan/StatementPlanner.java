@@ -23,6 +23,7 @@ import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.TableWrites;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ public final class StatementPlanner {
   private final CatalogReader catalog;
   private final Binder binder;
   private final Refreshes refreshes;
+  private final List<Plan> compiled = new ArrayList<>();
 
   public StatementPlanner(
       Script script,
@@ -92,7 +94,8 @@ public final class StatementPlanner {
   public PlannedTransaction query(Function<Plan, Output> write) throws IOException {
     Catalog storage = catalog.storage();
     TaskGraph graph =
-        Planner.planFirstThatFits(rows().map(write), storage, Costs.of(storage.speeds()));
+        Planner.planFirstThatFits(
+            rows().peek(compiled::add).map(write), storage, Costs.of(storage.speeds()));
     return PlannedTransaction.ofQuery(graph, binder.reads());
   }
 
@@ -108,11 +111,23 @@ public final class StatementPlanner {
                 change.target().place(),
                 () ->
                     TableWrites.plan(
-                        draft.rows(), Tuning.AUTOMATIC, storage, Costs.of(storage.speeds())));
+                        draft.rows().stream().map(this::noted).toList(),
+                        Tuning.AUTOMATIC,
+                        storage,
+                        Costs.of(storage.speeds())));
     Transaction transaction = new Transaction(binder.reads(), draft.writes(), key);
     return graph == null
         ? PlannedTransaction.ofDefinitions(transaction, draft.uploads())
         : new PlannedTransaction(graph, transaction, draft.uploads());
+  }
+
+  private TableWrites.Rows noted(TableWrites.Rows rows) {
+    return new TableWrites.Rows(rows.write(), rows.ways().peek(compiled::add));
+  }
+
+  /** The queries from which its job was planned, unless that fills a materialized view. */
+  public List<Plan> compiled() {
+    return List.copyOf(compiled);
   }
 
   Draft draft(Statement.Change change) throws IOException {

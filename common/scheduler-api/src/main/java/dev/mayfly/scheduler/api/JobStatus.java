@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param queued whether it is {@code RUNNING} and durable, but has yet to be given its first worker
  * @param submittedAt zero until it is submitted
  * @param endedAt zero until it ends
- * @param waitingFor why it is not moving, if it is not
+ * @param waitingFor why it is not moving, if it is not. A failed job has this only while its
+ *     statement goes on, and may still commit
  * @param cancelledBy the user who cancelled it
  * @param manifest the key of its manifest, once it has succeeded
  * @param pruned whether its result has since been deleted
@@ -66,6 +67,54 @@ public record JobStatus(
   public boolean needsANewPlan() {
     return metADamagedPart()
         || (commit != null && commit.outcome() == CommitStatus.Outcome.CONFLICT);
+  }
+
+  /** Whether it needed a new plan, and its statement has yet to end. */
+  public boolean statementGoesOn() {
+    return needsANewPlan() && waitingFor != null;
+  }
+
+  /** Such a job for those who would take its failure for its statement's. */
+  public JobStatus asQueuedAgain() {
+    return in(JobState.RUNNING, waitingFor, null, null, commit);
+  }
+
+  JobStatus endedAs(
+      JobState end, @Nullable String by, @Nullable Failure cause, @Nullable CommitStatus made) {
+    return in(end, null, by, cause, made);
+  }
+
+  private JobStatus in(
+      JobState shown,
+      @Nullable String reason,
+      @Nullable String by,
+      @Nullable Failure cause,
+      @Nullable CommitStatus made) {
+    return new JobStatus(
+        id,
+        name,
+        analyst,
+        output,
+        shown,
+        !shown.ended(),
+        reservedAt,
+        submittedAt,
+        endedAt,
+        limits,
+        progress,
+        stages,
+        reason,
+        waited,
+        by,
+        cause,
+        manifest,
+        pruned,
+        unverified,
+        repeat,
+        counts,
+        cost,
+        made,
+        resume);
   }
 
   /** Whether it has failed, and its committed work is still kept. */

@@ -26,7 +26,8 @@ public final class SqlException extends IllegalArgumentException {
     SCHEMA_NOT_EMPTY,
     INVALID_TABLE_PROPERTY,
     CONSTRAINT_VIOLATION,
-    INVALID_VIEW
+    INVALID_VIEW,
+    TRANSACTION_CONFLICT
   }
 
   private final Code code;

@@ -9,7 +9,6 @@ import dev.mayfly.client.UnavailableException;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.statements.Outcome;
-import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.StatementFailedException;
 import dev.mayfly.statements.Statements;
@@ -141,7 +140,7 @@ public final class TableLoad {
 
   private static boolean mayBeSentAgain(Exception failure) {
     return switch (failure) {
-      case StatementFailedException failed -> PreparedSql.isTriedAgain(failed.job(), 1);
+      case StatementFailedException failed -> failed.job().needsANewPlan();
       case RefusedException refused -> refused.refusal().reason() == Refusal.Reason.OVERLOADED;
       default -> failure instanceof UnavailableException;
     };

@@ -30,8 +30,16 @@ record RawClient(TestCluster cluster, HttpClient http, String token) implements 
   }
 
   HttpResponse<String> send(int gateway, String method, String path, String body) {
+    return send(request(gateway, path), method, body);
+  }
+
+  private HttpRequest.Builder request(int gateway, String path) {
+    return HttpRequest.newBuilder(cluster.nodes().url("gateway-" + gateway).resolve(path));
+  }
+
+  private HttpResponse<String> send(HttpRequest.Builder request, String method, String body) {
     return http.sendAsync(
-            HttpRequest.newBuilder(cluster.nodes().url("gateway-" + gateway).resolve(path))
+            request
                 .header("Authorization", "Bearer " + token)
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .timeout(Eventually.DEADLINE)
@@ -42,6 +50,14 @@ record RawClient(TestCluster cluster, HttpClient http, String token) implements 
 
   JsonNode post(int gateway, String sql) {
     return parse(send(gateway, "POST", "/v1/statement", sql));
+  }
+
+  JsonNode post(int gateway, String sql, String key) {
+    return parse(
+        send(
+            request(gateway, "/v1/statement").header("X-Trino-Session", "mayfly.key=" + key),
+            "POST",
+            sql));
   }
 
   JsonNode next(int gateway, JsonNode last) {

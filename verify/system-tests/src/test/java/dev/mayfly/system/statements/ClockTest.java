@@ -62,6 +62,21 @@ class ClockTest {
     assertThat(monday.rows("SELECT * FROM days")).containsExactly("2027-01-04");
   }
 
+  @Test
+  void aRetryAfterMidnightLoadsTheDayOfItsKey() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "midnight");
+    sql.run("CREATE TABLE days (day DATE); CREATE TABLE gate AS SELECT 0 AS n");
+    String load = "INSERT INTO days SELECT current_date FROM gate WHERE 1 % n = 0";
+    at(sql, MONDAY, "UTC").withKey("monday").assertRefused(load, "zero");
+    sql.run("UPDATE gate SET n = 1");
+
+    Analyst tuesday = at(sql, MONDAY.plusSeconds(3600), "UTC");
+    tuesday.withKey("monday").run(load);
+    tuesday.withKey("tuesday").run(load);
+    assertThat(sql.rows("SELECT * FROM days"))
+        .containsExactlyInAnyOrder("2027-01-04", "2027-01-05");
+  }
+
   private static Submission retry(Instant time) throws IOException {
     String text = "SELECT current_date AS day";
     PreparedSql sql = new Statements(cluster.client()).prepare(text, Session.DEFAULT.at(time));

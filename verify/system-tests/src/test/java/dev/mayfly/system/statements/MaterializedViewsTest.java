@@ -9,6 +9,7 @@ import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.EarlierTry;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Eventually;
@@ -107,7 +108,7 @@ class MaterializedViewsTest {
             sql.statements()
                 .prepare(REFRESH, sql.withKey("fourth").session())
                 .asChange()
-                .start(plain -> plain.named("refresh"), _ -> {});
+                .start(EarlierTry.NONE, plain -> plain.named("refresh"), _ -> {});
     cluster.platform().inject(Injection.all(FaultKind.KILL));
     cluster.crashAndRestart(TestCluster.SCHEDULER);
     JobStatus second = cluster.client().await(started.job().id());

@@ -132,15 +132,18 @@ class ResumedJobsTest {
   }
 
   @Test
-  void aRetryReadsTheClockAgainAndAResumeKeepsIt() throws Exception {
+  void aRetryOnTheSameDayReadsTheClockAgainAndAResumeKeepsIt() throws Exception {
     Analyst sql = withABadRate("clocks").withKey("clocks/due");
     String create =
-        "CREATE TABLE due AS " + QUERY.replace("sum(v)", "sum(v * extract(DAY FROM current_date))");
+        "CREATE TABLE due AS "
+            + QUERY.replace("sum(v)", "sum(v * extract(HOUR FROM localtimestamp))");
     Function<String, Analyst> on =
-        day -> new Analyst(sql.statements(), sql.session().at(Instant.parse(day + "T00:00:00Z")));
-    String first = failureOf(on.apply("2020-01-01"), create);
-    assertThat(inheritedStages(status(failureOf(on.apply("2020-01-02"), create))))
-        .doesNotContain("uses");
+        hour ->
+            new Analyst(
+                sql.statements(),
+                sql.session().at(Instant.parse("2020-01-01T" + hour + ":00:00Z")));
+    String first = failureOf(on.apply("01"), create);
+    assertThat(inheritedStages(status(failureOf(on.apply("02"), create)))).doesNotContain("uses");
     setRate("clocks", "3");
     assertThat(inheritedStages(PreparedResume.of(cluster.client(), first).run())).contains("uses");
     assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrder("1 32", "2 48");

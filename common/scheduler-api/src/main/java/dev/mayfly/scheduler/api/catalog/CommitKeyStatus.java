@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param repeat the commit that the same statement has made under the key
  * @param running the caller's own job that is running the same statement under the key
  * @param resumable the caller's own job that has failed under the key, if its work is kept
+ * @param lastTry the caller's own last job of the same statement under the key
  */
 public record CommitKeyStatus(
-    @Nullable CommitStatus repeat, @Nullable String running, @Nullable String resumable) {
+    @Nullable CommitStatus repeat,
+    @Nullable String running,
+    @Nullable String resumable,
+    @Nullable String lastTry) {
   /** A new key for a whole file or transaction would write the rest of it twice. */
   public static final String ADVICE = "; send only what is missing, under a new key";
 

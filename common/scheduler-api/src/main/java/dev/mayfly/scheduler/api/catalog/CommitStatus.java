@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.api.catalog;
 
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,9 +10,23 @@ import org.jspecify.annotations.Nullable;
  * @param job the job that committed, which for a repeat is another. Null if none did
  * @param rows how many rows that commit wrote or changed. Null if it changed only definitions
  * @param committedAt when it was sealed, or zero
+ * @param written the tables that it gave rows to, with their new versions
  */
 public record CommitStatus(
-    Outcome outcome, @Nullable String job, @Nullable Long rows, long committedAt) {
+    Outcome outcome,
+    @Nullable String job,
+    @Nullable Long rows,
+    long committedAt,
+    List<Read> written) {
+  /** A scheduler of 0.5.0 names no tables. */
+  public CommitStatus {
+    written = Objects.requireNonNullElse(written, List.of());
+  }
+
+  public CommitStatus(
+      Outcome outcome, @Nullable String job, @Nullable Long rows, long committedAt) {
+    this(outcome, job, rows, committedAt, List.of());
+  }
 
   /** The first two are successes. The others are failures that changed nothing. */
   public enum Outcome {

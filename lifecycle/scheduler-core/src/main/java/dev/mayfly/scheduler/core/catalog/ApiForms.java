@@ -63,7 +63,10 @@ public final class ApiForms {
         outcome,
         CatalogObjects.jobOf(commit),
         commit.hasRows() ? Long.valueOf(commit.getRows()) : null,
-        commit.getAtMs());
+        commit.getAtMs(),
+        commit.getWrittenList().stream()
+            .map(table -> new Read(table.getId(), table.getVersion(), false))
+            .toList());
   }
 
   private static Write of(WriteSpec write) {

@@ -17,6 +17,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Markers;
+import dev.mayfly.scheduler.core.state.StatementLine;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -151,7 +152,10 @@ final class Janitor {
           job.stages().isEmpty()
               && job.state() == JobState.SUCCEEDED
               && now < job.reservationExpiresAtMs();
-      if ((old || overLimit) && !asked && now > job.firstTriedAtMs()) {
+      if ((old || overLimit)
+          && !asked
+          && now > job.firstTriedAtMs()
+          && !StatementLine.endsAnEarlierTry(context.state, job)) {
         forget(job);
       }
     } else if (job.resumableWork().isPresent()) {

@@ -22,6 +22,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.retries.KeyPolicy;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.StatementLine;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.util.Collections;
 import java.util.HashMap;
@@ -117,6 +118,13 @@ final class Requests {
         .shortage(reservation.getAnalyst())
         .or(() -> keptForOthers(reservation.getAnalyst()))
         .ifPresent(reservation::setNoRoom);
+    if (body.output().startsWith(GatewayKeys.CLOSED)) {
+      // It is cancelled at once, and a full queue must not hold up a statement's cancel.
+      reservation
+          .clearNoRoom()
+          .setMaxJobs(Integer.MAX_VALUE)
+          .setMaxJobsPerAnalyst(Integer.MAX_VALUE);
+    }
     String failed = body.resumes();
     if (failed != null) {
       reservation.setResumes(failed).setJob(Layout.heirOf(failed, context.uniqueNumber()));
@@ -128,6 +136,10 @@ final class Requests {
         .ifPresent(reservation::setListingHash);
     ReserveJob decided =
         KeyPolicy.decide(context.state, reservation.build(), body, request.marks());
+    if (StatementLine.before(context.state, decided.getAnalyst(), decided.getKey()).isPresent()) {
+      // No try is forgotten before the one that it follows, however far the history has moved.
+      decided = decided.toBuilder().setFirstTriedAtMs(context.wallMs()).build();
+    }
     propose(
         new Client(request.request(), request, decisions),
         LogRecord.newBuilder().setReserve(decided));

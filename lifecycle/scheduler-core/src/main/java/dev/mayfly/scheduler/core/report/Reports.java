@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.KeptWork;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.StatementLine;
 import dev.mayfly.scheduler.core.state.Tally;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class Reports {
             ? progress
             : new JobStatus.Progress(progress.done(), null),
         stages,
-        wait == null ? null : wait.reason(),
+        wait == null ? StatementLine.waitAfter(state, job).orElse(null) : wait.reason(),
         new JobStatus.Waited(
             job.tally(Tally.SLOT_WAIT_MILLIS),
             job.tally(Tally.WORKER_WAIT_MILLIS),

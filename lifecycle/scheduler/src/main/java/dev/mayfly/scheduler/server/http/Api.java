@@ -109,6 +109,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     ResumeRoutes resumes = new ResumeRoutes(services.driver(), services.log(), services.limits());
     SpendingRoutes spending = new SpendingRoutes(services, users);
     IncidentRoutes incidents = new IncidentRoutes(services);
+    StatementRoutes statements = new StatementRoutes(services.driver(), services.log());
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log());
     routes =
@@ -119,7 +120,9 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("GET /v1/loops", 0, onLeader(_ -> jobs.loops())),
             new Route("POST /v1/key/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("PUT " + JOB + "/plan", PLAN_BODY, onLeader(jobs::submit)),
-            new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(ifSeen(jobs::cancel))),
+            new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(ifSeen(statements::cancel))),
+            new Route("GET " + JOB + "/statement", 0, evenBeforeALook(ifSeen(statements::status))),
+            new Route("POST /v1/key/close", SMALL_BODY, onLeader(statements::close)),
             new Route(
                 "POST " + JOB + "/limits", SMALL_BODY, onLeader(ifSeen(resumes::raiseLimits))),
             new Route("GET " + JOB + "/recipe", 0, onLeader(resumes::recipe)),

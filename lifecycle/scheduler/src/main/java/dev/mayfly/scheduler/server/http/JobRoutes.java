@@ -9,6 +9,7 @@ import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
@@ -53,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 final class JobRoutes {
   private static final Duration LONGEST_POLL = Duration.ofMinutes(1);
   private static final Duration TIMELINE_READ = Duration.ofSeconds(3);
-  private static final int KEY_CHARACTERS = 200;
+  static final int KEY_CHARACTERS = 200;
   private static final int FULL_DISK_RETRY_SECONDS = 30;
 
   private final Driver driver;
@@ -309,14 +310,21 @@ final class JobRoutes {
     }
   }
 
-  JobStatus cancel(Call call) {
-    return await(driver.request(number -> new Event.Cancel(number, call.caller(), call.job())));
-  }
-
   JobStatus status(Call call) {
     if (call.access().throughGateway()) {
       abandonedQueries.asked(call.job());
     }
+    return forMonitor(call, polled(call));
+  }
+
+  /** Only a client that states its release knows to look past a try that needs a new plan. */
+  private static JobStatus forMonitor(Call call, JobStatus job) {
+    return job.statementGoesOn() && call.exchange().header(Release.HEADER) == null
+        ? job.asQueuedAgain()
+        : job;
+  }
+
+  private JobStatus polled(Call call) {
 
     Duration wait = Duration.ofMillis(Math.min(call.number("wait", 0), LONGEST_POLL.toMillis()));
     JobStatus status = job(call.job());
@@ -331,7 +339,9 @@ final class JobRoutes {
 
   JobSearch.Found list(Call call) {
     return new JobSearch.Found(
-        jobsSeenBy(call.access()).stream().map(this::namingSilentNodes).toList(),
+        jobsSeenBy(call.access()).stream()
+            .map(job -> forMonitor(call, namingSilentNodes(job)))
+            .toList(),
         jobs -> JobSearch.list(call, jobs, driver.now().toEpochMilli()));
   }
 
@@ -391,7 +401,7 @@ final class JobRoutes {
    * A client cuts a long text to fill the limit, less half a character at most, and marks its end.
    */
   private static JobSource source(String text) {
-    return new JobSource(text, text.length() >= Limits.JOB_SOURCE - 1 && text.endsWith("…"));
+    return JobSource.of(text, text.length() >= Limits.JOB_SOURCE - 1 && text.endsWith("…"));
   }
 
   List<WorkerStatus> workers() {
@@ -418,7 +428,7 @@ final class JobRoutes {
         other == null ? "storage: " + nodes : other + " (storage: " + nodes + ")");
   }
 
-  private static RefusedException unknown(String job) {
+  static RefusedException unknown(String job) {
     return new RefusedException(Refusal.Reason.NOT_FOUND, "there is no job " + job);
   }
 

@@ -6,9 +6,11 @@ import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.Rejection;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.SpendingStatus;
+import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
@@ -57,8 +59,12 @@ record Secrecy(Driver driver) {
     }
     return switch (answer) {
       case JobStatus job -> shown(List.of(job)).getFirst();
+      case StatementStatus statement ->
+          statement.showing(shown(List.of(statement.job())).getFirst());
       case KeyStatus(String stamp, JobStatus job, String hash, String resumable) when job != null ->
           new KeyStatus(stamp, shown(List.of(job)).getFirst(), hash, resumable);
+      // Such a user can't plan, and so has no use for a recipe.
+      case JobSource source -> new JobSource(source.text(), source.cut(), "");
       case JobSearch.Found found -> new JobSearch.Found(shown(found.jobs()), found.digest());
       case List<?> list when !list.isEmpty() && list.getFirst() instanceof Attempt ->
           await(driver.query(core -> hides(core.state().job(call.job())))) ? List.of() : list;

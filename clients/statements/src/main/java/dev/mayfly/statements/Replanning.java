@@ -1,0 +1,93 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.submit.ClassOrigin;
+import dev.mayfly.client.submit.Recipe;
+import dev.mayfly.client.submit.RecipeInSource;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.JobSource;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a job's planner again from its {@link Recipe}, for a resume or for its next try. */
+final class Replanning {
+  private Replanning() {}
+
+  /** The recipe that a job's source keeps, which outlasts its work. */
+  static Optional<Recipe> recipeOf(MayflyClient client, String job) throws IOException {
+    JobSource source = client.api().source(job);
+    return DetachedSql.isIn(source)
+        ? Optional.of(DetachedSql.recipe(source, client.api().status(job).output()))
+        : RecipeInSource.read(source);
+  }
+
+  static EarlierTry earlierTry(MayflyClient client, String job) throws IOException {
+    return recipeOf(client, job).map(kept -> new EarlierTry(kept.origin())).orElse(EarlierTry.NONE);
+  }
+
+  static BadInputException tooLong() {
+    return new BadInputException(
+        "its text is too long for its job to keep, so only its sender can plan it again");
+  }
+
+  /**
+   * The planner of a job, with the recipe's options.
+   *
+   * @param jar where a Java job's JAR is now, or null if it has not moved
+   * @throws BadInputException if this client can't plan it
+   */
+  static TryPlanner of(MayflyClient client, JobStatus job, Recipe recipe, @Nullable Path jar)
+      throws IOException {
+    return plain(client, job, recipe.origin(), jar).with(plain -> withOptions(plain, recipe));
+  }
+
+  private static Submission withOptions(Submission plain, Recipe recipe) {
+    Submission same = plain.repeatable(recipe.repeatable()).replacing(recipe.replace());
+    return recipe.key().isEmpty()
+        ? same
+        : same.withKey(recipe.key())
+            .retrying(true)
+            .onChange(recipe.onChange())
+            .allowingLoop(recipe.allowLoop());
+  }
+
+  private static TryPlanner plain(
+      MayflyClient client, JobStatus job, Map<String, String> origin, @Nullable Path jar)
+      throws IOException {
+    String output = job.output();
+    boolean commits = output.equals(Submission.NO_OUTPUT);
+    PreparedSql sql = PreparedSql.in(origin, client).orElse(null);
+    ResultFiles files = ResultFiles.in(origin).orElse(null);
+    if (sql != null && commits) {
+      return sql.asChange();
+    } else if (sql != null && files != null) {
+      return TryPlanner.of(
+          client,
+          sql.publishing(job.name(), files, storage -> sql.plan(storage, files::write), output));
+    }
+    ClassOrigin code =
+        ClassOrigin.in(origin, jar)
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        "only the program that planned it can plan it again, with"
+                            + " Submission.resuming"));
+    String description = client.api().source(job.id()).text();
+    Optional<Session> session = SessionOrigin.in(origin);
+    if (session.isEmpty()) {
+      return TryPlanner.of(
+          client,
+          Submission.of(code.jar(), code.className(), code.arguments(), output)
+              .describedAs(description));
+    }
+    var tables =
+        new PreparedJob(client, code.jar(), code.className(), code.arguments(), session.get());
+    return (commits ? tables.appending() : TryPlanner.of(client, tables.publishingAt(output)))
+        .with(plain -> plain.describedAs(description));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.Target;
+import dev.mayfly.statements.plan.ResolvedNames;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The statements of one text, with what those that have run have committed. Thread-safe. */
+final class SqlFile {
+  private static final String COMMIT = "commit ";
+
+  final String sql;
+
+  /** What its statements take for the present. */
+  final Instant received;
+
+  private final List<Script> scripts;
+  private final Session session;
+  private final Map<Integer, CommitStatus> commits = new ConcurrentHashMap<>();
+
+  SqlFile(String sql, List<Script> scripts, Session session, Instant received) {
+    this.sql = sql;
+    this.scripts = scripts;
+    this.session = session;
+    this.received = received;
+  }
+
+  /** The file of a job, which ran the statement at this place. */
+  static SqlFile around(String sql, List<Script> scripts, int place, Map<String, String> origin) {
+    Session own = SessionOrigin.in(origin).orElseThrow();
+    String key = own.key();
+    String first = key == null ? null : key.substring(0, key.length() - suffixAt(place).length());
+    var running = new Session(own.sql(), first, own.limits(), own.trusted());
+    var file = new SqlFile(sql, scripts, running, own.clock().instant());
+    for (int earlier = 0; earlier < place; earlier++) {
+      String noted = origin.get(COMMIT + earlier);
+      if (noted != null) {
+        file.committed(earlier, JsonMapper.shared().readValue(noted, CommitStatus.class));
+      }
+    }
+    return file;
+  }
+
+  /** The commits at some places, for a job's origin. */
+  Map<String, String> notesOn(Set<Integer> places) {
+    return places.stream()
+        .collect(
+            Collectors.toMap(
+                place -> COMMIT + place,
+                place -> JsonMapper.shared().writeValueAsString(commits.get(place))));
+  }
+
+  SqlFile receivedAt(Instant time) {
+    var file = new SqlFile(sql, scripts, session, time);
+    file.commits.putAll(commits);
+    return file;
+  }
+
+  int size() {
+    return scripts.size();
+  }
+
+  Script scriptAt(int place) {
+    return scripts.get(place);
+  }
+
+  Session sessionAt(int place) {
+    return session.key() == null ? session : session.withKey(session.key() + suffixAt(place));
+  }
+
+  private static String suffixAt(int place) {
+    return place == 0 ? "" : "#" + (place + 1);
+  }
+
+  @Nullable CommitKey keyAt(int place) {
+    String key = sessionAt(place).key();
+    return key == null ? null : new CommitKey(key, StatementHash.of(scriptAt(place)));
+  }
+
+  /** The changes that a statement makes: a transaction has several, and a query none. */
+  List<Statement.Change> changesAt(int place) {
+    return switch (scriptAt(place).statement()) {
+      case Statement.Transaction(List<Script> steps) ->
+          steps.stream().map(step -> (Statement.Change) step.statement()).toList();
+      case Statement.Change change -> List.of(change);
+      default -> List.of();
+    };
+  }
+
+  static EntryName nameOf(Target target) {
+    return ResolvedNames.entryName(target.name(), target.place());
+  }
+
+  void committed(int place, CommitStatus commit) {
+    if (commit.job() != null) {
+      commits.put(place, commit);
+    }
+  }
+
+  Optional<CommitStatus> commitAt(int place) {
+    return Optional.ofNullable(commits.get(place));
+  }
+}

@@ -1,0 +1,30 @@
+# Keeping newer work
+
+## The problem
+
+The leader refused a resume that would undo newer work, by comparing the failed plan's writes with the catalog. That missed writes which
+only the new plan had, everything after the heir's reservation, and changes of rows. A try after a conflict could also put an older
+clock's rows over a newer one's.
+
+## Where to check
+
+| Option | Why it lost or won |
+|---|---|
+| In the leader, for every try | It drops the failed plan when the heir starts, so this needs a new field in the log. It parses no Iceberg, so it could only refuse a whole table |
+| In planning alone | An `INSERT OVERWRITE` with no `PARTITION` does not know its partitions until its rows are written |
+| In planning for names, and in the commit stage for rows | Chosen. Each plan notes the id and version under each name that it writes, in its recipe |
+
+A wrong guess was that a `CREATE OR REPLACE` conflicts with an insert into the table that it replaces. It does so only if it reads that
+table, so a resumed one now declares that read.
+
+The leader's check stays, for programs that call `Submission.resuming` and for jobs that 0.5.0 left, which have no notes.
+
+## Which clock
+
+A refresh means "the query's rows now", so each try reads the clock anew. The conflict's time would not do, since a detached refresh may
+be tried hours later. It reads the clock only after the view's head. That also covers a refresh at the end of a long file, which meets
+no conflict at all.
+
+For an overwrite, a new clock would silently load another day or hour, and the old one would undo newer rows. Those are two intentions
+behind one request, so it is refused. `UPDATE`, `MERGE` and a `DELETE` with a condition work on the rows that they find, and keep their
+clock and their tries.

@@ -1,0 +1,132 @@
+package dev.mayfly.system.gateway;
+
+import static dev.mayfly.system.gateway.RawClient.errorOf;
+import static dev.mayfly.system.gateway.RawClient.nextPath;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What a gateway reports of a statement stays true, through joins, conflicts and cancels. */
+class GatewayOutcomeTest {
+  private static TestCluster cluster;
+  private static Analyst ana;
+  private static RawClient raw;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    cluster = TestCluster.start(dir, spec -> spec.gateways(1));
+    ana = Analyst.untrusted(cluster, "ana");
+    raw = RawClient.of(cluster, ana.token());
+    new Analyst(cluster, "admin", cluster.nodes().profile().token())
+        .run("CREATE SCHEMA s AUTHORIZATION ana");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    raw.close();
+    cluster.close();
+  }
+
+  private static <T> T withoutWorkers(Callable<T> step) throws Exception {
+    cluster.nodes().stop("host-1");
+    try {
+      Eventually.until("no worker is left", () -> cluster.client().api().workers().isEmpty());
+      return step.call();
+    } finally {
+      cluster.nodes().start("host-1");
+    }
+  }
+
+  private static JsonNode untilItHasAJob(JsonNode first) {
+    JsonNode response = first;
+    while (!response.get("infoUri").asString().contains("#job=")) {
+      response = raw.next(1, response);
+    }
+    return response;
+  }
+
+  private static String jobOf(JsonNode response) {
+    return response.get("infoUri").asString().replaceFirst(".*#job=", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelJustAfterAConflictEndsTheStatement(boolean byAnAdministrator) throws Exception {
+    String table = "s.conflict_" + byAnAdministrator;
+    ana.run("CREATE TABLE " + table + " AS SELECT 1 AS n");
+    JsonNode running =
+        withoutWorkers(
+            () -> {
+              JsonNode queued = untilItHasAJob(raw.post(1, "UPDATE " + table + " SET n = 2"));
+              ana.run("ALTER TABLE " + table + " ADD COLUMN note varchar");
+              return queued;
+            });
+    assertThat(cluster.client().await(jobOf(running)).needsANewPlan()).isTrue();
+
+    if (byAnAdministrator) {
+      cluster.client().api().cancel(jobOf(running));
+    } else {
+      raw.send(1, "DELETE", nextPath(running), "");
+    }
+    assertThat(errorOf(raw.finish(running, 1))).isEqualTo("USER_CANCELED");
+    assertThat(ana.query("SELECT n FROM " + table)).containsExactly("1");
+  }
+
+  @Test
+  void aSendThatJoinedAFailedJobStartsNoneLater() throws Exception {
+    ana.run("CREATE TABLE s.failed (n integer)");
+    String insert = "INSERT INTO s.failed VALUES 1";
+    JsonNode second = raw.post(1, insert, "failed");
+    JsonNode joined =
+        withoutWorkers(
+            () -> {
+              String job = jobOf(untilItHasAJob(raw.post(1, insert, "failed")));
+              JsonNode following = untilItHasAJob(second);
+              assertThat(jobOf(following)).isEqualTo(job);
+              cluster.client().api().cancel(job);
+              return following;
+            });
+    assertThat(errorOf(raw.finish(joined, 1))).isEqualTo("USER_CANCELED");
+
+    // As a gateway would that was paused with a copy of the first GET.
+    assertThat(errorOf(raw.finish(second, 1))).isNotEmpty();
+    assertThat(ana.query("SELECT count(*) FROM s.failed")).containsExactly("0");
+  }
+
+  @Test
+  void onlyASendThatJoinsIsARepeat() throws Exception {
+    ana.run("CREATE TABLE s.joined (n integer)");
+    String insert = "INSERT INTO s.joined VALUES 1";
+    JsonNode first = raw.post(1, insert, "joined");
+    List<JsonNode> sends =
+        withoutWorkers(
+            () ->
+                List.of(
+                    untilItHasAJob(first),
+                    untilItHasAJob(first),
+                    untilItHasAJob(raw.post(1, insert, "joined"))));
+
+    assertThat(sends)
+        .map(send -> raw.finish(send, 1).getLast().get("warnings").size())
+        .containsExactly(0, 0, 1);
+    assertThat(ana.query("SELECT count(*) FROM s.joined")).containsExactly("1");
+  }
+
+  @Test
+  void aWriteThatIsCancelledBeforeItIsPlannedSaysSo() {
+    JsonNode first = raw.post(1, "CREATE TABLE s.early (n integer)");
+    raw.send(1, "DELETE", nextPath(first), "");
+    assertThat(errorOf(raw.finish(first, 1))).isEqualTo("USER_CANCELED");
+  }
+}

@@ -1,0 +1,187 @@
+package dev.mayfly.system.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement of a keyed file reads what the file has written, or is refused. */
+class KeyedFilesTest {
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static Command mayfly(Object... arguments) throws Exception {
+    return Command.run(cluster.folder(), arguments);
+  }
+
+  /** It fails until the table {@code gate} is made. */
+  private static final String LOAD =
+      "INSERT INTO total SELECT day FROM stage WHERE day NOT IN (SELECT day FROM gate)";
+
+  private static final String OPEN = "CREATE TABLE gate (day INT)";
+  private static final AtomicInteger SCHEMAS = new AtomicInteger();
+
+  private static Analyst withATotal() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "s" + SCHEMAS.incrementAndGet());
+    sql.run("CREATE TABLE total (day INT)");
+    return sql;
+  }
+
+  private static Analyst on(Analyst sql, int day) {
+    return new Analyst(sql.statements(), sql.session().withParameters(Map.of("day", "" + day)))
+        .withKey(sql.session().sql().schema() + "/" + day);
+  }
+
+  private static String file(String outline) {
+    return outline
+        .replace("STAGE", "CREATE TABLE IF NOT EXISTS stage (day INT)")
+        .replace("DAY", "SELECT CAST($day AS INT) AS day")
+        .replace("LOAD", LOAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "STAGE; INSERT OVERWRITE stage DAY; LOAD",
+        "STAGE; TRUNCATE TABLE stage; INSERT INTO stage DAY; LOAD",
+        "STAGE; BEGIN; DELETE FROM stage; INSERT INTO stage DAY; COMMIT; BEGIN; LOAD; DELETE FROM"
+            + " stage WHERE day > 0; COMMIT",
+        "CREATE TABLE IF NOT EXISTS stage AS SELECT 0 AS day; UPDATE stage SET day = CAST($day AS"
+            + " INT); LOAD",
+        "CREATE OR REPLACE VIEW stage AS DAY; LOAD",
+        "CREATE TABLE IF NOT EXISTS raw (day INT); CREATE OR REPLACE VIEW stage AS SELECT * FROM"
+            + " raw; INSERT OVERWRITE raw DAY; LOAD",
+        "CREATE TABLE IF NOT EXISTS raw (day INT); CREATE MATERIALIZED VIEW IF NOT EXISTS stage AS"
+            + " SELECT * FROM raw; INSERT OVERWRITE raw DAY; REFRESH MATERIALIZED VIEW stage; LOAD"
+      })
+  void aRetryDoesNotLoadAnotherDaysRows(String outline) throws IOException {
+    Analyst sql = withATotal();
+    on(sql, 4).assertRefused(file(outline), "gate");
+    sql.run(OPEN);
+    on(sql, 5).run(file(outline));
+
+    on(sql, 4).assertRefused(file(outline), "another run's rows");
+    assertThat(on(sql, 5).run(file(outline)).repeat()).isTrue();
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE TABLE stage; INSERT INTO stage DAY; LOAD",
+        "STAGE; INSERT INTO stage DAY; LOAD; TRUNCATE TABLE stage"
+      })
+  void twoDaysThatOverlapDoNotLoadEachOthersRows(String outline) throws IOException {
+    Analyst sql = withATotal();
+    sql.run(file("STAGE; " + OPEN));
+    List<List<PreparedSql>> days =
+        Stream.of(4, 5)
+            .map(day -> sql.statements().prepareAll(file(outline), on(sql, day).session()))
+            .toList();
+    for (int step = 0; step < 2; step++) {
+      for (List<PreparedSql> day : days) {
+        day.get(step).asChange().commit();
+      }
+    }
+
+    // A file that does not empty the table first asks for whatever was there before it.
+    for (List<PreparedSql> day : outline.startsWith("TRUNCATE") ? days : days.subList(0, 1)) {
+      assertThatThrownBy(day.get(2).asChange()::commit).hasMessageContaining("another run's rows");
+    }
+    assertThat(sql.rows("SELECT * FROM total")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE stage DAY; LOAD AND day = CAST($day AS INT)",
+        "INSERT INTO stage DAY; LOAD AND day NOT IN (SELECT day FROM total)"
+      })
+  void aRetryGoesOnIfOthersHaveLeftItsRowsAlone(String outline) throws IOException {
+    Analyst sql = withATotal();
+    sql.run("CREATE TABLE stage (day INT) WITH (partitioning = ARRAY['day'])");
+    on(sql, 4).assertRefused(file(outline), "gate");
+    sql.run(OPEN);
+    on(sql, 5).run(file(outline));
+
+    on(sql, 4).run(file(outline));
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
+  }
+
+  @Test
+  void aFilesOwnUpkeepDoesNotStopIt() throws IOException {
+    Analyst sql = withATotal();
+    sql.run(OPEN);
+    on(sql, 4)
+        .run(
+            file(
+                """
+                STAGE; INSERT OVERWRITE stage DAY; INSERT INTO stage DAY;
+                COMMENT ON TABLE stage IS 'staged';
+                ALTER TABLE stage ADD COLUMN note VARCHAR;
+                ALTER TABLE stage EXECUTE optimize;
+                ALTER TABLE stage EXECUTE expire_snapshots(retention_threshold => '0s');
+                LOAD
+                """));
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("4", "4");
+  }
+
+  @Test
+  void aFileGoesOnPastItsOwnScratchSchema() throws IOException {
+    Analyst sql = withATotal();
+    String file =
+        """
+        CREATE SCHEMA scratch; CREATE TABLE scratch.t AS SELECT 1 AS day;
+        INSERT INTO total SELECT * FROM scratch.t; DROP SCHEMA scratch CASCADE;
+        INSERT INTO total SELECT count(*) FROM gate
+        """;
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 4).run(file);
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("0", "1");
+  }
+
+  @Test
+  void aRerunIsRefusedOnceAnEarlierStatementHasCommitted() throws Exception {
+    Analyst sql = withATotal();
+    Object[] rerun = {
+      "sql",
+      "CREATE OR REPLACE TABLE scratch AS SELECT * FROM total; SELECT count(*) FROM scratch",
+      "--schema=" + sql.session().sql().schema(),
+      "--output=count",
+      "--replace",
+      "--key=count",
+      "--retry",
+      "--on-change=rerun"
+    };
+    mayfly(rerun).assertSucceeded();
+    sql.run("INSERT INTO total VALUES (1)");
+
+    mayfly(rerun).assertFailedWith("CREATE TABLE has committed under its key", "give a new key");
+  }
+}

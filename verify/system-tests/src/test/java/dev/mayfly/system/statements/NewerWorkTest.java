@@ -1,0 +1,168 @@
+package dev.mayfly.system.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.statements.PreparedResume;
+import dev.mayfly.statements.StatementFailedException;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No resume, and no try with an old clock, undoes what has been written since. */
+class NewerWorkTest {
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  /** It keeps the work of a stage, and fails until {@code rates} is mended. */
+  private static final String ROWS =
+      "SELECT 4 AS day, (SELECT sum(v + 1) FROM uses) * CAST(rate AS BIGINT) AS n FROM rates";
+
+  private static final String NEWER = "INSERT INTO t VALUES (4, 777)";
+  private static final AtomicInteger SCHEMAS = new AtomicInteger();
+
+  static Analyst withTables(TestCluster on, String schema) throws IOException {
+    Analyst sql = Analyst.inNewSchema(on, schema);
+    sql.run(
+        """
+        BEGIN;
+        CREATE TABLE uses AS SELECT 1 AS v;
+        CREATE TABLE rates AS SELECT 'n/a' AS rate;
+        CREATE TABLE t WITH (partitioning = ARRAY['day']) AS SELECT 4 AS day, CAST(0 AS BIGINT) AS n;
+        COMMIT
+        """);
+    return sql;
+  }
+
+  private static Analyst withTables() throws IOException {
+    return withTables(cluster, "s" + SCHEMAS.incrementAndGet());
+  }
+
+  /** Runs a statement in which ROWS stands for that query, mends its input, and returns its job. */
+  static String failedAndMended(Analyst sql, String statement) throws IOException {
+    JobStatus job =
+        catchThrowableOfType(
+                StatementFailedException.class, () -> sql.run(statement.replace("ROWS", ROWS)))
+            .job();
+    assertThat(job.canBeResumed()).isTrue();
+    sql.run("UPDATE rates SET rate = '3'");
+    return job.id();
+  }
+
+  private static String whyResumeFails(MayflyClient client, String job) {
+    try {
+      JobStatus ended = PreparedResume.of(client, job).run();
+      return ended.failure() == null ? "it " + ended.state() : ended.failure().message();
+    } catch (IOException | SqlException refused) {
+      return refused.getMessage();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE t ROWS",
+        "INSERT OVERWRITE t PARTITION (day = 4) SELECT n FROM (ROWS)",
+        "BEGIN; DELETE FROM t WHERE day = 4; INSERT INTO t ROWS; COMMIT",
+        "BEGIN; TRUNCATE TABLE t; INSERT INTO t ROWS; COMMIT"
+      })
+  void aResumeKeepsNewerRows(String statement) throws IOException {
+    Analyst sql = withTables();
+    String job = failedAndMended(sql, statement);
+    sql.run(NEWER);
+
+    assertThat(whyResumeFails(cluster.client(), job)).contains(".t has been written since");
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
+  }
+
+  @Test
+  void aResumedOverwriteGoesOnBesideNewerRowsOfAnotherPartition() throws IOException {
+    Analyst sql = withTables();
+    String job = failedAndMended(sql, "INSERT OVERWRITE t ROWS");
+    sql.run("INSERT INTO t VALUES (5, 777)");
+
+    assertThat(PreparedResume.of(cluster.client(), job).run().state())
+        .isEqualTo(JobState.SUCCEEDED);
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("6", "777");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE OR REPLACE TABLE t AS ROWS | " + NEWER,
+        "CREATE OR REPLACE TABLE t AS ROWS | CREATE OR REPLACE TABLE t AS SELECT 777 AS n",
+        "INSERT OVERWRITE t ROWS | " + NEWER
+      })
+  void aResumeKeepsWhatIsWrittenWhileItRuns(String statement, String rival) throws IOException {
+    Analyst sql = withTables();
+    String job = failedAndMended(sql, statement);
+
+    try (Proxied resumer = Proxied.to(cluster).overtakenBy(sql, rival)) {
+      assertThat(whyResumeFails(resumer.client(), job)).contains("can't be resumed", ".t has been");
+    }
+    assertThat(whyResumeFails(cluster.client(), job)).contains("can't be resumed", ".t has been");
+    assertThat(sql.rows("SELECT n FROM t")).contains("777");
+  }
+
+  @Test
+  void aResumeKeepsATableWhoseNameWasFree() throws IOException {
+    Analyst sql = withTables();
+    String job =
+        failedAndMended(
+            sql,
+            "BEGIN; DROP TABLE IF EXISTS backup; ALTER TABLE t RENAME TO backup; CREATE TABLE t AS"
+                + " ROWS; COMMIT");
+    sql.run("CREATE TABLE backup AS SELECT 42 AS x");
+
+    assertThat(whyResumeFails(cluster.client(), job)).contains(".backup has been created");
+    assertThat(sql.rows("SELECT * FROM backup")).containsExactly("42");
+  }
+
+  @Test
+  void anOvertakenStatementDoesNotBringBackAnOlderTime() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "clocks");
+    String seen = "SELECT id FROM events WHERE seen <= localtimestamp";
+    String event = "INSERT INTO events VALUES (%d, localtimestamp); ";
+    sql.run(
+        "CREATE TABLE events (id INT, seen TIMESTAMP); CREATE TABLE t (id INT); CREATE MATERIALIZED"
+            + " VIEW v AS "
+            + seen
+            + "; "
+            + event.formatted(1));
+    String refresh = "REFRESH MATERIALIZED VIEW v";
+    String overwrite = "INSERT OVERWRITE t " + seen;
+
+    try (Proxied slow = Proxied.to(cluster)) {
+      slow.overtakenBy(sql, event.formatted(2) + refresh).as(sql).run(refresh);
+      assertThat(sql.rows("SELECT * FROM v")).containsExactlyInAnyOrder("1", "2");
+
+      slow.overtakenBy(sql, event.formatted(3) + overwrite)
+          .as(sql)
+          .assertRefused(overwrite, "since the statement read the clock");
+      assertThat(sql.rows("SELECT * FROM t")).containsExactlyInAnyOrder("1", "2", "3");
+    }
+  }
+}

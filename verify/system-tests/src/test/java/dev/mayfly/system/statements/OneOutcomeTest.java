@@ -1,0 +1,182 @@
+package dev.mayfly.system.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A statement's tries are one statement to {@code status}, {@code wait} and {@code cancel}. */
+class OneOutcomeTest {
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static Command mayfly(Object... arguments) throws Exception {
+    return Command.run(cluster.folder(), arguments);
+  }
+
+  private static final String ADD = "UPDATE t SET n = n + 1";
+  private static final String WIDEN = "ALTER TABLE t ADD COLUMN note VARCHAR";
+
+  private static Analyst withARow(String schema) throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, schema);
+    sql.run("CREATE TABLE t AS SELECT 1 AS n");
+    return sql;
+  }
+
+  /** Detaches a statement, and returns its job once that has met a conflict with the rival. */
+  private static String conflicted(Analyst sql, String statement, String rival, String... options)
+      throws Exception {
+    try (Proxied sender = Proxied.to(cluster).overtakenBy(sql, rival)) {
+      Path profile = Files.createTempDirectory(folder, "profile");
+      sender.profile().write(profile);
+      Stream<String> words =
+          Stream.of("sql", statement, "--schema=" + sql.session().sql().schema(), "--detach");
+      String job =
+          Command.run(profile, Stream.concat(words, Stream.of(options)).toArray())
+              .assertSucceeded();
+      assertThat(cluster.client().await(job).needsANewPlan()).isTrue();
+      return job;
+    }
+  }
+
+  @Test
+  void aStatementBetweenTriesIsNotShownAsFailed() throws Exception {
+    Analyst sql = withARow("open");
+    String job = conflicted(sql, ADD, WIDEN);
+
+    assertThat(mayfly("status", job).assertSucceeded())
+        .contains("queued", "mayfly wait")
+        .doesNotContain("error");
+    assertThat(mayfly("jobs").assertSucceeded()).containsPattern(job + ".* queued ");
+    assertThat(TestCluster.send(cluster.request(TestCluster.SCHEDULER, "/v1/jobs/" + job)).body())
+        .contains("\"RUNNING\"");
+    mayfly("wait", job).assertSucceeded();
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("2");
+  }
+
+  @Test
+  void aTryThatCouldNotBePlannedIsNotMadeByALaterWait() throws Exception {
+    Analyst sql = withARow("gone");
+    String job = conflicted(sql, ADD, "DROP TABLE t");
+    mayfly("wait", job).assertFailedWith("does not exist");
+    sql.run("CREATE TABLE t AS SELECT 7 AS n");
+
+    mayfly("wait", job).assertFailedWith("does not exist");
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("7");
+  }
+
+  @Test
+  void aTryThatHadNothingToDoIsNotMadeByALaterWait() throws Exception {
+    Analyst sql = Analyst.inNewSchema(cluster, "idle");
+    String job =
+        conflicted(sql, "CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS n", "CREATE TABLE t (n INT)");
+    mayfly("wait", job).assertSucceeded();
+    sql.run("DROP TABLE t");
+
+    assertThat(mayfly("wait", job, "--json").assertSucceeded()).contains("SUCCEEDED");
+    assertThat(sql.rows("SHOW TABLES")).isEmpty();
+  }
+
+  @Test
+  void aCancelBetweenTriesEndsTheStatement() throws Exception {
+    Analyst sql = withARow("stopped");
+    String job = conflicted(sql, ADD, WIDEN);
+
+    assertThat(mayfly("cancel", job).assertSucceeded()).contains("cancelled by admin");
+    mayfly("wait", job).assertFailedWith("cancelled by admin");
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("1");
+  }
+
+  @Test
+  void anOutputsTriesSpendItsKeyUnlessItIsCancelledBetweenThem() throws Exception {
+    Analyst sql = withARow("keyed");
+    String replace = "CREATE OR REPLACE TABLE t AS SELECT 5 AS n";
+    String kept =
+        conflicted(sql, "SELECT n FROM t", replace, "--output=kept", "--key=kept", "--no-header");
+    String cancelled =
+        conflicted(
+            sql, "SELECT n FROM t", replace, "--output=unwanted", "--key=unwanted", "--retry");
+
+    mayfly("wait", kept).assertSucceeded();
+    mayfly("cancel", cancelled).assertSucceeded();
+    mayfly("wait", cancelled).assertFailedWith("cancelled");
+    assertThat(mayfly("status", kept).assertSucceeded()).contains("succeeded");
+    assertThat(cluster.client().api().key("kept").job().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(cluster.lines("kept")).containsExactly("5");
+    assertThat(cluster.keys("unwanted/")).isEmpty();
+  }
+
+  @Test
+  void aWriteThatCannotBeFollowedSaysThatItMayStillCommit() throws Exception {
+    Analyst sql = withARow("doubted");
+    String body =
+        "{\"reason\":\"STALE\",\"message\":\"the bucket is older\",\"retryAfterSeconds\":0}";
+    String stale = "HTTP/1.1 409 Conflict\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    try (Proxied sender = Proxied.to(cluster)) {
+      sender
+          .proxy()
+          .answerItself(head -> Optional.of(stale).filter(_ -> head.startsWith("GET /v1/jobs/")));
+      sender
+          .as(sql)
+          .assertRefused(ADD, "the bucket is older", "may still take effect", "mayfly wait");
+    }
+    Eventually.until("it has committed", () -> sql.rows("SELECT n FROM t"), List.of("2")::equals);
+  }
+
+  @Test
+  void aWaitFindsTheTriesOfAnAttachedStatement() throws Exception {
+    Analyst sql = withARow("attached");
+    List<String> jobs = new ArrayList<>();
+    try (Proxied sender = Proxied.to(cluster).overtakenBy(sql, WIDEN)) {
+      sender
+          .as(sql)
+          .statements()
+          .prepare(ADD, sql.session())
+          .asChange()
+          .commit(
+              "add",
+              job -> {
+                jobs.add(job.id());
+                return cluster.client().await(job.id());
+              });
+    }
+
+    assertThat(jobs).hasSize(2);
+    assertThat(mayfly("wait", jobs.getFirst()).assertSucceeded()).contains(jobs.getLast());
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("2");
+  }
+
+  @Test
+  void aKeyThatAnotherSendHasSpentBetweenTriesMakesTheStatementARepeat() throws Exception {
+    Analyst sql = withARow("resent");
+    String job = conflicted(sql, ADD, WIDEN, "--key=resent");
+    String other = sql.withKey("resent").run(ADD).job();
+
+    assertThat(mayfly("wait", job).assertSucceeded()).contains("a repeat", other);
+    assertThat(mayfly("status", job).assertSucceeded()).contains("succeeded", "1 row");
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("2");
+  }
+}
