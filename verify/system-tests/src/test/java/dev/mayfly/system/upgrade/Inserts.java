@@ -3,8 +3,7 @@ package dev.mayfly.system.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.system.fixture.Eventually;
-import dev.mayfly.system.fixture.TestCluster;
-import java.io.IOException;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -23,15 +22,14 @@ final class Inserts implements AutoCloseable {
   private final FutureTask<Void> stream = new FutureTask<>(this::insertAll);
   private volatile boolean ending;
 
-  Inserts(TestCluster cluster) throws IOException, SQLException {
+  /** The token is that of an administrator named loader. */
+  Inserts(URI gateway, String token) throws SQLException {
     var properties = new Properties();
     properties.setProperty("user", "loader");
-    properties.setProperty(
-        "extraHeaders", "Authorization:" + cluster.nodes().addUser("loader", true));
+    properties.setProperty("extraHeaders", "Authorization:" + token);
     connection =
         DriverManager.getConnection(
-            "jdbc:trino://" + cluster.nodes().url("gateway-1").getAuthority() + "/mayfly",
-            properties);
+            "jdbc:trino://" + gateway.getAuthority() + "/mayfly", properties);
     execute("CREATE SCHEMA night");
     execute("CREATE TABLE night.ledger (n INTEGER)");
     Thread.ofPlatform().daemon().start(stream);

@@ -55,7 +55,8 @@ class RollingUpgradeTest {
       Path brake = Files.createFile(folder.resolve("brake"));
       RunningJob crawling = submit(totals, brake);
 
-      try (Inserts inserts = new Inserts(cluster)) {
+      try (Inserts inserts =
+          new Inserts(cluster.nodes().url("gateway-1"), cluster.nodes().addUser("loader", true))) {
         // The next release can't train its workers' start-up cache, and must do without it.
         Path training = next.folder("worker").resolve("cache.lock");
         try (FileChannel file = FileChannel.open(training, CREATE, WRITE);
@@ -83,7 +84,7 @@ class RollingUpgradeTest {
       }
       Eventually.until("the host has trained the cache", this::workersHaveACache);
       Audit log = cluster.audit();
-      assertThat(log.done("raise_level")).hasSize(1);
+      assertThat(log.done("raise_level")).as("a new cluster's own, and the operator's").hasSize(2);
       assertThat(log.done("fail")).isEmpty();
       assertThat(log.endings()).doesNotContain("FAILED");
       assertThat(log.results().stream().map(each -> List.of(each.job(), each.stage(), each.task())))

@@ -43,7 +43,7 @@ class UpgradeTest {
   @AutoClose Ports.Claim claim;
 
   static List<String> releases() {
-    return List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0");
+    return List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0");
   }
 
   private void unpack(String release) throws Exception {
@@ -57,7 +57,7 @@ class UpgradeTest {
    */
   private void unpackReady(String release) throws Exception {
     unpack(release);
-    if (!release.equals("0.4.0")) {
+    if (release.compareTo("0.4.0") < 0) {
       Path cluster = folder.resolve("finished");
       for (String node : List.of("scheduler-1", "storage-1")) {
         Files.move(cluster.resolve(node), folder.resolve(node));
@@ -202,6 +202,46 @@ class UpgradeTest {
         Command.run(cluster, "down").assertSucceeded();
       }
     }
+  }
+
+  @Test
+  void tablesViewsGrantsKeysAndKeptWorkCarryOver() throws Exception {
+    unpack("0.5.0");
+    Path cluster = folder.resolve("finished");
+    Path cy = folder.resolve("cy");
+    Command.run(cluster, UP).assertSucceeded();
+    try {
+      assertThat(Command.run(cluster, "level").assertSucceeded()).contains("is at level 5");
+      assertThat(sql(cy, "SELECT * FROM shop.totals")).contains("Lima,10", "Oslo,10").hasSize(3);
+      assertThat(sql(cy, "SELECT * FROM shop.oslo")).containsExactly("amount", "10");
+      Command.run(cy, "sql", "SELECT * FROM shop.sales").assertFailedWith("shop.sales");
+
+      sql(cluster, folder.resolve("load.sql"), "--param=amount=10", "--key=load/10");
+      sql(cluster, folder.resolve("night.sql"), "--key=night");
+      sql(cy, "INSERT INTO shop.notes VALUES (1)", "--key=note");
+      assertThat(sql(cluster, "SELECT * FROM shop.sales ORDER BY city"))
+          .containsExactly("city,amount,rate", "Lima,5,0.25", "Lima,5,0.25", "Oslo,10,0.5");
+      assertThat(sql(cluster, "DESCRIBE shop.sales"))
+          .anyMatch(row -> row.matches("(?i)rate,real.*"));
+
+      sql(cluster, folder.resolve("load.sql"), "--param=amount=30", "--key=load/30");
+      sql(cluster, "REFRESH MATERIALIZED VIEW shop.totals");
+      assertThat(sql(cy, "SELECT * FROM shop.totals")).contains("Lima,14", "Oslo,40").hasSize(3);
+
+      Path mended = Files.writeString(folder.resolve("numbers.csv"), "n\n2\n3\n");
+      Command.run(cluster, "put", mended, "numbers").assertSucceeded();
+      sql(cluster, folder.resolve("kept.sql"), "--key=numbers");
+      assertThat(sql(cluster, "SELECT n FROM shop.notes ORDER BY n"))
+          .containsExactly("n", "1", "2", "3");
+    } finally {
+      Command.run(cluster, "down").assertSucceeded();
+    }
+  }
+
+  private static List<String> sql(Path profile, Object... arguments) throws Exception {
+    var words = new ArrayList<Object>(List.of("sql", "--format=csv"));
+    words.addAll(List.of(arguments));
+    return Command.run(profile, words.toArray()).assertSucceeded().lines().toList();
   }
 
   /**
