@@ -316,3 +316,12 @@ These reproduce old faults, and no longer ran as written. Their changes were rea
 | The two on five MinIO nodes | Stricter in what they require afterwards. They now delete two disks' copies, where the nodes used to miss the write, and do not require that a put is refused meanwhile |
 | `second-upgrade-skips-the-check` | Its assertions are the same, but **it now passes at its first exit,** since 0.4.0 can't start on a log that 0.5.0 has led. That rules the fault out. The declined upgrade is covered by `UpgradeTest`, and not by this run |
 | `RetriedAppendTest`, for another user's retry of a key | Only added to. The new rule can only refuse. It looks at the results that the log remembers at that path, so it does not reach beyond the latest 100,000 |
+
+## Tests that failed now and then in 0.5.0
+
+| Test | What was found | Change |
+|---|---|---|
+| `EarlyMergesTest` | The race is now reproduced. With 4 s between its look and its delete, the first form of the test failed in 3 runs of 12, exactly those in which a later merge had read the chosen one. Today's form met the race 5 times in 12 runs with the same pause, and passed them all | None |
+| `PeerRequestsTest` | Any thread that closed any log could end its wait | It waits for a thread that joins this log's own loader |
+| `ExactOutputTest.aNodeDiesAndComesBack` | It excused every attempt that a remedy ended, so a needless backup would pass | Tasks record their steps, and only an attempt that took none for 250 ms is excused. The cause of its one failure stays unproved, since those logs are gone |
+| `RollingUpgradeTest` | A new cluster now raises its own level | It requires exactly two raises, where it required one |

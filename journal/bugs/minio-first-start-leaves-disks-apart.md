@@ -15,4 +15,8 @@ These trials ran ten stores at once on eight busy cores.
 | The file's version on the first two disks is compared beforehand | The two nodes started in all 143 stores where it was the same, and in none of the 13 others |
 
 **Fix.** Before it stores anything, the test makes a new store until those two disks agree. The tests' first start also starts a node again if it has exited over that file.
-No limit, fault or assertion changed. A real store meets the first fault only while half its nodes are down, when it takes no writes anyway. The second is a known issue.
+No limit, fault or assertion changed. A real store meets the first fault only while half its nodes are down, when it takes no writes anyway.
+
+`up` now mends the second itself: if a node has exited with those words, it starts its nodes again, up to three times in all.
+`ReplicatedStorageTest.upStartsAgainIfANodeLosesTheRaceOfAFirstStart` puts a `minio` on the path that fails so once, and it failed without the change. The real race was not met again,
+since it takes about a hundred starts, and `up` runs one MinIO process in a container. The first form of the fix chose the nodes again, and so registered its shutdown hook twice.

@@ -36,6 +36,11 @@ record NodeProcess(String name, Path data, Path pidFile, Path log) {
       return printed(node.log, logOffset).stream().anyMatch(line -> line.startsWith("ready"));
     }
 
+    boolean endedSaying(String words) throws IOException {
+      return !process.isAlive()
+          && printed(node.log, logOffset).stream().anyMatch(line -> line.contains(words));
+    }
+
     void await(Waits.Condition ready) throws IOException {
       boolean inTime = Waits.until(START, () -> !process.isAlive() || ready.holds());
       if (!inTime || !process.isAlive()) {

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Nodes {
   static final String PID_FOLDER = "run";
   private static final String PID_SUFFIX = ".pid";
+  private static final int TRIES = 3;
 
   private final CommandLines lines;
   private boolean startsForbidden;
@@ -114,17 +115,21 @@ final class Nodes {
           }
           return List.of(node);
         };
-    start(List.of(node), unlessItRuns, variables, _ -> {});
+    start(List.of(node), unlessItRuns, variables, _ -> {}, TRIES);
   }
 
   /** Starts all of the chosen nodes or none. */
   void start(Choice choice, Readiness afterwards) throws IOException {
-    start(lines.topology().nodes(), choice, Map.of(), afterwards);
+    start(lines.topology().nodes(), choice, Map.of(), afterwards, TRIES);
   }
 
   /** It holds no lock while it waits, since a node may need one that another command starts. */
   private void start(
-      List<Node> among, Choice choice, Map<String, String> variables, Readiness afterwards)
+      List<Node> among,
+      Choice choice,
+      Map<String, String> variables,
+      Readiness afterwards,
+      int tries)
       throws IOException {
     Map<Node, NodeProcess.Starting> spawned = new ConcurrentHashMap<>();
     try {
@@ -136,17 +141,31 @@ final class Nodes {
       afterwards.run(() -> requireNoneFailed(spawned.values()));
     } catch (IOException | RuntimeException e) {
       boolean interrupted = Thread.interrupted();
+      List<Node> own = among.stream().filter(spawned::containsKey).toList();
       try {
-        List<Node> own = among.stream().filter(spawned::containsKey).toList();
         NodeLocks.holding(lines.folder(), own, () -> stop(notStartedAgain(spawned)));
       } catch (IOException alsoFailed) {
         e.addSuppressed(alsoFailed);
       }
       if (interrupted) {
         Thread.currentThread().interrupt();
+      } else if (tries > 1 && oneLostMiniosRace(spawned.values())) {
+        start(among, () -> own, variables, afterwards, tries - 1);
+        return;
       }
       throw e;
     }
+  }
+
+  /** The nodes of a new store all write one file, and one that reads it half written exits. */
+  private static boolean oneLostMiniosRace(Collection<NodeProcess.Starting> started)
+      throws IOException {
+    for (NodeProcess.Starting node : started) {
+      if (node.endedSaying("pool.bin has incomplete body")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean requireNoneFailed(Collection<NodeProcess.Starting> started)

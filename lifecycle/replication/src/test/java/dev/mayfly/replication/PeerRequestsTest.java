@@ -12,6 +12,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -76,14 +77,11 @@ class PeerRequestsTest {
 
       synchronized (a.delivery()) {
         a.requests().answer(a.leader(), PeerCall.SNAPSHOT, install(a.group(), 100, snapshot));
-        Members.await("the load", () -> aLoadWaitsFor(a.delivery()));
+        Members.await("the load", () -> loaderWaitingFor(a.delivery()).isPresent());
+        Thread loader = loaderWaitingFor(a.delivery()).orElseThrow();
         a.delivery().stop();
         Thread.ofPlatform().daemon().start(closing);
-        Members.await(
-            "the close",
-            () ->
-                Thread.getAllStackTraces().values().stream()
-                    .anyMatch(stack -> isIn(stack, "stopAndJoin")));
+        Members.await("the close", () -> waitingFor(loader, "stopAndJoin").isPresent());
       }
 
       closing.get(60, TimeUnit.SECONDS);
@@ -173,10 +171,20 @@ class PeerRequestsTest {
   }
 
   /** Other tests' members load snapshots in this JVM too. */
-  private static boolean aLoadWaitsFor(Object lock) {
+  private static Optional<Thread> loaderWaitingFor(Delivery delivery) {
+    return waitingFor(delivery, "reinitialize");
+  }
+
+  /** To join a thread is to wait for its monitor. */
+  private static Optional<Thread> waitingFor(Object lock, String method) {
     return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
         .filter(thread -> Objects.toIdentityString(lock).equals(thread.getLockName()))
-        .anyMatch(thread -> isIn(thread.getStackTrace(), "reinitialize"));
+        .filter(thread -> isIn(thread.getStackTrace(), method))
+        .flatMap(
+            found ->
+                Thread.getAllStackTraces().keySet().stream()
+                    .filter(thread -> thread.threadId() == found.getThreadId()))
+        .findAny();
   }
 
   /** A member that hears only from the test. */

@@ -22,6 +22,7 @@ public final class CountingTask implements ResumableTask {
   private final int ballastBytes;
   private transient TaskContext context;
   private transient ObjectWriter segment;
+  private long beganAtMs;
   private long rows;
   private long position;
   private long sum;
@@ -42,6 +43,7 @@ public final class CountingTask implements ResumableTask {
   @Override
   public void restore(TaskContext context) throws IOException {
     this.context = context;
+    beganAtMs = System.currentTimeMillis();
     gates.started(context);
     position = context.position();
     DataInputStream state = context.savedState().orElse(null);
@@ -53,6 +55,7 @@ public final class CountingTask implements ResumableTask {
 
   @Override
   public boolean step() throws IOException, InterruptedException {
+    gates.stepped(context, beganAtMs);
     if (position == context.end()) {
       finishSegment();
       return false;

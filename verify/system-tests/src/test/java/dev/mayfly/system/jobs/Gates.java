@@ -51,6 +51,36 @@ public record Gates(String folder) implements Serializable {
         .toList();
   }
 
+  /** The longest part of a span in which the first attempt that began in it took no step. */
+  public Duration longestStandstill(int task, long fromMs, long toMs) throws IOException {
+    String first = null;
+    long longest = 0;
+    long last = fromMs;
+    for (String line : Files.readAllLines(file("steps-" + task))) {
+      String[] fields = line.split(" ", -1);
+      long began = Long.parseLong(fields[0]);
+      long at = Long.parseLong(fields[1]);
+      first = first == null && began >= fromMs ? fields[0] : first;
+      if (fields[0].equals(first) && at <= toMs) {
+        longest = Math.max(longest, at - last);
+        last = at;
+      }
+    }
+    return Duration.ofMillis(Math.max(longest, toMs - last));
+  }
+
+  /** Has job code record the time of each step. */
+  public void timeSteps() throws IOException {
+    Files.writeString(file("timed"), "");
+  }
+
+  /** For job code. */
+  void stepped(TaskContext context, long beganAtMs) throws IOException {
+    if (Files.exists(file("timed"))) {
+      append("steps-" + context.origin(), beganAtMs + " " + System.currentTimeMillis());
+    }
+  }
+
   /** For job code. If the place is closed, it returns true after a pause. */
   boolean holds(long place) throws IOException, InterruptedException {
     if (!Files.exists(file("closed-" + place)) || Files.exists(file("all-open"))) {
@@ -71,8 +101,12 @@ public record Gates(String folder) implements Serializable {
   /** For job code. */
   void started(TaskContext context) throws IOException {
     String line = context.origin() + " " + context.position() + " " + ProcessHandle.current().pid();
+    append("starts", line);
+  }
+
+  private void append(String name, String line) throws IOException {
     Files.writeString(
-        file("starts"), line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        file(name), line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
   }
 
   private Path file(String name) {

@@ -14,6 +14,7 @@ import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.Totals;
 import dev.mayfly.system.jobs.Gates;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,6 +124,7 @@ class ExactOutputTest {
   })
   void aNodeDiesAndComesBack(String node, int itsWorkers, Remedies remedies) throws Exception {
     Counting counting = Counting.of(folder, 12).withStoredState().holdingFrom(4);
+    counting.gates().timeSteps();
     try (TestCluster cluster = TestCluster.start(folder, remedies)) {
       RunningJob job = cluster.submit(counting);
       counting.awaitHeld(4);
@@ -136,7 +138,7 @@ class ExactOutputTest {
 
       JobStatus status = job.awaitExact(counting);
       // A worker that stands still for a second is rightly overtaken, and then counts as lost.
-      long overtaken = remedies == Remedies.ON ? job.audit().endedByRemedies() : 0;
+      long overtaken = remedies == Remedies.ON ? overtakenWhileStill(job.audit(), counting) : 0;
       assertThat(status.counts().lost())
           .as("workers lost, of %s", job.audit().done("end_lease"))
           .isBetween((long) itsWorkers, itsWorkers + overtaken);
@@ -144,5 +146,17 @@ class ExactOutputTest {
       Eventually.until("the workers have left", () -> cluster.client().api().workers().isEmpty());
       cluster.runExactly(Counting.of(folder, 1));
     }
+  }
+
+  private static long overtakenWhileStill(Audit log, Counting counting) throws IOException {
+    long count = 0;
+    for (Audit.Entry end : log.endedByRemedies()) {
+      Audit.Entry grant = log.grantOf(end.token());
+      // A held task takes a step every 20 ms.
+      if (counting.gates().longestStandstill(grant.task(), grant.at(), end.at()).toMillis() > 250) {
+        count++;
+      }
+    }
+    return count;
   }
 }
