@@ -41,13 +41,24 @@ public interface TableCommit extends Serializable {
    * @param head for such a table, what the client uploaded, if anything
    * @param hasTurn if false, the stage only makes an offer
    * @param offers the contents of other jobs' offers for it
+   * @param nowMs the leader's clock as it granted the stage. The commit must be dated no earlier
    */
   record Base(
       String id,
       long version,
       @Nullable StoredObject head,
       boolean hasTurn,
-      List<ByteBuffer> offers) {
+      List<ByteBuffer> offers,
+      long nowMs) {
+    public Base(
+        String id,
+        long version,
+        @Nullable StoredObject head,
+        boolean hasTurn,
+        List<ByteBuffer> offers) {
+      this(id, version, head, hasTurn, offers, 0);
+    }
+
     public Base(String id, long version, @Nullable StoredObject head) {
       this(id, version, head, true, List.of());
     }

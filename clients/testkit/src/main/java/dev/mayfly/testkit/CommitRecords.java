@@ -21,6 +21,7 @@ final class CommitRecords {
         TableBase.newBuilder()
             .setId(base.id())
             .setVersion(base.version())
+            .setNowMs(base.nowMs())
             .setOfferOnly(!base.hasTurn());
     // Each rider is named after its place.
     base.offers()

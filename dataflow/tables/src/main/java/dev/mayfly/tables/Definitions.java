@@ -1,35 +1,72 @@
 package dev.mayfly.tables;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.metadata.Stamps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.UpdatePartitionSpec;
 import org.apache.iceberg.UpdateSchema;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 
-/** Makes and changes a table's metadata. It throws what the library does if it can't. */
-final class Definitions {
+/** Makes and changes a table's metadata. It throws {@link BadInputException} if it can't. */
+public final class Definitions {
   /** The property that holds a table's comment, as in Trino and Spark. */
   static final String COMMENT = "comment";
 
   private Definitions() {}
 
-  static TableMetadata create(TableDefinition definition, String bucket) {
+  static TableMetadata create(String name, TableDefinition definition, String bucket) {
+    return refusing("create", name, () -> created(definition, bucket));
+  }
+
+  /** Changes a head from which {@link Stamps} has taken the times. */
+  public static TableMetadata alter(
+      String name, TableMetadata table, TableChange change, FileIO storage) {
+    return refusing(
+        "alter",
+        name,
+        () -> History.withoutUnusedSchemas(altered(table, change, storage), storage));
+  }
+
+  /**
+   * The library checks some things only as it parses, and a head that it refuses must never be
+   * stored.
+   */
+  private static TableMetadata refusing(String verb, String name, Supplier<TableMetadata> work) {
+    try {
+      TableMetadata result = work.get();
+      var _ = TableMetadataParser.fromJson(TableMetadataParser.toJson(result));
+      return result;
+    } catch (IllegalArgumentException | ValidationException e) {
+      throw new BadInputException(
+          "Can't %s the table %s: %s.".formatted(verb, name, e.getMessage()), e);
+    }
+  }
+
+  private static TableMetadata created(TableDefinition definition, String bucket) {
     AtomicInteger ids = new AtomicInteger();
     List<NestedField> fields = new ArrayList<>();
     for (TableColumn column : definition.columns()) {
@@ -63,7 +100,7 @@ final class Definitions {
         properties);
   }
 
-  static TableMetadata alter(TableMetadata table, TableChange change, FileIO storage) {
+  private static TableMetadata altered(TableMetadata table, TableChange change, FileIO storage) {
     Draft draft = new Draft(table, storage);
     Schema schema = table.schema();
     UpdateSchema columns = draft.table().updateSchema();
@@ -109,10 +146,50 @@ final class Definitions {
           repartition(draft, Layouts.parsePartitioning(fields, schema));
       case TableChange.SetSortedBy(List<String> fields) ->
           draft.commit(table, table.replaceSortOrder(Layouts.parseOrder(fields, schema)));
-      case TableChange.RollBack(long snapshot) ->
-          draft.table().manageSnapshots().rollbackTo(snapshot).commit();
+      case TableChange.RollBack(long snapshot) -> {
+        draft.table().manageSnapshots().rollbackTo(snapshot).commit();
+        Schema earlier = restored(table, table.snapshot(snapshot).schemaId());
+        draft.commit(
+            table,
+            TableMetadata.buildFrom(draft.current())
+                .setCurrentSchema(earlier, table.lastColumnId())
+                .build());
+      }
     }
     return draft.current();
+  }
+
+  /**
+   * An earlier list of columns. Later snapshots are read through the current one, so a column stays
+   * as wide and as optional as it has become, and one that partitions or sorts the table stays.
+   */
+  private static Schema restored(TableMetadata table, int schemaId) {
+    Schema earlier = Objects.requireNonNull(table.schemasById().get(schemaId));
+    List<NestedField> columns = new ArrayList<>();
+    for (NestedField column : earlier.columns()) {
+      columns.add(
+          table.schemas().stream()
+              .flatMap(schema -> Stream.ofNullable(schema.findField(column.fieldId())))
+              .reduce(column, Definitions::asWideAs));
+    }
+    for (NestedField later : table.schema().columns()) {
+      int id = later.fieldId();
+      if (earlier.findField(id) == null && (wasPartitionedBy(table, id) || isSortedBy(table, id))) {
+        requireFree(columns, later.name());
+        columns.add(later);
+      }
+    }
+    return new Schema(columns);
+  }
+
+  private static NestedField asWideAs(NestedField column, NestedField other) {
+    boolean widens =
+        other.type().isPrimitiveType()
+            && TypeUtil.isPromotionAllowed(column.type(), other.type().asPrimitiveType());
+    return NestedField.from(column)
+        .ofType(widens ? other.type() : column.type())
+        .isOptional(column.isOptional() || other.isOptional())
+        .build();
   }
 
   private static void repartition(Draft draft, PartitionSpec wanted) {
@@ -123,9 +200,10 @@ final class Definitions {
         .forEach(field -> update.removeField(field.name()));
     for (PartitionField field : wanted.fields()) {
       if (lacks(old, field)) {
+        String column = wanted.schema().findColumnName(field.sourceId());
         update.addField(
-            Expressions.transform(
-                wanted.schema().findColumnName(field.sourceId()), field.transform()));
+            Layouts.needsOwnName(column, wanted.schema()) ? field.name() : null,
+            Expressions.transform(column, field.transform()));
       }
     }
     update.commit();
@@ -144,15 +222,19 @@ final class Definitions {
     NestedField column = column(table.schema(), name);
     int id = column.fieldId();
     require(table.schema().columns().size() > 1, "a table needs a column");
-    require(
-        table.specs().stream()
-            .flatMap(spec -> spec.fields().stream())
-            .noneMatch(field -> field.sourceId() == id),
-        "it is or was partitioned by " + name);
-    require(
-        table.sortOrder().fields().stream().noneMatch(field -> field.sourceId() == id),
-        "it is sorted by " + name);
+    require(!wasPartitionedBy(table, id), "it is or was partitioned by " + name);
+    require(!isSortedBy(table, id), "it is sorted by " + name);
     return column.name();
+  }
+
+  private static boolean wasPartitionedBy(TableMetadata table, int columnId) {
+    return table.specs().stream()
+        .flatMap(spec -> spec.fields().stream())
+        .anyMatch(field -> field.sourceId() == columnId);
+  }
+
+  private static boolean isSortedBy(TableMetadata table, int columnId) {
+    return table.sortOrder().fields().stream().anyMatch(field -> field.sourceId() == columnId);
   }
 
   static NestedField column(Schema schema, String name) {

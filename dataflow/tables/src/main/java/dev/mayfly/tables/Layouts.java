@@ -1,5 +1,7 @@
 package dev.mayfly.tables;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.tables.write.Transform;
@@ -11,10 +13,13 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.NullOrder;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SortDirection;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.JsonUtil;
 
 /** Reads and writes a table's partitioning and order as Trino spells them. */
 final class Layouts {
@@ -69,7 +74,27 @@ final class Layouts {
                     + " 1 to 999999999");
       }
     }
-    return spec.build();
+    return withDistinctNames(spec.build());
+  }
+
+  /** Whether manifests would spell a column's name as they do another's. */
+  static boolean needsOwnName(String column, org.apache.iceberg.Schema schema) {
+    String spelled = AvroSchemaUtil.makeCompatibleName(column);
+    return schema.columns().stream()
+            .filter(each -> AvroSchemaUtil.makeCompatibleName(each.name()).equals(spelled))
+            .count()
+        > 1;
+  }
+
+  private static PartitionSpec withDistinctNames(PartitionSpec spec) {
+    JsonNode json = JsonUtil.parse(PartitionSpecParser.toJson(spec), tree -> tree);
+    for (JsonNode field : json.path("fields")) {
+      int source = field.required("source-id").asInt();
+      if (needsOwnName(spec.schema().findColumnName(source), spec.schema())) {
+        ((ObjectNode) field).put("name", field.required("name").asText() + "_of_" + source);
+      }
+    }
+    return PartitionSpecParser.fromJson(spec.schema(), json);
   }
 
   static SortOrder parseOrder(List<String> fields, org.apache.iceberg.Schema schema) {

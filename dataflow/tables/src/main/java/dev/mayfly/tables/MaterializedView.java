@@ -19,6 +19,7 @@ import dev.mayfly.operators.reuse.TableUse;
 import dev.mayfly.tables.commit.ViewCommit;
 import dev.mayfly.tables.commit.ViewProperties;
 import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.write.DataFileSink;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
@@ -122,11 +123,15 @@ public final class MaterializedView {
    */
   public byte[] confirmedHead() {
     return Draft.json(
-        TableMetadata.buildFrom(table.metadata)
-            .setPreviousFileLocation(null)
-            .setProperties(Map.of(ViewProperties.CONFIRMATION, UUID.randomUUID().toString()))
-            .discardChanges()
-            .build());
+        Stamps.changing(
+            table.metadata,
+            head ->
+                TableMetadata.buildFrom(head)
+                    .setPreviousFileLocation(null)
+                    .setProperties(
+                        Map.of(ViewProperties.CONFIRMATION, UUID.randomUUID().toString()))
+                    .discardChanges()
+                    .build()));
   }
 
   private Destination destination(Circumstances now, StoredParts parts) {

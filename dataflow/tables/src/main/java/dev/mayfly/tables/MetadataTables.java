@@ -15,10 +15,12 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
@@ -61,7 +63,22 @@ final class MetadataTables {
   MetadataTables(Table table) {
     this.table = table;
     this.metadata = table.metadata;
-    this.partitionType = Partitioning.partitionType(new Draft(metadata, table.storage).table());
+    this.partitionType =
+        withDistinctNames(Partitioning.partitionType(new Draft(metadata, table.storage).table()));
+  }
+
+  /** Of several fields with one name, the latest keeps it, and the others gain their ids. */
+  private static Types.StructType withDistinctNames(Types.StructType partition) {
+    Set<String> taken = new HashSet<>();
+    List<Types.NestedField> fields = new ArrayList<>();
+    for (Types.NestedField field : partition.fields().reversed()) {
+      String name = field.name();
+      while (!taken.add(name)) {
+        name += "_" + field.fieldId();
+      }
+      fields.addFirst(Types.NestedField.from(field).withName(name).build());
+    }
+    return Types.StructType.of(fields);
   }
 
   Optional<Plan> named(String kind) {

@@ -10,12 +10,14 @@ import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
+import dev.mayfly.tables.commit.KeptCommits;
 import dev.mayfly.tables.commit.OwnRows;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.SnapshotIndex;
@@ -31,12 +33,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +88,7 @@ public final class Table implements Snapshots {
             (file, _, _) -> {
               throw new IOException("a new table has no file " + file.key());
             });
-    return new Table(
-        name,
-        bucket,
-        refusing("create", name, () -> Definitions.create(definition, bucket)),
-        nothing);
+    return new Table(name, bucket, Definitions.create(name, definition, bucket), nothing);
   }
 
   /** Reads a table's head. */
@@ -156,23 +151,8 @@ public final class Table implements Snapshots {
     return new Table(
         name,
         bucket,
-        refusing("alter", name, () -> Definitions.alter(metadata, change, storage)),
+        Stamps.changing(metadata, head -> Definitions.alter(name, head, change, storage)),
         storage);
-  }
-
-  /**
-   * The library checks some things only as it parses, and a head that it refuses must never be
-   * stored.
-   */
-  private static TableMetadata refusing(String verb, String name, Supplier<TableMetadata> work) {
-    try {
-      TableMetadata result = work.get();
-      var _ = TableMetadataParser.fromJson(TableMetadataParser.toJson(result));
-      return result;
-    } catch (IllegalArgumentException | ValidationException e) {
-      throw new BadInputException(
-          "Can't %s the table %s: %s.".formatted(verb, name, e.getMessage()), e);
-    }
   }
 
   /** The bytes of its head, whose key must end in {@code .metadata.json}. */
@@ -234,10 +214,9 @@ public final class Table implements Snapshots {
     return scanVersion(Snapshots.idAt(time, History.whole(metadata, storage), name));
   }
 
-  /** The catalog's version of the table whose commit made a snapshot. */
-  public long versionOf(long snapshotId) {
-    return Long.parseLong(
-        Objects.requireNonNull(snapshot(snapshotId).summary().get(Commit.VERSION)));
+  /** What a roll-back to a snapshot keeps. */
+  public KeptCommits commitsIn(long snapshotId) {
+    return KeptCommits.of(snapshot(snapshotId), History.whole(metadata, storage));
   }
 
   private Snapshot snapshot(long id) {

@@ -1,11 +1,12 @@
 package dev.mayfly.tables;
 
 import dev.mayfly.api.data.Type;
+import java.io.Serializable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change of a table that rewrites no data. */
-public sealed interface TableChange {
+public sealed interface TableChange extends Serializable {
   /** The column is null in the rows that are already there, so it can't be required. */
   record AddColumn(TableColumn column) implements TableChange {}
 
@@ -28,6 +29,6 @@ public sealed interface TableChange {
   /** For the files that are written from now on. */
   record SetSortedBy(List<String> fields) implements TableChange {}
 
-  /** Makes an ancestor of the current snapshot the current one. The columns stay as they are. */
+  /** Makes an ancestor of the current snapshot the current one, and brings back its columns. */
   record RollBack(long snapshotId) implements TableChange {}
 }

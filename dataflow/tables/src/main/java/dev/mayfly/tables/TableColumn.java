@@ -1,6 +1,7 @@
 package dev.mayfly.tables;
 
 import dev.mayfly.api.data.Type;
+import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,4 +9,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param required whether it is NOT NULL
  */
-public record TableColumn(String name, Type type, boolean required, @Nullable String comment) {}
+public record TableColumn(String name, Type type, boolean required, @Nullable String comment)
+    implements Serializable {}

@@ -67,6 +67,11 @@ public final class TableWrite {
         table, Input.ROWS, new Commit.Replaced(new Wanted(table.layout().fields(), condition)));
   }
 
+  /** Takes no rows. The changes are made in the table's turn, to the head that it has then. */
+  public static TableWrite alter(Table table, List<TableChange> changes) {
+    return new TableWrite(table, Input.ROWS, new Commit.Altered(List.copyOf(changes)));
+  }
+
   /** Takes the {@link Table#ROW_ID} of each row to delete. */
   public static TableWrite delete(Table table) {
     return new TableWrite(table, Input.ROW_IDS, new Commit.Nothing());

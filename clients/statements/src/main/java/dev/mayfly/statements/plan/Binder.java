@@ -112,12 +112,28 @@ final class Binder {
                 ? List.of()
                 : catalog.list(
                     CatalogRequest.selecting(wanted, isBlind() ? List.of() : entryNames(tables))
-                        .changing(NeededRights.of(script.statement()))));
+                        .changing(NeededRights.of(script.statement()))
+                        .asOf(latestPast(tables))));
     return names;
   }
 
   ResolvedNames resolve(Target... targets) throws IOException {
     return resolve(List.of(targets), List.of());
+  }
+
+  /** The latest time as of which a table is read, or zero. */
+  private static long latestPast(List<TableReference> tables) {
+    long latest = 0;
+    for (TableReference use : tables) {
+      if (use.asOf() instanceof AsOf(boolean isVersion, long time) && !isVersion) {
+        if (time > System.currentTimeMillis()) {
+          throw use.place()
+              .error(Code.NOT_SUPPORTED, "FOR TIMESTAMP AS OF needs a time in the past");
+        }
+        latest = Math.max(latest, time);
+      }
+    }
+    return latest;
   }
 
   /** A materialized view, with its query. */
@@ -304,8 +320,6 @@ final class Binder {
     AsOf asOf = use.asOf();
     if (asOf == null) {
       return table.scan();
-    } else if (!asOf.isVersion() && asOf.value() > System.currentTimeMillis()) {
-      throw use.place().error(Code.NOT_SUPPORTED, "FOR TIMESTAMP AS OF needs a time in the past");
     }
     return asOf.isVersion()
         ? table.scanVersion(asOf.value())

@@ -6,6 +6,7 @@ import dev.mayfly.client.submit.HeadUpload;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.TableWrites;
 import java.util.List;
@@ -32,6 +33,23 @@ record Draft(
 
   static Draft writing(Write write, TableWrite how, Stream<Plan> ways) {
     return new Draft(List.of(write), List.of(), null, List.of(new TableWrites.Rows(how, ways)));
+  }
+
+  /** Has a commit stage make changes, which are first tried here. */
+  static Draft inTurn(Write write, Table table, List<TableChange> changes) {
+    var _ = altered(table, changes);
+    return writing(
+        write,
+        TableWrite.alter(table, changes),
+        Stream.of(new Plan.Values(table.schema(), List.of())));
+  }
+
+  static Table altered(Table table, List<TableChange> changes) {
+    Table result = table;
+    for (TableChange change : changes) {
+      result = result.alter(change);
+    }
+    return result;
   }
 
   static Draft of(Write write) {

@@ -15,6 +15,7 @@ import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.Upkeep;
+import dev.mayfly.tables.commit.KeptCommits;
 import dev.mayfly.tables.commit.Retention;
 import java.io.IOException;
 import java.time.Duration;
@@ -106,10 +107,11 @@ final class Procedures {
     } catch (NumberFormatException e) {
       throw wrong("the id of a snapshot");
     }
-    long version = table.versionOf(snapshot);
-    return Draft.storing(
-        table.alter(new TableChange.RollBack(snapshot)),
-        head -> Write.alter(entry, head).rollingBackTo(version));
+    KeptCommits kept = table.commitsIn(snapshot);
+    return Draft.inTurn(
+        Write.commit(entry, List.of()).rollingBackTo(kept.version()),
+        table,
+        List.of(new TableChange.RollBack(snapshot)));
   }
 
   private void allow(String... names) {

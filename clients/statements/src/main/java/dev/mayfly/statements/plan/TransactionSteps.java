@@ -160,10 +160,11 @@ final class TransactionSteps {
             .toList());
   }
 
-  /** Where the writes have a change of this table's rows, or -1. */
+  /** Where the writes have a change of this table's rows, or -1. An owner's commit is none. */
   private int placeOfCommit(EntryName table) {
     return IntStream.range(0, writes.size())
         .filter(at -> writes.get(at).action() == Write.Action.COMMIT)
+        .filter(at -> !writes.get(at).privileges().isEmpty())
         .filter(at -> writes.get(at).name().equals(table))
         .findFirst()
         .orElse(-1);

@@ -90,7 +90,7 @@ class EvolutionTest {
             lake.rows(
                 new Plan.UnionAll(List.of(table.scanVersion(first), table.scanAsOf(Instant.MAX)))))
         .containsExactly("1", "1", "2");
-    assertThat(table.versionOf(first)).isEqualTo(2);
+    assertThat(table.commitsIn(first).version()).isEqualTo(2);
     assertThatThrownBy(() -> table.scanAsOf(Instant.EPOCH))
         .hasMessageContaining("has no snapshot from 1970");
     assertThatThrownBy(() -> table.scanVersion(5)).hasMessageContaining("has no snapshot 5");

@@ -76,6 +76,15 @@ final class Lake {
     store(name, table(name).alter(change));
   }
 
+  void rollBack(String name, long snapshot) throws IOException {
+    Table table = table(name);
+    commit(
+        name,
+        plan(
+            TableWrite.alter(table, List.of(new TableChange.RollBack(snapshot))),
+            new Plan.Values(table.schema(), List.of())));
+  }
+
   void store(String name, Table table) throws IOException {
     store(name, table.metadata());
   }

@@ -19,7 +19,7 @@ class OffersTest {
   private final Lake lake = new Lake();
 
   @Test
-  void oneSnapshotTakesEveryOfferThatStillSuitsTheTable() throws IOException {
+  void oneHeadTakesEveryOfferThatStillSuitsTheTable() throws IOException {
     lake.create("t", "n INTEGER");
     TableCommit.Offer outdated = offer("VALUES (9)");
     lake.alter("t", new TableChange.SetPartitioning(List.of("n")));
@@ -32,13 +32,19 @@ class OffersTest {
             run("VALUES (1)", new TableCommit.Base("t", 2, lake.head("t"), true, offers));
     TableCommit.NewHead head = heads.tables().getFirst();
     lake.store("t", lake.store.get(head.head().key()));
+    lake.owned.addAll(head.added());
 
     assertThat(heads.offersTaken()).containsExactly(0, 2);
     assertThat(List.of(heads.rows(), two.rows())).containsExactly(1L, 2L);
     assertThat(two.added()).hasSize(2).doesNotContainAnyElementsOf(head.added());
     assertThat(lake.rows("SELECT n FROM t")).containsExactly("1", "2", "3", "4");
     assertThat(lake.files("SELECT n FROM t WHERE n = 3")).hasSize(1).isSubsetOf(two.added());
-    assertThat(lake.described("t", "snapshots")).hasSize(1);
+    assertThat(lake.described("t", "snapshots"))
+        .extracting(row -> row.get("committed_at"))
+        .hasSize(3)
+        .doesNotHaveDuplicates();
+    lake.rollBack("t", (Long) lake.described("t", "snapshots").getLast().get("parent_id"));
+    assertThat(lake.rows("SELECT n FROM t")).containsExactly("1", "2", "3");
   }
 
   @Test

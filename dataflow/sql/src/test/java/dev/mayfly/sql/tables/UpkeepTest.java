@@ -159,7 +159,7 @@ class UpkeepTest {
     assertThat(lake.attempt("t", meeting)).isInstanceOf(TableCommit.Conflict.class);
     lake.commit("t", apart);
     assertThat(lake.rows(lake.table("t").scanVersion(second))).hasSize(7);
-    lake.store("t", lake.table("t").withHistory().alter(new TableChange.RollBack(second)));
+    lake.rollBack("t", second);
     lake.commit("t", append);
     assertThat(lake.described("t", "snapshots")).hasSize(235);
 

@@ -1,6 +1,7 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
 import java.io.Serializable;
@@ -38,6 +39,9 @@ public record Commit(
 
   /** No file. */
   public record Nothing() implements Removal {}
+
+  /** None, and none is added. The head is changed in these ways instead. */
+  public record Altered(List<TableChange> changes) implements Removal {}
 
   /** Those of every partition that gets a new file. */
   public record WrittenPartitions() implements Removal {}

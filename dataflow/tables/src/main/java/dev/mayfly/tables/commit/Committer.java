@@ -3,6 +3,7 @@ package dev.mayfly.tables.commit;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Wanted;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -25,20 +27,22 @@ final class Committer {
   private static final String CHANGED = "had rows changed that the statement reads or replaces";
 
   private final Commit commit;
-  private final TaskContext context;
   private final NextHead next;
   private final List<ByteBuffer> offers;
 
   Committer(Commit commit, TaskContext context, TableCommit.Base base) {
     this.commit = commit;
-    this.context = context;
     this.next = new NextHead(commit, context, base);
     this.offers = base.offers();
   }
 
   /** Commits what the stage's first input has written. */
   TableCommit.Result run() throws IOException {
-    return run(List.of(0), List.of());
+    return run(List.of(0), List.of(), earliestMs());
+  }
+
+  long earliestMs() {
+    return next.earliestMs();
   }
 
   /**
@@ -47,7 +51,8 @@ final class Committer {
    * @param inputs that of the commit's own statement, and those of the appends that follow it
    * @param alsoRead what the other statements read of the table
    */
-  TableCommit.Result run(List<Integer> inputs, List<Wanted> alsoRead) throws IOException {
+  TableCommit.Result run(List<Integer> inputs, List<Wanted> alsoRead, long timeMs)
+      throws IOException {
     Optional<String> conflict = Conflicts.ofDefinition(commit.planned(), next.table());
     if (conflict.isPresent()) {
       return next.conflict(conflict.get());
@@ -65,6 +70,10 @@ final class Committer {
     if (conflict.isPresent()) {
       return next.conflict(conflict.get());
     }
+    if (commit.removal() instanceof Commit.Altered(List<TableChange> changes)) {
+      changes.forEach(next::alter);
+      return new TableCommit.NewHeads(List.of(next.store(List.of(), timeMs)), 0, List.of());
+    }
     refuseStrayRows(own.files());
     List<DataFile> unread = removals().files(own.files());
     List<DataFile> removed = new ArrayList<>(next.find(rewritten, reads));
@@ -79,12 +88,15 @@ final class Committer {
     }
     List<DataFile> added = Stream.concat(own.files().stream(), appended.stream()).toList();
     SortedMap<Integer, List<DataFile>> taken = takeOffers();
-    next.change(
-        new Change(
-            removed,
-            Stream.concat(added.stream(), taken.values().stream().flatMap(List::stream)).toList()));
+    List<Change> group = new ArrayList<>(List.of(new Change(removed, added)));
+    taken.values().forEach(files -> group.add(new Change(List.of(), files)));
+    for (int at = 0; at < group.size(); at++) {
+      next.change(
+          group.get(at),
+          at == group.size() - 1 ? Map.of() : KeptCommits.ofEarlierInGroup(group.get(at).added()));
+    }
     return new TableCommit.NewHeads(
-        List.of(Heads.store(context, next.storage(), next.table(), next.gains(added))),
+        List.of(next.store(added, timeMs)),
         count(own, unread) + NextHead.rowsOf(appended),
         List.copyOf(taken.keySet()));
   }

@@ -36,7 +36,7 @@ final class Compactor {
     }
     next.replace(intact);
     return new TableCommit.NewHeads(
-        List.of(Heads.store(context, next.storage(), next.table(), next.gains(intact.added()))),
+        List.of(next.store(intact.added(), next.earliestMs())),
         NextHead.rowsOf(intact.added()),
         List.of());
   }

@@ -70,7 +70,7 @@ final class Conflicts {
     return since(isEarlier, head).or(() -> since(isEarlier, History.whole(head, storage)));
   }
 
-  private static long versionOf(Snapshot snapshot) {
+  static long versionOf(Snapshot snapshot) {
     return Long.parseLong(Objects.requireNonNull(snapshot.summary().get(Commit.VERSION)));
   }
 

@@ -81,7 +81,7 @@ final class Expiry {
       }
     }
     released.addAll(traces.replaced());
-    return History.keeping(table, lists);
+    return History.withoutUnusedSchemas(History.keeping(table, lists), storage);
   }
 
   private void release(List<Snapshot> expired, Set<ManifestFile> needed, Set<String> released) {

@@ -4,8 +4,10 @@ import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * The commit stage of several statements.
@@ -29,10 +31,13 @@ public record JointCommit(List<Part> tables) implements LibraryCommit {
     long rows = 0;
     // Only a job with one base is given offers.
     List<Integer> offersTaken = new ArrayList<>();
+    Queue<Committer> committers = new ArrayDeque<>();
+    tables.forEach(
+        part ->
+            committers.add(new Committer(part.commit(), context, bases.get(committers.size()))));
+    long timeMs = committers.stream().mapToLong(Committer::earliestMs).max().orElseThrow();
     for (Part part : tables) {
-      Result result =
-          new Committer(part.commit(), context, bases.get(heads.size()))
-              .run(part.inputs(), part.alsoRead());
+      Result result = committers.remove().run(part.inputs(), part.alsoRead(), timeMs);
       if (!(result instanceof NewHeads made)) {
         return result;
       }

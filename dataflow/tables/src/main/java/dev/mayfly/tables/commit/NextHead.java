@@ -5,9 +5,13 @@ import dev.mayfly.api.task.Segment;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.tables.Definitions;
+import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
+import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.Wanted;
@@ -17,6 +21,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -39,7 +44,9 @@ final class NextHead {
   private final TaskContext context;
   private final long baseVersion;
   private final MetadataFiles storage;
-  private final Draft draft;
+  private TableMetadata start;
+  private Draft draft;
+  private final long earliestMs;
 
   /** What a stage of writers has made. */
   record Written(List<DataFile> files, List<Tally> tallies) {}
@@ -53,12 +60,17 @@ final class NextHead {
     this.context = context;
     baseVersion = base.version();
     storage = MetadataFiles.writtenBy(context, commit.bucket());
-    draft =
-        new Draft(
-            commit.created() != null
-                ? TableMetadataParser.fromJson(commit.created())
-                : storage.readHead(Objects.requireNonNull(base.head()), commit.bucket()),
-            storage);
+    start =
+        commit.created() != null
+            ? TableMetadataParser.fromJson(commit.created())
+            : storage.readHead(Objects.requireNonNull(base.head()), commit.bucket());
+    draft = new Draft(Stamps.without(start), storage);
+    earliestMs = Stamps.earliestAfter(start, base.nowMs());
+  }
+
+  /** The earliest time that the commit may have. */
+  long earliestMs() {
+    return earliestMs;
   }
 
   /** The table as it is so far. */
@@ -106,16 +118,28 @@ final class NextHead {
     return FileEntries.entryOf(object, WrittenFile.decode(note), table().spec(), commit.bucket());
   }
 
-  /** Adds a snapshot with other rows. */
-  void change(Change files) {
+  /** Changes the definition, or goes back to an earlier snapshot. */
+  void alter(TableChange change) {
+    if (change instanceof TableChange.RollBack(long snapshot)
+        && table().snapshot(snapshot) == null) {
+      start = History.whole(start, storage);
+      draft = new Draft(Stamps.without(start), storage);
+    }
+    draft.commit(table(), Definitions.alter(commit.table(), table(), change, storage));
+  }
+
+  /** Adds a snapshot with other rows, and with more entries in its summary. */
+  void change(Change files, Map<String, String> summary) {
     if (files.removed().isEmpty()) {
       AppendFiles append = draft.table().newAppend();
       files.added().forEach(append::appendFile);
+      summary.forEach(append::set);
       apply(append, baseVersion + 1);
     } else {
       OverwriteFiles overwrite = draft.table().newOverwrite();
       files.added().forEach(overwrite::addFile);
       files.removed().forEach(overwrite::deleteFile);
+      summary.forEach(overwrite::set);
       apply(overwrite, baseVersion + 1);
     }
   }
@@ -142,11 +166,14 @@ final class NextHead {
     }
   }
 
-  /** The locations of all that the table gains with these new files. */
-  List<String> gains(List<DataFile> files) {
-    return Stream.concat(
-            files.stream().map(DataFile::location), Heads.newMetadata(table(), storage).stream())
-        .toList();
+  /** Stores the head, given the data files that the table gains and the commit's time. */
+  TableCommit.NewHead store(List<DataFile> files, long timeMs) throws IOException {
+    List<String> gains =
+        Stream.concat(
+                files.stream().map(DataFile::location),
+                Heads.newMetadata(table(), storage).stream())
+            .toList();
+    return Heads.store(context, storage, Stamps.restored(table(), start, timeMs), gains);
   }
 
   TableCommit.Conflict conflict(String what) {

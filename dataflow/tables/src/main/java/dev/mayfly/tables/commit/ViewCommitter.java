@@ -12,6 +12,7 @@ import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
@@ -76,7 +77,7 @@ final class ViewCommitter {
     properties.put(ViewProperties.OBJECTS, String.join("\n", cached));
 
     TableMetadata emptied =
-        TableMetadata.buildFrom(base)
+        TableMetadata.buildFrom(Stamps.without(base))
             .setPreviousFileLocation(null)
             .removeSnapshots(base.snapshots())
             .setProperties(properties)

@@ -7,12 +7,16 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.Snapshot;
@@ -30,8 +34,9 @@ public final class History {
   /** The archives' locations, the oldest first, with spaces between them. */
   private static final String ARCHIVES = "mayfly.history";
 
-  private static final String SNAPSHOTS = "snapshots";
-  private static final String LOG = "snapshot-log";
+  static final String ID = "snapshot-id";
+  static final String SNAPSHOTS = "snapshots";
+  static final String LOG = "snapshot-log";
   private static final int MOST_IN_HEAD = 120;
   private static final int LEFT_IN_HEAD = 20;
   private static final int CONCURRENT_READS = 32;
@@ -65,15 +70,21 @@ public final class History {
     return TableMetadataParser.fromJson(head.metadataFileLocation(), table);
   }
 
-  /** The same table with a short head, for which it may write one more archive. */
+  /**
+   * The same table with a short head, for which it may write one more archive. That also takes the
+   * log as far as it names expired snapshots, which other engines don't expect.
+   */
   public static TableMetadata shortened(TableMetadata head, FileIO storage) throws IOException {
-    if (head.snapshots().size() <= MOST_IN_HEAD) {
+    if (head.snapshots().size() <= MOST_IN_HEAD
+        && head.snapshotLog().stream()
+            .allMatch(entry -> head.snapshot(entry.snapshotId()) != null)) {
       return head;
     }
     Set<Long> staying =
         Stream.concat(
                 Stream.of(head.currentSnapshot()),
-                head.snapshots().reversed().stream().limit(LEFT_IN_HEAD))
+                head.snapshots().reversed().stream()
+                    .limit(head.snapshots().size() <= MOST_IN_HEAD ? MOST_IN_HEAD : LEFT_IN_HEAD))
             .map(Snapshot::snapshotId)
             .collect(Collectors.toSet());
     ObjectNode table = treeOf(head);
@@ -94,12 +105,43 @@ public final class History {
    */
   public static TableMetadata keeping(TableMetadata whole, Map<Long, String> manifestLists) {
     ObjectNode table = treeOf(whole);
+    List<JsonNode> log = elements(table.path(LOG)).toList();
     var _ = removeAllBut(manifestLists.keySet(), table);
+    // An expired snapshot's entry stays where it says when the one before it ceased to be current.
+    IntPredicate stays = at -> at >= 0 && manifestLists.containsKey(idOf(log.get(at)));
+    table
+        .putArray(LOG)
+        .addAll(
+            IntStream.range(0, log.size())
+                .filter(at -> stays.test(at) || stays.test(at - 1))
+                .mapToObj(log::get)
+                .toList());
     for (JsonNode snapshot : table.path(SNAPSHOTS)) {
       ((ObjectNode) snapshot).put("manifest-list", manifestLists.get(idOf(snapshot)));
     }
     table.withObjectProperty("properties").remove(ARCHIVES);
     table.putArray("metadata-log");
+    return TableMetadataParser.fromJson(table);
+  }
+
+  /**
+   * The same table without the earlier lists of columns that no snapshot has. The highest id stays,
+   * since a running write would take a new list with an old id for the one that it was planned for.
+   */
+  public static TableMetadata withoutUnusedSchemas(TableMetadata head, FileIO storage) {
+    if (head.schemas().size() == 1) {
+      return head;
+    }
+    Set<Integer> used =
+        new HashSet<>(
+            List.of(head.currentSchemaId(), Collections.max(head.schemasById().keySet())));
+    whole(head, storage).snapshots().forEach(snapshot -> used.add(snapshot.schemaId()));
+    ObjectNode table = treeOf(head);
+    List<JsonNode> schemas =
+        elements(table.path("schemas"))
+            .filter(each -> used.contains(each.required("schema-id").asInt()))
+            .toList();
+    table.putArray("schemas").addAll(schemas);
     return TableMetadataParser.fromJson(table);
   }
 
@@ -121,11 +163,11 @@ public final class History {
     return StreamSupport.stream(array.spliterator(), false);
   }
 
-  private static long idOf(JsonNode snapshot) {
-    return snapshot.required("snapshot-id").asLong();
+  static long idOf(JsonNode snapshot) {
+    return snapshot.required(ID).asLong();
   }
 
-  private static ObjectNode treeOf(TableMetadata table) {
+  static ObjectNode treeOf(TableMetadata table) {
     return JsonUtil.parse(TableMetadataParser.toJson(table), ObjectNode.class::cast);
   }
 

@@ -19,7 +19,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -37,14 +36,6 @@ public final class MetadataFiles implements FileIO {
   private static final long serialVersionUID = 1;
   private static final Pattern NAME =
       Pattern.compile(".*\\.(\\d{1,10})\\.(\\p{XDigit}{8})\\.(avro|json)");
-
-  /**
-   * When a head was made, or an earlier one that it lists. A user's text can't match, since its
-   * quotes are escaped.
-   */
-  private static final Pattern UPDATE_TIME =
-      Pattern.compile(
-          "(?<=\"last-updated-ms\":)\\d+|(?<=\"timestamp-ms\":)\\d+(?=,\"metadata-file\")");
 
   /** The damage may have been done on the way. */
   private static final int MOST_READS = 4;
@@ -89,30 +80,11 @@ public final class MetadataFiles implements FileIO {
   public TableMetadata readHead(StoredObject head, String ownBucket) {
     String json = new String(read(head.key(), head.size(), head.crc32c()), UTF_8);
     try {
-      String location = location(ownBucket, head.key());
-      TableMetadata stored = TableMetadataParser.fromJson(location, json);
-      String timely = withNoUpdateAfterNow(json, stored);
-      return timely.equals(json) ? stored : TableMetadataParser.fromJson(location, timely);
+      return TableMetadataParser.fromJson(location(ownBucket, head.key()), json);
     } catch (RuntimeException e) {
       throw new BadInputException(
           head.key() + " is not the metadata of a table: " + e.getMessage(), e);
     }
-  }
-
-  /**
-   * The library refuses to follow a head that is dated over a minute ahead, and a change of
-   * definition is dated by its user's clock. The times of snapshots stay as they are.
-   */
-  private static String withNoUpdateAfterNow(String json, TableMetadata stored) {
-    long latest =
-        stored.snapshotLog().stream()
-            .mapToLong(HistoryEntry::timestampMillis)
-            .reduce(System.currentTimeMillis(), Math::max);
-    return stored.lastUpdatedMillis() <= latest
-        ? json
-        : UPDATE_TIME
-            .matcher(json)
-            .replaceAll(time -> Long.toString(Math.min(latest, Long.parseLong(time.group()))));
   }
 
   private byte[] read(String key, long size, int checksum) {

@@ -28,13 +28,19 @@ public interface Snapshots {
 
   /** The same for the one that was current at a time. */
   static long idAt(Instant time, TableMetadata table, String name) {
-    return table.snapshotLog().reversed().stream()
-        .filter(entry -> !Instant.ofEpochMilli(entry.timestampMillis()).isAfter(time))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new BadInputException(
-                    "The table %s has no snapshot from %s or before.".formatted(name, time)))
-        .snapshotId();
+    long id =
+        table.snapshotLog().reversed().stream()
+            .filter(entry -> !Instant.ofEpochMilli(entry.timestampMillis()).isAfter(time))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        "The table %s has no snapshot from %s or before.".formatted(name, time)))
+            .snapshotId();
+    if (table.snapshot(id) == null) {
+      throw new BadInputException(
+          "The snapshot that the table %s had at %s has expired.".formatted(name, time));
+    }
+    return id;
   }
 }

@@ -25,7 +25,9 @@ final class StagedCommits {
                     !base.getOfferOnly(),
                     base.getRidersList().stream()
                         .map(rider -> rider.getOffer().asReadOnlyByteBuffer())
-                        .toList()))
+                        .toList(),
+                    // A leader of the earlier level sends no time.
+                    base.getNowMs() == 0 ? System.currentTimeMillis() : base.getNowMs()))
         .toList();
   }
 

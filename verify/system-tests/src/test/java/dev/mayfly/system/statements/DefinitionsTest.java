@@ -200,7 +200,7 @@ class DefinitionsTest {
         .containsExactly("1 x");
     sql.assertRefused("SELECT * FROM t FOR VERSION AS OF 5", "line 1, column 15", "no snapshot 5");
     sql.run("CALL system.rollback_to_snapshot('history', 't', " + first + ")");
-    assertThat(sql.rows("SELECT * FROM t")).containsExactly("1 null");
+    assertThat(sql.rows("SELECT a, b FROM t")).containsExactly("1 x");
     sql.withKey("second").assertRefused(load, "second");
   }
 }

@@ -2,13 +2,19 @@ package dev.mayfly.system.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.client.Parallel;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.Copying;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZonedDateTime;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -165,5 +171,61 @@ class ExactWritesTest {
         .singleElement()
         .asString()
         .endsWith(" UTC");
+  }
+
+  @Test
+  void aPastTimeGivesTheRowsOfEveryCommitThatIsDatedByThen() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "past");
+    sql.run("CREATE TABLE t AS SELECT 1 AS n");
+    AtomicInteger insertsLeft = new AtomicInteger(8);
+    Map<Instant, String> counts = new ConcurrentHashMap<>();
+
+    Parallel.map(
+        List.of(0, 1, 2, 3, 4),
+        5,
+        client -> {
+          do {
+            if (client == 0) {
+              insertsLeft.decrementAndGet();
+              sql.run("INSERT INTO t VALUES 1");
+            } else {
+              Instant now = Instant.now();
+              counts.put(
+                  now,
+                  sql.rows("SELECT count(*) FROM t FOR TIMESTAMP AS OF '" + now + "'").getFirst());
+            }
+          } while (insertsLeft.get() > 0 && counts.size() < 1000);
+          return client;
+        });
+
+    List<Instant> commits =
+        sql.rows("SELECT committed_at FROM \"t$snapshots\"").stream()
+            .map(time -> ZonedDateTime.parse(time).toInstant())
+            .toList();
+    assertThat(counts)
+        .allSatisfy(
+            (time, count) ->
+                assertThat(commits)
+                    .filteredOn(commit -> !commit.isAfter(time))
+                    .hasSize(Integer.parseInt(count)));
+  }
+
+  @Test
+  void aRollBackCommitsWithTheRestOfItsTransaction() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "undo");
+    sql.run("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE u (n INTEGER)");
+    String rollBack =
+        "ALTER TABLE t EXECUTE rollback_to_snapshot(%s)"
+            .formatted(sql.rows("SELECT snapshot_id FROM \"t$snapshots\"").getFirst());
+    sql.run("INSERT INTO t VALUES 2");
+
+    sql.assertRefused("BEGIN; " + rollBack + "; INSERT INTO t VALUES 3; COMMIT", "already changed");
+    sql.run("BEGIN; INSERT INTO u SELECT max(n) FROM t; " + rollBack + "; COMMIT");
+    Instant then =
+        ZonedDateTime.parse(sql.rows("SELECT committed_at FROM \"u$snapshots\"").getFirst())
+            .toInstant();
+    String query = "SELECT sum(n) FROM t FOR TIMESTAMP AS OF '%s'";
+    assertThat(sql.rows(query.formatted(then))).containsExactly("1");
+    assertThat(sql.rows(query.formatted(then.minusMillis(1)))).containsExactly("3");
   }
 }

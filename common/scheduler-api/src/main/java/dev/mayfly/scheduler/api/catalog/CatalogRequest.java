@@ -13,6 +13,8 @@ import java.util.List;
  * @param contentsOf schemas whose entries are all wanted
  * @param schemas whether every schema and role is wanted
  * @param everything whether every entry is wanted
+ * @param pastMs the latest time as of which the selected ones are to be read, or zero. The answer
+ *     waits until none of them can gain a commit of that time or an earlier one
  */
 public record CatalogRequest(
     List<EntryName> names,
@@ -20,11 +22,12 @@ public record CatalogRequest(
     List<Change> changed,
     List<String> contentsOf,
     boolean schemas,
-    boolean everything) {
+    boolean everything,
+    long pastMs) {
   public static final CatalogRequest SCHEMAS =
-      new CatalogRequest(List.of(), List.of(), List.of(), List.of(), true, false);
+      new CatalogRequest(List.of(), List.of(), List.of(), List.of(), true, false, 0);
   public static final CatalogRequest EVERYTHING =
-      new CatalogRequest(List.of(), List.of(), List.of(), List.of(), true, true);
+      new CatalogRequest(List.of(), List.of(), List.of(), List.of(), true, true, 0);
 
   /**
    * A new head that an entry is to get.
@@ -42,14 +45,18 @@ public record CatalogRequest(
   }
 
   public static CatalogRequest selecting(List<EntryName> names, List<EntryName> selected) {
-    return new CatalogRequest(names, selected, List.of(), List.of(), false, false);
+    return new CatalogRequest(names, selected, List.of(), List.of(), false, false, 0);
   }
 
   public CatalogRequest changing(List<Change> changes) {
-    return new CatalogRequest(names, selected, changes, contentsOf, schemas, everything);
+    return new CatalogRequest(names, selected, changes, contentsOf, schemas, everything, pastMs);
+  }
+
+  public CatalogRequest asOf(long timeMs) {
+    return new CatalogRequest(names, selected, changed, contentsOf, schemas, everything, timeMs);
   }
 
   public static CatalogRequest inSchema(String schema) {
-    return new CatalogRequest(List.of(), List.of(), List.of(), List.of(schema), false, false);
+    return new CatalogRequest(List.of(), List.of(), List.of(), List.of(schema), false, false, 0);
   }
 }

@@ -57,7 +57,9 @@ record Grants(
       grant.setHead(task.head());
     }
     if (task.stage().commits()) {
-      grant.addAllBases(transactions.basesOf(task.job()));
+      transactions
+          .basesOf(task.job())
+          .forEach(base -> grant.addBases(base.toBuilder().setNowMs(context.wallMs())));
     }
     Bundling.tellIfDue(context, task.job(), proxy);
     proxy.sendGrant(grant);

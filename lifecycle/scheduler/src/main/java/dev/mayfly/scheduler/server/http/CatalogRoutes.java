@@ -9,11 +9,20 @@ import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
+import dev.mayfly.scheduler.core.catalog.OpenCommits;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** What the leader answers about the catalog of tables. Each method blocks its caller. */
 record CatalogRoutes(Driver driver, ReplicatedLog log) {
+  private static final Duration POLL = Duration.ofMillis(25);
+
+  /** The client then asks again. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   CatalogListing read(Call call) {
     CatalogRequest request = call.json(CatalogRequest.class);
@@ -29,6 +38,39 @@ record CatalogRoutes(Driver driver, ReplicatedLog log) {
               change.privileges(), "a change's privileges", Privilege.values().length);
     }
     var _ = SubmittedTransactions.list(request.contentsOf(), "contentsOf", Transaction.MOST_READS);
+    CatalogListing listing = listing(call, request);
+    if (request.pastMs() <= 0) {
+      return listing;
+    }
+    awaitPast(request);
+    return listing(call, request);
+  }
+
+  /** Returns once the request's time has passed, and every commit that it may cover has ended. */
+  private void awaitPast(CatalogRequest request) {
+    if (request.pastMs() > driver.now().plus(LONGEST_WAIT).toEpochMilli()) {
+      throw new RefusedException(
+          Refusal.Reason.INVALID,
+          "FOR TIMESTAMP AS OF needs a time that is past by the leader's clock");
+    }
+    awaitEnd(() -> driver.now().toEpochMilli() <= request.pastMs());
+    List<String> open = Call.await(driver.query(core -> OpenCommits.before(request, core.state())));
+    awaitEnd(
+        () ->
+            !open.isEmpty()
+                && Call.await(driver.query(core -> OpenCommits.anyOf(open, core.state()))));
+  }
+
+  private static void awaitEnd(BooleanSupplier condition) {
+    for (long polls = LONGEST_WAIT.dividedBy(POLL); condition.getAsBoolean(); polls--) {
+      if (polls == 0) {
+        throw RefusedException.unavailable("a commit from before that time is still being made");
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  private CatalogListing listing(Call call, CatalogRequest request) {
     Call.confirmLead(log);
     CatalogView.Answer answer =
         Call.await(

@@ -1,0 +1,50 @@
+package dev.mayfly.tables.commit;
+
+import dev.mayfly.tables.metadata.MetadataFiles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * The commits whose rows a snapshot has. The inserts of a group share a version in the catalog, but
+ * each has its own snapshot.
+ *
+ * @param version the last one that it has whole
+ * @param jobs those of the next version whose rows it has too
+ */
+public record KeptCommits(long version, List<String> jobs) {
+  /**
+   * In the summary of each but the last snapshot of a group, its job, or nothing if it has no file.
+   */
+  private static final String GROUPED_JOB = "mayfly.grouped-job";
+
+  /** The place of a job's id in the keys of its files. */
+  private static final int JOB_FOLDER = 2;
+
+  static Map<String, String> ofEarlierInGroup(List<DataFile> added) {
+    return Map.of(
+        GROUPED_JOB,
+        added.isEmpty()
+            ? ""
+            : MetadataFiles.keyOfFile(added.getFirst()).split("/", -1)[JOB_FOLDER]);
+  }
+
+  /** It leaves out the jobs whose snapshots have expired, whose keys are then refused. */
+  public static KeptCommits of(Snapshot snapshot, TableMetadata whole) {
+    long version = Conflicts.versionOf(snapshot);
+    List<String> jobs = new ArrayList<>();
+    for (Snapshot each = snapshot;
+        each != null
+            && Conflicts.versionOf(each) == version
+            && each.summary().containsKey(GROUPED_JOB);
+        each = each.parentId() == null ? null : whole.snapshot(each.parentId())) {
+      jobs.add(each.summary().get(GROUPED_JOB));
+    }
+    return new KeptCommits(
+        jobs.isEmpty() ? version : version - 1,
+        jobs.stream().filter(job -> !job.isEmpty()).toList());
+  }
+}
