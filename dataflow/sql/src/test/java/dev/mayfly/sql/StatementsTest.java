@@ -139,4 +139,18 @@ class StatementsTest {
         .hasMessageContainingAll("column 22", "t is an external table of this file");
     assertThat(Script.readAll(file.formatted("SCHEMA"), IN_SCHEMA)).hasSize(2);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VERSION AS OF (CAST('7' AS BIGINT))",
+        "VERSION AS OF ((7))",
+        "VERSION AS OF BIGINT '7'",
+        "TIMESTAMP AS OF (TIMESTAMP '1970-01-01 01:00:00.007000 +01:00')"
+      })
+  void timeTravelTakesAConstantAsAParameterIsSpelled(String clause) {
+    assertThat(
+            parse("SELECT * FROM t FOR " + clause + " AS old").tables().getFirst().asOf().value())
+        .isEqualTo(7);
+  }
 }

@@ -112,7 +112,7 @@ record MergeSource(Plan changes, Plan keys) {
         : join.left();
   }
 
-  private static boolean hasRowIds(Plan step) {
+  static boolean hasRowIds(Plan step) {
     return step instanceof Plan.Scan scan
         && scan.index() instanceof SnapshotIndex index
         && index.fields().contains(StoredField.PATH);

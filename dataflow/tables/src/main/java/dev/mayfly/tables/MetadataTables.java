@@ -23,6 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Partitioning;
 import org.apache.iceberg.Snapshot;
@@ -38,6 +40,11 @@ import org.jspecify.annotations.Nullable;
 final class MetadataTables {
   /** The rows are made while the statement is planned, and travel in its plan. */
   private static final long MOST_ROWS = 100_000;
+
+  /** Each map in {@code $files} has an entry for each of the table's first columns. */
+  private static final long MOST_ENTRIES = 6_000_000;
+
+  private static final int MEASURED_COLUMNS = 100;
 
   private static final Type COUNTS = Type.map(Type.INTEGER, Type.BIGINT);
   private static final Type BOUNDS = Type.map(Type.INTEGER, Type.VARCHAR);
@@ -81,7 +88,7 @@ final class MetadataTables {
     return Types.StructType.of(fields);
   }
 
-  Optional<Plan> named(String kind) {
+  Optional<MetadataTable> named(String kind) {
     return switch (kind) {
       case "snapshots" -> Optional.of(snapshots());
       case "files" -> Optional.of(files());
@@ -90,7 +97,7 @@ final class MetadataTables {
     };
   }
 
-  private Plan snapshots() {
+  private MetadataTable snapshots() {
     return values(
         History.whole(metadata, table.storage).snapshots().stream()
             .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
@@ -107,13 +114,14 @@ final class MetadataTables {
             new Column<>("summary", Type.map(Type.VARCHAR, Type.VARCHAR), Snapshot::summary)));
   }
 
-  private Plan files() {
+  private MetadataTable files() {
     Snapshot current = metadata.currentSnapshot();
-    refuseOver(
+    long count =
         current == null
             ? 0
             : Long.parseLong(
-                current.summary().getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0")));
+                current.summary().getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0"));
+    refuseOver(count);
     List<Column<DataFile>> columns = new ArrayList<>();
     columns.add(new Column<>("content", Type.INTEGER, file -> file.content().id()));
     columns.add(new Column<>("file_path", Type.VARCHAR, DataFile::location));
@@ -131,10 +139,24 @@ final class MetadataTables {
     columns.add(
         new Column<>(
             "split_offsets", Type.array(Type.BIGINT), file -> List.copyOf(file.splitOffsets())));
-    return values(all(DataFile::copy), columns);
+    return new MetadataTable(
+        schemaOf(columns),
+        read -> {
+          long maps =
+              IntStream.range(0, columns.size())
+                  .filter(at -> read.test(at) && columns.get(at).type().kind() == Type.Kind.MAP)
+                  .count();
+          if (count * maps * Math.min(metadata.schema().columns().size(), MEASURED_COLUMNS)
+              > MOST_ENTRIES) {
+            throw new BadInputException(
+                "The maps that this reads in $files of %s would have over %d entries. Select fewer of them."
+                    .formatted(table.name, MOST_ENTRIES));
+          }
+          return new Plan.Values(schemaOf(columns), all(file -> rowOf(file, columns, read)));
+        });
   }
 
-  private Plan partitions() {
+  private MetadataTable partitions() {
     Map<Row, Totals> totals = new LinkedHashMap<>();
     all(file -> new Totals(partitionOf(file), file.recordCount(), 1, file.fileSizeInBytes()))
         .forEach(file -> totals.merge(file.partition(), file, Totals::plus));
@@ -197,16 +219,26 @@ final class MetadataTables {
     }
   }
 
-  private <T> Plan values(Collection<T> subjects, List<Column<T>> columns) {
+  private <T> MetadataTable values(Collection<T> subjects, List<Column<T>> columns) {
     refuseOver(subjects.size());
-    Schema schema =
-        new Schema(
-            columns.stream().map(each -> new Schema.Column(each.name(), each.type())).toList());
-    return new Plan.Values(
-        schema,
-        subjects.stream()
-            .map(
-                subject -> Row.of(columns.stream().map(each -> each.value().of(subject)).toArray()))
-            .toList());
+    return new MetadataTable(
+        schemaOf(columns),
+        read ->
+            new Plan.Values(
+                schemaOf(columns),
+                subjects.stream().map(each -> rowOf(each, columns, read)).toList()));
+  }
+
+  private static <T> Schema schemaOf(List<Column<T>> columns) {
+    return new Schema(
+        columns.stream().map(each -> new Schema.Column(each.name(), each.type())).toList());
+  }
+
+  private static <T> Row rowOf(T subject, List<Column<T>> columns, IntPredicate read) {
+    @Nullable Object[] values = new Object[columns.size()];
+    IntStream.range(0, values.length)
+        .filter(read)
+        .forEach(at -> values[at] = columns.get(at).value().of(subject));
+    return Row.of(values);
   }
 }

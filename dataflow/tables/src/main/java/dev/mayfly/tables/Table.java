@@ -253,7 +253,7 @@ public final class Table implements Snapshots {
    * The rows of {@code TABLE$snapshots}, {@code $files} or {@code $partitions}, by what follows the
    * sign.
    */
-  public Optional<Plan> metadataTable(String kind) {
+  public Optional<MetadataTable> metadataTable(String kind) {
     isDescribedInAPlan = true;
     return new MetadataTables(this).named(kind);
   }

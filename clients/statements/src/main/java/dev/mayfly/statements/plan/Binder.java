@@ -27,6 +27,7 @@ import dev.mayfly.sql.script.Target;
 import dev.mayfly.sql.subquery.Relations;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.StoredDefinition;
+import dev.mayfly.tables.MetadataTable;
 import dev.mayfly.tables.scan.Snapshots;
 import java.io.IOException;
 import java.time.Instant;
@@ -54,6 +55,7 @@ final class Binder {
   private final StatedColumns stated;
   private final Map<String, Read> reads = new LinkedHashMap<>();
   private final Map<String, Plan> views = new HashMap<>();
+  private final MetadataScans metadata = new MetadataScans();
 
   /** The views that are being compiled, outermost first. */
   private final List<EntryName> open = new ArrayList<>();
@@ -182,6 +184,7 @@ final class Binder {
     }
     return query
         .plans(declared, rowsOf(query))
+        .map(metadata::fill)
         .map(plan -> catalog.system().fill(plan, catalog, listed));
   }
 
@@ -290,11 +293,14 @@ final class Binder {
           .place()
           .error(Code.NOT_SUPPORTED, "'" + name + "' has no snapshots to go back to");
     } else if (!suffix.isEmpty()) {
-      Optional<Plan> rows =
+      Optional<MetadataTable> rows =
           entry.kind().hasRows()
               ? catalog.table(entry).metadataTable(suffix.substring(1))
               : Optional.empty();
-      return rows.orElseThrow(() -> ResolvedNames.missing(name, table.place()));
+      return metadata.scan(
+          name.quoted(),
+          rows.orElseThrow(() -> ResolvedNames.missing(name, table.place())),
+          open.isEmpty() ? table.place() : script.place());
     }
     return switch (entry.kind()) {
       case TABLE, MATERIALIZED_VIEW ->
@@ -332,7 +338,8 @@ final class Binder {
       return rows;
     } else if (open.contains(view.name())) {
       throw use.error(Code.INVALID_VIEW, "The view " + view.name() + " reads itself");
-    } else if (open.size() == MOST_NESTED_VIEWS) {
+    } else if (open.size() + (script.statement() instanceof Statement.CreateView ? 1 : 0)
+        == MOST_NESTED_VIEWS) {
       throw use.error(Code.INVALID_VIEW, "Views may be nested " + MOST_NESTED_VIEWS + " deep");
     }
     StoredDefinition definition = catalog.definition(view);

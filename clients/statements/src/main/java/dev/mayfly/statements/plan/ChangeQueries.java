@@ -68,9 +68,11 @@ final class ChangeQueries {
             table(merge.target(), merge.alias()),
             "ON (",
             merge.on(),
-            ") WHERE",
-            number,
-            "IS NOT NULL"));
+            ") WHERE"));
+    // The planner can see into a plain condition, which may name the only partition that is read.
+    QueryText only =
+        cases.size() == 1 && cases.getFirst().matched() ? cases.getFirst().condition() : null;
+    parts.addAll(only == null ? List.of(number, "IS NOT NULL") : List.of("(", only, ")"));
     return merge.source().compose(parts);
   }
 

@@ -17,6 +17,7 @@ import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
+import dev.mayfly.tables.UnmatchedRows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -139,7 +140,14 @@ final class RowWrites {
     return write(
         bound,
         TableWrite.merge(bound.table()),
-        rows -> bound.rows().merged(rows, cases),
+        rows ->
+            bound
+                .rows()
+                .merged(
+                    cases.stream().anyMatch(Statement.MergeCase::matched)
+                        ? rows
+                        : UnmatchedRows.only(rows),
+                    cases),
         cases.stream()
             .map(
                 each ->

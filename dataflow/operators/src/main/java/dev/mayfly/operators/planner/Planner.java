@@ -163,7 +163,15 @@ public final class Planner {
 
   /** A plan's scans. No row that fails the conditions of each can change its result. */
   public static List<Plan.Scan> scansOf(Plan plan) {
-    return ColumnReads.scans(Rewrites.withFiltersOnScans(Repeats.apply(plan)));
+    return ColumnReads.scans(Rewrites.withFiltersOnScans(ImpliedFilters.apply(Repeats.apply(plan))))
+        .stream()
+        .map(scan -> scan.withConditions(scan.conditions().stream().distinct().toList()))
+        .toList();
+  }
+
+  /** A plan's scans, each with only the columns that can change its result. */
+  public static List<Plan.Scan> prunedScansOf(Plan plan) {
+    return ColumnReads.scans(ColumnPruning.apply(Repeats.apply(plan)));
   }
 
   /** The same rows, which are computed once however many steps read them. */

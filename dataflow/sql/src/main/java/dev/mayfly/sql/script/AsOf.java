@@ -25,13 +25,35 @@ public record AsOf(boolean isVersion, long value) {
   static String read(Tokens tokens) {
     String kind = tokens.take().text().toUpperCase(Locale.ROOT);
     tokens.expect("AS", "OF");
-    if (kind.equals("TIMESTAMP") && !tokens.skip("TIMESTAMP")) {
-      tokens.skip("DATE");
+    return "FOR " + kind + " AS OF " + constant(tokens, kind);
+  }
+
+  /** Takes a constant as it is written, or as a parameter is bound. */
+  private static String constant(Tokens tokens, String kind) {
+    String types =
+        kind.equals("VERSION") ? "(?i)(BIG|SMALL|TINY)?INT|INTEGER|DECIMAL" : "(?i)TIMESTAMP|DATE";
+    boolean casts = kind.equals("VERSION") && tokens.skip("CAST", "(");
+    String value;
+    if (casts || tokens.skip("(")) {
+      value = constant(tokens, kind);
+      requireConstant(
+          !casts || (tokens.skip("AS") && tokens.take().text().matches(types)), tokens, kind);
+      tokens.expect(")");
+    } else {
+      if (tokens.peek().text().matches(types)) {
+        tokens.take();
+      }
+      requireConstant(tokens.peek().text().matches("(?s)['0-9].*"), tokens, kind);
+      value = tokens.take().value();
     }
-    if (!tokens.peek().text().matches("(?s)['0-9].*") || tokens.peek(1).text().matches("[-+]")) {
+    requireConstant(!tokens.peek().text().matches("[-+]"), tokens, kind);
+    return value;
+  }
+
+  private static void requireConstant(boolean holds, Tokens tokens, String kind) {
+    if (!holds) {
       throw tokens.unsupported("FOR " + kind + " AS OF anything but a constant");
     }
-    return "FOR " + kind + " AS OF " + tokens.take().value();
   }
 
   /** What a part of a name stands for, or null if it is just a name. */

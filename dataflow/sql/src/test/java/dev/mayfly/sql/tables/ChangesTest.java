@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangesTest {
   private final Lake lake = new Lake();
@@ -186,5 +188,34 @@ class ChangesTest {
     assertConflicts(blind);
     lake.create("t", "id INTEGER, part INTEGER", "part");
     assertConflicts(blind);
+  }
+
+  /** Each query needs only the first partition, unless it ends in a comment that says otherwise. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t WHERE part = 1 AND EXISTS (SELECT 1 FROM t x WHERE x.part = t.part AND x.id > t.id)",
+        "t WHERE part = 1 AND NOT EXISTS (SELECT 1 FROM t x WHERE x.part = t.part AND x.id > t.id)",
+        "t WHERE part = 1 AND id < (SELECT max(id) FROM t x WHERE x.part = t.part)",
+        "t WHERE part = 1 AND part IN (SELECT part FROM t GROUP BY part HAVING count(*) > 1)",
+        "t JOIN t x ON x.part = t.part JOIN t y ON y.part = x.part WHERE y.part BETWEEN 0 AND 1",
+        "(SELECT *, row_number() OVER (PARTITION BY part ORDER BY id) AS n FROM t) t WHERE part = 1"
+            + " AND n = 1",
+        "(SELECT *, row_number() OVER (PARTITION BY id ORDER BY part) AS n FROM t) t WHERE part = 1"
+            + " AND n = 1 /* all */",
+        "t WHERE part = 1 AND EXISTS (SELECT 1 FROM t x WHERE x.part >= t.part AND x.id = t.id) /*"
+            + " all */",
+        "t WHERE part = 1 AND EXISTS (SELECT 1 FROM t x WHERE x.part = t.part + 1) /* all */",
+        "t WHERE part = 1 AND part IN (SELECT part FROM t ORDER BY id LIMIT 2) /* all */",
+        "t LEFT JOIN t x ON x.part = t.part AND x.part = 1 /* all */"
+      })
+  void aConditionCountsForEveryReadThatItImplies(String from) throws IOException {
+    TaskGraph job = lake.inserting("t", "SELECT t.id, 7 FROM " + from);
+    lake.insert("t", "VALUES (1, 2)");
+    if (!from.endsWith("/* all */")) {
+      lake.commit("t", job);
+      lake.insert("t", "VALUES (9, 1)");
+    }
+    assertConflicts(job);
   }
 }

@@ -74,7 +74,7 @@ class EvolutionTest {
     assertThat(lake.rows("SELECT * FROM t WHERE n = -5 AND m = -1.5"))
         .hasSize(8)
         .containsOnly("-5,-1.5");
-    assertThat(lake.rows(lake.table("t").metadataTable("files").orElseThrow())).hasSize(4);
+    assertThat(lake.rows(lake.table("t").metadataTable("files").orElseThrow().whole())).hasSize(4);
     assertThat(lake.commit("t", lake.deleting("t", "n % 5 = 0"))).isEqualTo(8);
     assertThat(lake.rows("SELECT * FROM t")).isEmpty();
   }

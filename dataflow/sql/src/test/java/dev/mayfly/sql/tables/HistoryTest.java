@@ -8,6 +8,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.tables.MetadataTable;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableWrite;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,7 +158,7 @@ class HistoryTest {
     lake.insert("t", "VALUES (3, 3, DATE '2027-01-04', TIMESTAMP '2027-01-05 06:00:00')");
 
     assertThat(lake.described("t", "files")).hasSize(3);
-    assertThat(lake.rows(lake.table("t").metadataTable("partitions").orElseThrow()))
+    assertThat(lake.rows(lake.table("t").metadataTable("partitions").orElseThrow().whole()))
         .hasSize(3)
         .anyMatch(row -> row.contains("seen_day\"\":\"\"2027-01-05"))
         .anyMatch(row -> row.contains("seen_day_1000\"\":\"\"2027-01-04"));
@@ -174,5 +176,24 @@ class HistoryTest {
       assertThat(lake.rows("SELECT id FROM " + table + " WHERE \"a b\" = 3 AND a_x20b = 4"))
           .containsExactly("2");
     }
+  }
+
+  @Test
+  void theMapsOfVeryManyFilesAreMadeOnlyIfTheyAreReadAndFit() throws IOException {
+    for (int column = 0; column < 9; column++) {
+      add("c" + column, Type.INTEGER);
+    }
+    String head = lake.text(lake.head("t").key());
+    lake.store(
+        "t",
+        head.replace("\"total-data-files\":\"1\"", "\"total-data-files\":\"100000\"")
+            .getBytes(UTF_8));
+    MetadataTable files = lake.table("t").metadataTable("files").orElseThrow();
+    int counts = files.schema().find("value_counts");
+
+    assertThat(files.filler().apply(column -> column == counts).rows().getFirst().values())
+        .filteredOn(value -> value != null)
+        .containsExactly(Map.of(1, 1L, 2, 1L));
+    assertThatThrownBy(files::whole).hasMessageContaining("Select fewer of them");
   }
 }

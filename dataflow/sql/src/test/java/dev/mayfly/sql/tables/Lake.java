@@ -211,7 +211,7 @@ final class Lake {
   }
 
   List<Row> described(String name, String kind) throws IOException {
-    Plan.Values values = (Plan.Values) table(name).metadataTable(kind).orElseThrow();
+    Plan.Values values = table(name).metadataTable(kind).orElseThrow().whole();
     return values.rows().stream()
         .map(row -> Row.named(values.schema(), row.values().toArray()))
         .toList();

@@ -34,8 +34,9 @@ class WritingTest {
       lake.createAs("t", rows, partitioning.toArray(String[]::new));
       assertThat(lake.rows("SELECT * FROM t")).as("%s", partitioning).isEqualTo(lake.rows(rows));
       assertThat(lake.table("t").definition().partitioning()).isEqualTo(partitioning);
-      assertThat(lake.rows(lake.table("t").metadataTable("files").orElseThrow()))
-          .hasSameSizeAs(lake.rows(lake.table("t").metadataTable("partitions").orElseThrow()));
+      assertThat(lake.rows(lake.table("t").metadataTable("files").orElseThrow().whole()))
+          .hasSameSizeAs(
+              lake.rows(lake.table("t").metadataTable("partitions").orElseThrow().whole()));
     }
   }
 

@@ -228,4 +228,57 @@ class ExactWritesTest {
     assertThat(sql.rows(query.formatted(then))).containsExactly("1");
     assertThat(sql.rows(query.formatted(then.minusMillis(1)))).containsExactly("3");
   }
+
+  @Test
+  void aMergeThatOnlyInsertsMakesNoPairs() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "missing");
+    String rows =
+        "SELECT 1 AS d FROM UNNEST(sequence(1, 600)) a (x), UNNEST(sequence(1, 1000)) b (y)";
+    sql.run("CREATE TABLE t AS " + rows);
+    sql.run("CREATE TABLE s AS " + rows + " UNION ALL VALUES 2, 2, 3, NULL");
+
+    // There would be 360 billion.
+    assertThat(
+            sql.run(
+                    "MERGE INTO t USING s ON t.d = s.d WHEN NOT MATCHED AND s.d IN (SELECT max(d)"
+                        + " FROM s) THEN INSERT VALUES (9) WHEN NOT MATCHED THEN INSERT VALUES"
+                        + " (s.d)")
+                .rows())
+        .isEqualTo(4);
+    assertThat(
+            sql.run(
+                    "MERGE INTO t USING (VALUES 2, 9) s (k) ON d = k WHEN MATCHED AND d > 2 THEN"
+                        + " UPDATE SET d = 8")
+                .rows())
+        .isEqualTo(1);
+    assertThat(sql.rows("SELECT d, count(*) FROM t GROUP BY d ORDER BY d"))
+        .containsExactly("1 600000", "2 2", "8 1", "null 1");
+  }
+
+  @Test
+  void theTableOfFilesHasEveryColumnThatIsRead() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "described");
+    sql.run("CREATE TABLE t (n) WITH (partitioning = ARRAY['n']) AS VALUES 1, 2, 2");
+    sql.run("CREATE VIEW v AS SELECT * FROM \"t$files\"");
+
+    assertThat(sql.rows("SELECT count(*) FROM v")).containsExactly("2");
+    assertThat(
+            sql.rows(
+                "SELECT a.lower_bounds[1] FROM v a JOIN \"t$files\" b USING (file_path) WHERE"
+                    + " b.record_count = 2"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void aViewThatIsTooDeepToReadIsNotCreated() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "deep");
+    String create = "CREATE VIEW v%d AS SELECT n FROM v%d";
+    sql.run("CREATE VIEW v1 AS SELECT 1 AS n");
+    for (int depth = 2; depth <= 64; depth++) {
+      sql.run(create.formatted(depth, depth - 1));
+    }
+
+    assertThat(sql.rows("SELECT n FROM v64")).containsExactly("1");
+    sql.assertRefused(create.formatted(65, 64), "nested 64 deep");
+  }
 }
