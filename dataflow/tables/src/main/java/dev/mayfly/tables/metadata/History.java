@@ -67,6 +67,12 @@ public final class History {
           parts.stream().flatMap(part -> elements(part.path(field))).distinct().toList();
       table.putArray(field).addAll(all);
     }
+    // A head that is being changed has no times, and may not be older than its log.
+    table.put(
+        Stamps.UPDATED,
+        elements(table.path(LOG))
+            .mapToLong(entry -> entry.path(Stamps.TIME).asLong())
+            .reduce(head.lastUpdatedMillis(), Math::max));
     return TableMetadataParser.fromJson(head.metadataFileLocation(), table);
   }
 

@@ -15,8 +15,8 @@ import org.apache.iceberg.TableMetadataParser;
  * they are put in afterwards.
  */
 public final class Stamps {
-  private static final String TIME = "timestamp-ms";
-  private static final String UPDATED = "last-updated-ms";
+  static final String TIME = "timestamp-ms";
+  static final String UPDATED = "last-updated-ms";
   private static final String CURRENT = "current-snapshot-id";
   private static final String HEADS = "metadata-log";
 
