@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parquet in which two features meet, such as nulls and a split, or a dictionary and a type. */
@@ -81,6 +82,25 @@ class ParquetValuesTest {
         .isEqualTo(column(10L, null, null, 20L));
     assertThat(table("c VARCHAR", file, "null_text", "-999").rows())
         .isEqualTo(column("10", "-999", " -999 ", "20"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DOUBLE, SMALLINT, -32768, 32768",
+    "DOUBLE, TINYINT, 127, -129",
+    "FLOAT, TINYINT, -128, 300",
+    "DOUBLE, REAL, 0.1, 16777217"
+  })
+  void aFloatingNumberMustFitItsDeclaredType(
+      String stored, String declared, String good, String bad) throws Exception {
+    String query = "SELECT (%s)::" + stored + " AS c, [c] AS l";
+    assertThat(table("c " + declared, file(query.formatted(good), "")).rows().getFirst().get(0))
+        .hasToString(good);
+    byte[] file = file(query.formatted(bad), "");
+    for (String column : List.of("c " + declared, "l ARRAY(" + declared + ")")) {
+      assertThatThrownBy(() -> table(column, file).rows())
+          .hasMessageContainingAll("a.parquet", "row 1", declared);
+    }
   }
 
   @Test

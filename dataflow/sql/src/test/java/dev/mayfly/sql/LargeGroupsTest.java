@@ -54,7 +54,13 @@ final class LargeGroupsTest {
   @ParameterizedTest
   @MethodSource("queries")
   void agreesWithDuckDb(String query) throws Exception {
-    JobOutput output = engines.assertAgree(query, false, new Tuning(500_000, 2), query.hashCode());
+    JobOutput output =
+        engines.assertAnswer(
+            query,
+            engines.duck.query(RandomAnalytics.forDuckDb(query)),
+            false,
+            new Tuning(500_000, 2),
+            query.hashCode());
     assertThat(output.faults().resumes()).isPositive();
   }
 
@@ -83,5 +89,14 @@ final class LargeGroupsTest {
                 ORDER BY i
                 """))
         .containsExactly("Infinity", "NaN", "-Infinity", "1.0E300", "0.35", "0.25", "");
+  }
+
+  @Test
+  void decimalsThatDifferOnlyInTheirHighWordsAreCountedApart() throws Exception {
+    String query =
+        "SELECT approx_count_distinct(CAST(id % 5000 AS DECIMAL(4,0)) * 18446744073709551616) FROM"
+            + " (SELECT row_number() OVER (ORDER BY k) AS id FROM t) a";
+    assertThat(Long.parseLong(engines.lines(query).getFirst()))
+        .isCloseTo(5000, withinPercentage(5));
   }
 }

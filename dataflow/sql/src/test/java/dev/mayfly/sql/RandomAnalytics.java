@@ -28,6 +28,14 @@ final class RandomAnalytics {
     this.large = large;
   }
 
+  /**
+   * The same query, with CURRENT ROW for a frame's offset of zero. With such an offset, DuckDB now
+   * and then leaves a row's peers out of its RANGE.
+   */
+  static String forDuckDb(String query) {
+    return query.replaceAll(" 0 (PRECEDING|FOLLOWING)", " CURRENT ROW");
+  }
+
   String query() {
     return random.nextInt(5) < 3 ? windows() : groups();
   }

@@ -34,7 +34,7 @@ final class RandomQueryTest {
   @Test
   void windowsAndAggregatesAgreeWithDuckDb() throws Exception {
     IntFunction<String> query = seed -> new RandomAnalytics(seed, false).query();
-    compare(query, query);
+    compare(query, seed -> RandomAnalytics.forDuckDb(query.apply(seed)));
   }
 
   /** Returns how many of the queries used some rows twice. */

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,6 +167,19 @@ final class SurvivingRowsTest {
     }
     assertThat(resumes).isPositive();
     assertThat(splits).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CASE WHEN len(l) > 0 THEN l[1] END", "r.a"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aNestedColumnKeepsItsPlaceWhenALaterTextShortensTheBatch(String nested) throws Exception {
+    String late =
+        "CREATE EXTERNAL TABLE late (i BIGINT, r ROW(a INTEGER, b VARCHAR), l ARRAY(BIGINT), note"
+            + " VARCHAR) LOCATION 't';";
+    String query = "SELECT concat_ws('|', i, " + nested + ", length(note)) FROM %s WHERE i < 2000";
+    Output job = new Output(Sql.compile(late + query.formatted("late")), "csv");
+    assertThat(TESTER.withSlots(1).run(job).sortedLines())
+        .isEqualTo(check(query.formatted("t")).sortedLines());
   }
 
   @Test

@@ -311,17 +311,32 @@ final class Conversion {
       if (Float.isInfinite((float) value) && Double.isFinite(value)) {
         throw new BadValueException(
             column, Double.toString(value), "is out of range. Declare the column DOUBLE.");
+      } else if (!round && !fitsAFloat(value)) {
+        throw new BadValueException(
+            column,
+            Double.toString(value),
+            "has more digits than a REAL holds. Declare the column DOUBLE, or "
+                + ExactNumbers.ROUNDING_ADVICE);
       }
       out.appendDouble((float) value);
     } else if (!(Math.abs(value) < (narrow ? 0x1p24 : ExactNumbers.INEXACT_DOUBLES))) {
       throw new BadValueException(
           column, Double.toString(value), "is not an exact number. Declare the column DOUBLE.");
-    } else if (value == (int) value && column.type().isIntegral()) {
+    } else if (value == (int) value
+        && column.type().isIntegral()
+        && Math.abs((long) value) <= column.type().greatestInteger()) {
       out.appendLong((int) value);
     } else {
       String digits = narrow ? Float.toString((float) value) : Double.toString(value);
       appendExact(new BigDecimal(digits), out);
     }
+  }
+
+  /** Whether the nearest float is the same number, or is written as it is, like 0.1. */
+  private static boolean fitsAFloat(double value) {
+    float nearest = (float) value;
+    return Double.compare(nearest, value) == 0
+        || Double.parseDouble(Float.toString(nearest)) == value;
   }
 
   private void appendTime(long day, long nanoOfDay, Vector out) {

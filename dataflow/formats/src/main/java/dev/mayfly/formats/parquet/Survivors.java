@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,9 @@ final class Survivors {
   private final boolean canGoBack;
   private final Sieve sieve;
   private final Map<Sieve.Entry, Step> steps = new HashMap<>();
+
+  /** The columns in the order of filling, so that no batch goes back once a nested one is read. */
+  private final int[] flatFirst;
 
   /** Which columns the batch has. */
   private final boolean[] filled;
@@ -89,15 +93,24 @@ final class Survivors {
         int[] tested = new int[entry.columns().size()];
         for (int index = 0; index < tested.length; index++) {
           tested[index] = names.indexOf(entry.columns().get(index));
-          FieldReader column = columns.get(tested[index]);
-          allFlat &=
-              column == null || column instanceof ColumnReader || column instanceof UnstoredReader;
+          allFlat &= isFlat(tested[index]);
         }
         steps.put(entry, new Step(tested, entry.test()));
       }
     }
     canGoBack = allFlat && !steps.isEmpty();
     Arrays.fill(waits, canGoBack);
+    flatFirst =
+        IntStream.concat(
+                IntStream.range(0, filled.length).filter(this::isFlat),
+                IntStream.range(0, filled.length).filter(index -> !isFlat(index)))
+            .toArray();
+  }
+
+  /** Only such a column can be undone, and only such a one can make a batch go back. */
+  private boolean isFlat(int index) {
+    FieldReader column = columns.get(index);
+    return column == null || column instanceof ColumnReader || column instanceof UnstoredReader;
   }
 
   /** The rows of the last batch, among those that it covered. */
@@ -196,7 +209,7 @@ final class Survivors {
     if (chosen.count() > 0 && !asleep.isEmpty()) {
       return wake();
     }
-    for (int column = 0; column < filled.length; column++) {
+    for (int column : flatFirst) {
       if (!fill(column, first, batch)) {
         return false;
       }

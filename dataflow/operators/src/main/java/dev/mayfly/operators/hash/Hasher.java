@@ -30,6 +30,9 @@ public final class Hasher {
         addText(vector.bytes(), vector.offsets(), rows, hashes);
       } else {
         addLongs(vector.longs(), column == shortened ? Byte.SIZE : 0, rows, hashes);
+        for (int row = 0; isWide(vector) && row < rows; row++) {
+          hashes[row] += mix(excessOf(vector, row));
+        }
       }
       // A null holds zero or the empty text. Keys that differ only in that must not collide.
       boolean[] nulls = vector.nulls();
@@ -38,6 +41,16 @@ public final class Hasher {
       }
     }
     return hashes;
+  }
+
+  /** Whether a column has high words that are part of its keys. An instant's zone is not. */
+  static boolean isWide(Vector column) {
+    return column.highs() != null && !column.type().isZoned();
+  }
+
+  /** What a number has beyond one word. It is zero for one that a narrow vector could hold too. */
+  static long excessOf(Vector column, int row) {
+    return column.getHigh(row) - (column.getLong(row) >> 63);
   }
 
   private static void addLongs(long[] values, int shift, int rows, long[] hashes) {

@@ -66,6 +66,7 @@ final class KeyPacking {
       addExcess(keys.column(column).longs(), bases[column], widths[column], rows, hashes);
     }
     for (int column = 0; column < widths.length; column++) {
+      excess |= addHighWords(keys.column(column), rows, hashes);
       excess |= addNulls(keys.column(column).nulls(), column, rows, hashes);
     }
     scramble(hashes, rows);
@@ -77,8 +78,7 @@ final class KeyPacking {
     int count = 0;
     for (int row = 0; nulls != null && row < rows; row++) {
       if (nulls[row]) {
-        long excess = Hasher.mix((hashes[row] & ~LOW_HALF) + column + 1);
-        hashes[row] = (excess & ~LOW_HALF) | (hashes[row] & LOW_HALF);
+        hashes[row] = withExcess(hashes[row], column + 1L);
         count++;
       }
     }
@@ -99,9 +99,23 @@ final class KeyPacking {
   /** Mixes what did not fit into the upper half, which stays zero for a key that fits. */
   private static void addExcess(long[] values, long base, int width, int rows, long[] hashes) {
     for (int row = 0; row < rows; row++) {
-      long excess = Hasher.mix((hashes[row] & ~LOW_HALF) + ((values[row] - base) >>> width));
-      hashes[row] = (excess & ~LOW_HALF) | (hashes[row] & LOW_HALF);
+      hashes[row] = withExcess(hashes[row], (values[row] - base) >>> width);
     }
+  }
+
+  /** Returns zero if every value fits one word. */
+  private static long addHighWords(Vector column, int rows, long[] hashes) {
+    long any = 0;
+    for (int row = 0; Hasher.isWide(column) && row < rows; row++) {
+      long excess = Hasher.excessOf(column, row);
+      // A narrow value must hash as it does in a batch that has no wide one.
+      hashes[row] = excess == 0 ? hashes[row] : withExcess(hashes[row], excess); any |= excess;
+    }
+    return any;
+  }
+
+  private static long withExcess(long hash, long excess) {
+    return (Hasher.mix((hash & ~LOW_HALF) + excess) & ~LOW_HALF) | (hash & LOW_HALF);
   }
 
   private static void scramble(long[] hashes, int rows) {

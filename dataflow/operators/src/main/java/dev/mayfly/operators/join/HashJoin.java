@@ -9,6 +9,7 @@ import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.expression.Selection;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
@@ -61,7 +62,10 @@ final class HashJoin implements Operator {
     int leftWidth = spec.left().types().size();
     Arrays.setAll(leftColumns, column -> column < leftWidth ? column : -1);
     for (int key = 0; key < spec.left().keys().length; key++) {
-      leftColumns[leftWidth + spec.right().keys()[key]] = spec.left().keys()[key];
+      int column = leftWidth + spec.right().keys()[key];
+      if (!Canonical.hasSeveralForms(both.get(column))) {
+        leftColumns[column] = spec.left().keys()[key];
+      }
     }
     this.filtered = new Batch(both);
     this.leftOnly = new Batch(spec.left().types());

@@ -11,6 +11,7 @@ import dev.mayfly.operators.aggregate.FinalAggregation;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.exchange.PartKeeper;
 import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.row.Closures;
 import dev.mayfly.operators.row.Filter;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -278,8 +280,18 @@ final class Compiler {
   private Flow fold(Plan.Fold fold) {
     requireSerializable(fold.folder());
     Flow rows = compile(fold.input(), Consumer.SENDS.preferring(fold.keys()));
+    List<Expr> given = Plans.identity(rows.types());
+    // The folder must not see the canonical forms by which nested values are sorted.
+    UnaryOperator<Integer> canonical =
+        column -> rows.addColumns(List.of(Canonical.of(given.get(column)))).getFirst();
+    List<Integer> keys = fold.keys().stream().map(canonical).toList();
+    List<SortKey> order =
+        fold.order().stream()
+            .map(key -> key.breaksTies() ? key : key.of(canonical.apply(key.column())))
+            .toList();
     return windows
-        .sortedByKeys(rows, fold.keys(), fold.order(), sizes.bytes(fold.input()))
+        .sortedByKeys(rows, keys, order, sizes.bytes(fold.input()))
+        .project(given)
         .then(
             new Fold.Spec(fold.folder(), fold.keys(), fold.input().schema(), fold.schema()),
             fold.schema().types())

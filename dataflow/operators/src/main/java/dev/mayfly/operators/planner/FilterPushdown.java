@@ -4,6 +4,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.expression.Comparing;
+import dev.mayfly.operators.nested.Forms;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,8 +33,9 @@ final class FilterPushdown {
       case Plan.UnionAll union -> Plans.mapInputs(union, input -> push(input, conditions));
       case Plan.Aggregate aggregate when !aggregate.keys().isEmpty() -> {
         List<Expr> staying = new ArrayList<>(conditions);
+        // A condition that tells equal keys apart would keep only a part of their group.
         List<Expr> onKeys =
-            take(staying, 0, aggregate.keys().size()).stream()
+            take(staying, 0, aggregate.keys().size(), Forms::areAlikeTo).stream()
                 .map(each -> Exprs.inline(each, aggregate.keys()))
                 .toList();
         yield filter(Plans.mapInputs(aggregate, input -> push(input, onKeys)), staying);
@@ -91,7 +93,12 @@ final class FilterPushdown {
 
   /** Removes and returns the conditions that are safe to move and read only these columns. */
   private static List<Expr> take(List<Expr> conditions, int from, int to) {
-    Predicate<Expr> movable = each -> Plans.cannotFail(each) && Plans.readsOnly(each, from, to);
+    return take(conditions, from, to, _ -> true);
+  }
+
+  private static List<Expr> take(List<Expr> conditions, int from, int to, Predicate<Expr> allowed) {
+    Predicate<Expr> movable =
+        each -> Plans.cannotFail(each) && Plans.readsOnly(each, from, to) && allowed.test(each);
     List<Expr> taken = new ArrayList<>(conditions.stream().filter(movable).toList());
     conditions.removeIf(movable);
     return taken;

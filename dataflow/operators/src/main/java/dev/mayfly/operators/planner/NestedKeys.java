@@ -6,11 +6,12 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.nested.Canonical;
+import dev.mayfly.operators.nested.Forms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +34,39 @@ final class NestedKeys {
   /** Returns null for a step that can stay. */
   private static @Nullable Plan rewrite(Plan step) {
     return switch (step) {
+      case Plan.Aggregate groups
+          when groups.aggregations().stream().anyMatch(NestedKeys::ordersForms) ->
+          extremes(groups);
       case Plan.Aggregate groups -> aggregate(groups);
       case Plan.Sort sort -> new NestedKeys(sort.input()).sort(sort);
       case Plan.Window window -> new NestedKeys(window.input()).window(window);
-      case Plan.Fold fold -> new NestedKeys(fold.input()).fold(fold);
+
       default -> null;
     };
+  }
+
+  private static boolean ordersForms(Aggregation measure) {
+    return (measure.function() == Aggregation.Function.MIN
+            || measure.function() == Aggregation.Function.MAX)
+        && Canonical.isNeededBy(measure.type());
+  }
+
+  /** An extreme is chosen by its canonical form, and shown as its row has it. */
+  private static Plan extremes(Plan.Aggregate groups) {
+    List<Aggregation> measures = new ArrayList<>(groups.aggregations());
+    List<Expr> shown = new ArrayList<>(Plans.identity(groups.schema().types()));
+    for (int at = 0; at < measures.size(); at++) {
+      Aggregation measure = measures.get(at);
+      if (ordersForms(measure)) {
+        Expr pair = Forms.pair(measure.argument(), measure.argument());
+        int column = groups.keys().size() + at;
+        measures.set(at, Aggregation.of(measure.function(), pair));
+        shown.set(column, Forms.valueIn(new Expr.Column(column, pair.type()), measure.type()));
+      }
+    }
+    var ofPairs = new Plan.Aggregate(groups.input(), groups.keys(), measures, groups.names());
+    return new Plan.Project(
+        Objects.requireNonNullElse(aggregate(ofPairs), ofPairs), shown, groups.names());
   }
 
   /** A key that has a map or a zone inside is shown as one of its group's rows has it. */
@@ -77,14 +105,6 @@ final class NestedKeys {
         ? null
         : withoutAdded(
             new Plan.Window(widened(), keys, order, ties, window.calls(), window.origin()), width);
-  }
-
-  /** A folder would see an added column, so its keys are replaced. */
-  private @Nullable Plan fold(Plan.Fold fold) {
-    List<Expr> given = List.copyOf(columns);
-    Stream.concat(fold.keys().stream(), fold.order().stream().map(SortKey::column))
-        .forEach(key -> columns.set(key, Canonical.of(columns.get(key))));
-    return columns.equals(given) ? null : Plans.mapInputs(fold, _ -> widened());
   }
 
   private List<SortKey> added(List<SortKey> keys) {

@@ -8,6 +8,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.WeightedStates;
 import dev.mayfly.operators.expression.Attempts;
+import dev.mayfly.operators.nested.Forms;
 import dev.mayfly.operators.planner.PartStep;
 import dev.mayfly.operators.planner.PlanInputs;
 import dev.mayfly.operators.planner.Plans;
@@ -118,7 +119,16 @@ final class SplitAggregate {
           "each row's %s is needed after a join"
               .formatted(path.rows().plan().schema().name(column.index())));
     }
-    return Exprs.mapChildren(expr, this::lift);
+    return Exprs.mapChildren(expr, Forms.onlyCompares(expr) ? this::lift : this::liftWithZone);
+  }
+
+  /** Equal instants are one key, so a further key parts the states by zone. */
+  private Expr liftWithZone(Expr operand) {
+    Expr lifted = lift(operand);
+    if (operand.type().isZoned() && isOwn(operand) && inner.keys().contains(guarded(operand))) {
+      var _ = inner.key(Forms.of(guarded(operand)));
+    }
+    return lifted;
   }
 
   /**

@@ -8,9 +8,14 @@ import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.io.Serializable;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a user's folder over rows that are sorted by key. Only one key's state exists at a time. */
@@ -63,18 +68,37 @@ public final class Fold<S extends Serializable> extends UserCode {
 
   @Override
   void accept(Row row, Consumer<Row> emit) throws Exception {
-    @Nullable Object[] values = new Object[keys.size()];
-    for (int index = 0; index < values.length; index++) {
-      Object value = row.get(keys.get(index));
-      // The two zeros are one key.
-      values[index] = value instanceof Double number ? Double.valueOf(number + 0.0) : value;
-    }
-    Row key = Row.named(keySchema, values);
-    if (open == null || !open.key().equals(key)) {
+    Row key = Row.named(keySchema, keys.stream().map(row::get).toArray());
+    if (open == null
+        || !(open.key().equals(key) || Objects.equals(compared(open.key()), compared(key)))) {
       finish(emit);
-      open = new Open<>(key, folder.start(key));
+      Row shown = Row.named(keySchema, key.values().stream().map(Fold::unsigned).toArray());
+      open = new Open<>(shown, folder.start(shown));
     }
-    open = new Open<>(key, folder.add(open.state(), row, emit));
+    open = new Open<>(open.key(), folder.add(open.state(), row, emit));
+  }
+
+  /** A stand-in that is equal in Java wherever the values are one key. */
+  private static @Nullable Object compared(@Nullable Object value) {
+    return switch (value) {
+      case ZonedDateTime time -> time.toInstant();
+      case Row fields -> compared(fields.values());
+      case List<?> elements -> elements.stream().map(Fold::compared).toList();
+      case Map<?, ?> entries ->
+          entries.entrySet().stream()
+              .map(entry -> compared(Arrays.asList(entry.getKey(), entry.getValue())))
+              .collect(Collectors.toSet());
+      case null, default -> unsigned(value);
+    };
+  }
+
+  /** The two zeros are one key. */
+  private static @Nullable Object unsigned(@Nullable Object value) {
+    return switch (value) {
+      case Double number -> Double.valueOf(number + 0.0);
+      case Float number -> Float.valueOf(number + 0f);
+      case null, default -> value;
+    };
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.hash.Spread;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Makes one number of a row's numeric keys, as digits make one, and without the byte that its
@@ -57,9 +58,13 @@ public final class KeyNumbering {
   public static KeyNumbering of(Batch rows, int[] keys, int[] dealtBy, Spread spread) {
     Batch dealt = rows.select(dealtBy);
     int first = Spread.firstNumber(dealt);
-    int lane = first == Spread.NO_NUMBER ? -1 : onlyLane(spread.hash(dealt), rows.size());
+    // The byte is worked out from the other keys, so none of those may be the same column.
+    boolean implied =
+        first != Spread.NO_NUMBER
+            && IntStream.of(dealtBy).filter(key -> key == dealtBy[first]).count() == 1;
+    int lane = implied ? onlyLane(spread.hash(dealt), rows.size()) : -1;
     List<Digit> digits = new ArrayList<>();
-    for (int key : keys) {
+    for (int key : IntStream.of(keys).distinct().toArray()) {
       if (isPlain(rows.column(key))) {
         Digit digit = Digit.of(rows, key, lane >= 0 && key == dealtBy[first] ? Byte.SIZE : 0);
         boolean widest = digits.isEmpty() || digit.bits() > digits.getFirst().bits();

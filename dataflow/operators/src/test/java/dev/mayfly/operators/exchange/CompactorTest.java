@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +98,19 @@ class CompactorTest {
 
       assertThat(tally(blocks.stream().flatMap(block -> decoded(schema, block).stream())))
           .as("seed %d", seed)
+          .isEqualTo(tally(rows.stream()));
+    }
+  }
+
+  @Test
+  void aKeyThatIsNamedTwiceComesBackAsItWas() throws IOException {
+    Schema schema = Schema.parse("account BIGINT, day BIGINT");
+    List<Row> rows = LongStream.range(0, 5000).mapToObj(n -> Row.of(37 * n, n % 3)).toList();
+    Batch batch = new Batch(schema.types());
+    rows.forEach(batch::append);
+    for (int[] keys : new int[][] {{0, 0}, {0, 1, 0}, {1, 0, 0}}) {
+      var spec = new ExchangeWriter.Spec(schema.types(), keys, 256, new int[0], keys);
+      assertThat(tally(exchange(batch, spec).stream().flatMap(b -> decoded(schema, b).stream())))
           .isEqualTo(tally(rows.stream()));
     }
   }

@@ -15,6 +15,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.nested.Canonical;
+import dev.mayfly.operators.nested.Forms;
 import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.operators.scalar.Scalars;
 import java.math.BigDecimal;
@@ -125,8 +126,8 @@ public final class Aggregates {
               1,
               1,
               (in, _) -> new Call(of(MIN, AnyValue.candidate(in.getFirst())), AnyValue::chosen));
-      case "min" -> plain(MIN, Canonical::of);
-      case "max" -> plain(MAX, Canonical::of);
+      case "min" -> extreme(MIN);
+      case "max" -> extreme(MAX);
       case "bool_and" -> plain(MIN, Coercion::condition);
       case "bool_or" -> plain(MAX, Coercion::condition);
       case "min_by", "arg_min" -> valueAt(MIN);
@@ -167,19 +168,23 @@ public final class Aggregates {
                 result -> Scalars.apply("sqrt", result)));
   }
 
-  private static Rule valueAt(Aggregation.Function extreme) {
+  /** Nested values are compared in their canonical form, but the result is as a row had it. */
+  private static Rule extreme(Aggregation.Function extreme) {
     return new Rule(
-        2,
-        2,
+        1,
+        1,
         (in, _) ->
-            new Call(
-                of(
-                    extreme,
-                    new Expr.Call(
-                        "pack pair",
-                        List.of(Canonical.of(in.getLast()), in.getFirst()),
-                        Type.VARCHAR)),
-                pair -> new Expr.Call("unpack pair", List.of(pair), in.getFirst().type())));
+            Canonical.isNeededBy(in.getFirst().type())
+                ? valueAt(extreme, in.getFirst(), in.getFirst())
+                : new Call(of(extreme, in.getFirst()), result -> result));
+  }
+
+  private static Rule valueAt(Aggregation.Function extreme) {
+    return new Rule(2, 2, (in, _) -> valueAt(extreme, in.getFirst(), in.getLast()));
+  }
+
+  private static Call valueAt(Aggregation.Function extreme, Expr value, Expr key) {
+    return new Call(of(extreme, Forms.pair(key, value)), pair -> Forms.valueIn(pair, value.type()));
   }
 
   private static Call percentile(Expr value, Expr given, List<Ordering> order, boolean continuous) {

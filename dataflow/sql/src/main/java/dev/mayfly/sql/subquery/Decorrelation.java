@@ -13,6 +13,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.nested.Canonical;
+import dev.mayfly.operators.nested.Forms;
 import dev.mayfly.operators.planner.JsonTyping;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.operators.scalar.Scalars;
@@ -78,7 +79,7 @@ final class Decorrelation {
   private static List<Expr> formsOf(List<Expr> columns) {
     return columns.stream()
         .filter(column -> Canonical.hasSeveralForms(column.type()))
-        .<Expr>map(column -> new Expr.Call("pack pair", List.of(Exprs.TRUE, column), Type.VARCHAR))
+        .map(Forms::of)
         .toList();
   }
 
@@ -89,7 +90,7 @@ final class Decorrelation {
     for (int at = 0; at < width; at++) {
       Type type = columns.get(at).type();
       if (Canonical.hasSeveralForms(type)) {
-        columns.set(at, new Expr.Call("unpack pair", List.of(columns.get(form++)), type));
+        columns.set(at, Forms.valueIn(columns.get(form++), type));
       }
     }
     return form == width ? groups : Relations.project(groups, columns);

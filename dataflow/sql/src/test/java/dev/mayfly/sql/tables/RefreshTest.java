@@ -86,6 +86,26 @@ class RefreshTest {
         .contains(reason);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT to_unixtime(slot), count(*) FROM c JOIN rates USING (id) WHERE hour(slot) < rate"
+            + " GROUP BY slot",
+        "SELECT to_unixtime(slot), hour(slot) + rate, count(*) FROM c JOIN rates USING (id) GROUP"
+            + " BY slot, hour(slot) + rate",
+        "SELECT count(DISTINCT slot) FROM c JOIN rates USING (id) WHERE hour(slot) < rate"
+      })
+  void equalInstantsKeepTheirZonesAcrossAJoin(String sql) throws IOException {
+    views.declare("clicks", "id BIGINT, seen VARCHAR");
+    views.put(
+        "clicks/a.csv",
+        "id,seen\n" + "1,2027-01-04T23:00:00Z\n1,2027-01-05T08:00:00+09:00\n".repeat(50));
+    ViewLake.View view =
+        views.view(
+            "WITH c AS (SELECT id, from_iso8601_timestamp(seen) AS slot FROM clicks) " + sql);
+    assertThat(notes(view.refresh()).getFirst()).contains("0 of 1 parts reused");
+  }
+
   @Test
   void aLimitOnBadRecordsIsJudgedOverAllFiles() throws IOException {
     views.files.put(
