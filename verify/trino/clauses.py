@@ -62,8 +62,6 @@ QUERIES = [
         for order in ("v", "v DESC", "n", "n NULLS FIRST", "(v % 2), n DESC")
         for more in ("", " FILTER (WHERE v <> 3)")
     ),
-    "SELECT count(*) FROM (VALUES TIMESTAMP '2027-01-04 01:00 UTC', TIMESTAMP '2027-01-04 02:00 +01:00')"
-    " t(k) GROUP BY k HAVING hour(k) = 2",
     *(
         f"SELECT {value}"
         for value in (

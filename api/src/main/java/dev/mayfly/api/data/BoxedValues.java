@@ -10,8 +10,8 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -57,7 +57,7 @@ final class BoxedValues {
     } else if (value instanceof Instant time && type.isZoned()) {
       append(time.atZone(ZoneOffset.UTC), out);
     } else if (value instanceof LocalTime time && kind == Type.Kind.TIME) {
-      out.appendLong(time.toNanoOfDay() / 1000);
+      out.appendLong(wholeMicros(time.toNanoOfDay(), time));
     } else if (value instanceof Float number && kind == Type.Kind.REAL) {
       out.appendDouble(number);
     } else if (value instanceof Binary binary && kind == Type.Kind.VARBINARY) {
@@ -93,7 +93,15 @@ final class BoxedValues {
   private static long micros(ZonedDateTime time) {
     return Math.addExact(
         Math.multiplyExact(time.toEpochSecond(), MICROS_PER_SECOND),
-        time.get(ChronoField.MICRO_OF_SECOND));
+        wholeMicros(time.getNano(), time));
+  }
+
+  private static long wholeMicros(long nanos, Temporal time) {
+    if (nanos % 1000 != 0) {
+      throw new IllegalArgumentException(
+          time + " is finer than a microsecond. Use truncatedTo(ChronoUnit.MICROS)");
+    }
+    return nanos / 1000;
   }
 
   private static ZonedDateTime timeIn(ZoneId zone, long micros) {

@@ -133,8 +133,19 @@ public final class Dataflow {
     return groupBy(new Term[0]).aggregate(measures);
   }
 
-  /** These rows and those of a dataflow with the same types. */
+  /**
+   * These rows and those of a dataflow with the same types. Columns go by their places, so a name
+   * that both have must be in the same one.
+   */
   public Dataflow union(Dataflow other) {
+    for (int at = 0; at < Math.min(schema().size(), other.schema().size()); at++) {
+      String name = other.schema().name(at);
+      if (!name.equalsIgnoreCase(schema().name(at)) && schema().find(name) >= 0) {
+        throw new IllegalArgumentException(
+            "A union's sides have the column %s in different places. Select them in one order, or rename it"
+                .formatted(name));
+      }
+    }
     return of(new Plan.UnionAll(List.of(plan, other.plan)));
   }
 

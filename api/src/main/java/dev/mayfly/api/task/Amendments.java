@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * and are as a {@link dev.mayfly.api.data.Row} holds them.
  *
  * @param location the file's name in the table's metadata, and so in its delete files
+ * @param origin the table's UUID and the snapshot that added the file. It has no ETag, so only this
+ *     tells it from an earlier one of its name and size. A delete file's origin is its snapshot
  * @param partition values, which may be null, of fields that the file has no id for
  * @param names gives ids to the other stored fields that have none. Null if the table has no such
  *     mapping, and they are an error
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Amendments(
     String location,
+    String origin,
     Map<Integer, @Nullable Object> partition,
     @Nullable Map<String, Mapped> names,
     Map<Integer, Object> defaults,
@@ -37,10 +40,10 @@ public record Amendments(
   }
 
   /** Parquet with the location and the position of each deleted row, perhaps of other files too. */
-  public record Positions(InputFile file) implements Deletes {}
+  public record Positions(InputFile file, String origin) implements Deletes {}
 
   /** A range of a Puffin file, with a bitmap of so many positions. */
-  public record DeletionVector(InputFile file, long offset, long length, long rows)
+  public record DeletionVector(InputFile file, String origin, long offset, long length, long rows)
       implements Deletes {}
 
   /**
@@ -49,7 +52,7 @@ public record Amendments(
    * @param scope among files with the same scope and key, one that applies to a data file implies
    *     that all with at least its {@code sequence} do
    */
-  public record Keys(InputFile file, List<KeyField> key, int scope, long sequence)
+  public record Keys(InputFile file, String origin, List<KeyField> key, int scope, long sequence)
       implements Deletes {}
 
   /**

@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.dataflow.Term;
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,5 +99,28 @@ class TermsTest {
         .containsExactly("/Shop/12", "/help");
     assertThatThrownBy(() -> clicks.join(plans, On.condition(column("seen").isNull())))
         .hasMessageContaining("More than one column 'seen'");
+  }
+
+  @Test
+  void aTimeThatIsFinerThanAMicrosecondIsRefused() {
+    LocalDateTime time = LocalDateTime.of(2027, 1, 4, 10, 0, 0, 1);
+    Map.of(
+            "TIMESTAMP",
+            time,
+            "TIME",
+            time.toLocalTime(),
+            "TIMESTAMP WITH TIME ZONE",
+            time.toInstant(ZoneOffset.UTC))
+        .forEach(
+            (type, value) ->
+                assertThatThrownBy(() -> new Vector(Type.parse(type)).append(value))
+                    .hasMessageContaining("finer than a microsecond"));
+  }
+
+  @Test
+  void aUnionRefusesANameInTwoPlaces() {
+    Dataflow rows = Dataflow.of(new Plan.Values(Schema.parse("a BIGINT, b BIGINT"), List.of()));
+    assertThatThrownBy(() -> rows.union(rows.select("b", "a")))
+        .hasMessageContaining("the column b in different places");
   }
 }

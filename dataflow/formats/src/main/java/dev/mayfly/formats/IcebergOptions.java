@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * and shown. docs/reference/other-engines.md describes each.
  *
  * @param catalog a REST catalog, or null if the table's location is a metadata file
+ * @param needsTotals whether to refuse a snapshot that does not say how many files it has
  */
 public record IcebergOptions(
     @Nullable URI catalog,
@@ -20,7 +21,8 @@ public record IcebergOptions(
     @Nullable String tokenFile,
     @Nullable String credentialFile,
     @Nullable URI oauthServer,
-    @Nullable String scope) {
+    @Nullable String scope,
+    boolean needsTotals) {
   private static final List<String> NAMES =
       List.of(
           "format",
@@ -29,7 +31,8 @@ public record IcebergOptions(
           "token_file",
           "credential_file",
           "oauth_server",
-          "scope");
+          "scope",
+          "missing_totals");
 
   /** Whether these options, whose names are in lower case, are those of an Iceberg table. */
   public static boolean areGiven(Map<String, String> options) {
@@ -41,7 +44,7 @@ public record IcebergOptions(
     for (String name : new TreeSet<>(options.keySet())) {
       String needed =
           switch (name) {
-            case "format" -> name;
+            case "format", "missing_totals" -> name;
             case "oauth_server", "scope" -> "credential_file";
             default -> "catalog";
           };
@@ -59,6 +62,10 @@ public record IcebergOptions(
     if (tokenFile != null && credentialFile != null) {
       throw new BadInputException("Give the table option token_file or credential_file, not both.");
     }
+    String missingTotals = options.getOrDefault("missing_totals", "error");
+    if (!missingTotals.matches("(?i)error|trust")) {
+      throw new BadInputException("The table option missing_totals must be error or trust.");
+    }
     boolean sendsSecret = tokenFile != null || credentialFile != null;
     return new IcebergOptions(
         url(options, "catalog", sendsSecret),
@@ -66,7 +73,8 @@ public record IcebergOptions(
         tokenFile,
         credentialFile,
         url(options, "oauth_server", sendsSecret),
-        options.get("scope"));
+        options.get("scope"),
+        missingTotals.equalsIgnoreCase("error"));
   }
 
   private static @Nullable URI url(Map<String, String> options, String name, boolean sendsSecret) {

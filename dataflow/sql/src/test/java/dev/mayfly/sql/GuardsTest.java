@@ -298,4 +298,19 @@ final class GuardsTest {
           .containsExactlyInAnyOrder(parts[1].split(" ", -1));
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "shops JOIN sales ON 20 / n = v WHERE n * n > 0",
+        "sales JOIN shops ON 20 / n = v WHERE n * n > 0",
+        "shops LEFT JOIN sales ON 20 / n = v WHERE n * n > 0",
+        "sales, shops WHERE n * n > 0 AND 20 / n = v",
+        "shops JOIN sales a ON 20 / n = a.v JOIN sales b ON a.v = b.v WHERE n * n > 0",
+        "shops CROSS JOIN UNNEST(ARRAY[20 / n]) AS u (x) WHERE n * n > 0",
+        "shops JOIN sales ON id * 1 = shop AND v IN (4, 10) WHERE 20 / n > 0"
+      })
+  void aConditionThatCanFailStillGuardsAKeyOrAnArray(String source) throws Exception {
+    assertThat(engines.lines("SELECT id FROM " + source)).containsExactlyInAnyOrder("1", "3");
+  }
 }

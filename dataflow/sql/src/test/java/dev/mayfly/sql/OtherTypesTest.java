@@ -28,7 +28,7 @@ class OtherTypesTest {
   private static Plan plan(String query) throws IOException {
     SqlSettings settings = SqlSettings.DEFAULT.inTimeZone(ZoneId.of("Europe/Oslo"));
     return new SessionTime(
-            Instant.parse("2027-03-27T23:30:00.123456Z"), settings.timeZone(), _ -> {})
+            Instant.parse("2027-03-27T23:30:00.123456789Z"), settings.timeZone(), _ -> {})
         .during(
             () -> Sql.plans(query, settings, (_, _) -> Optional.empty()).findFirst().orElseThrow());
   }

@@ -234,4 +234,24 @@ final class SurvivingRowsTest {
     assertThatThrownBy(() -> run(table.formatted("0.001%") + query))
         .hasMessageContaining("max_bad_records");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'\\xFF'::BLOB", "'2027-01-04 00:00:00.000000001'::TIMESTAMP_NS"})
+  void whetherARowIsNullNeedsNoValueOfItsFields(String value) throws Exception {
+    Path file = folder.resolve("rows.parquet");
+    try (Statement sql = duck.createStatement()) {
+      sql.execute(
+          "COPY (SELECT i, CASE WHEN i <> 7 THEN {'a': %s, 'b': i} END AS r, [r] AS l FROM range(99) AS t(i)) TO '%s'"
+              .formatted(value, file));
+    }
+    String query =
+        "CREATE EXTERNAL TABLE t (i BIGINT, r ROW(b BIGINT), l ARRAY(ROW(b BIGINT))) LOCATION 't';"
+            + " SELECT i FROM t WHERE r IS NULL OR l[1] IS NULL";
+    assertThat(
+            new JobTester()
+                .put("t/", file)
+                .run(new Output(Sql.compile(query), "csv"))
+                .sortedLines())
+        .containsExactly("7");
+  }
 }

@@ -123,6 +123,10 @@ final class Conversion {
     return column.type();
   }
 
+  boolean wantsNoValues() {
+    return stored.meaning() == Meaning.UNREAD;
+  }
+
   /** Whether stored bytes are already what a vector holds, if they are UTF-8. */
   boolean keepsText() {
     return stored.meaning() == Meaning.TEXT && kind == Kind.VARCHAR;

@@ -17,9 +17,29 @@ final class NameMapping {
   static void apply(@Nullable Amendments file, Footer footer) {
     if (file != null && file.names() != null) {
       for (Field field : footer.fields()) {
-        apply(file, field, file.names().getOrDefault(field.name(), UNMAPPED), field.isRepeated());
+        apply(file, field, find(file.names(), field.name(), footer.fields()), field.isRepeated());
       }
     }
+  }
+
+  /**
+   * Hive lowers the case of a table's names and not of its files', so an exact name only goes
+   * first.
+   */
+  private static Mapped find(Map<String, Mapped> names, String name, List<Field> siblings) {
+    Mapped exact = names.get(name);
+    if (exact != null) {
+      return exact;
+    }
+    List<Mapped> alike =
+        names.entrySet().stream()
+            .filter(each -> each.getKey().equalsIgnoreCase(name))
+            .map(Map.Entry::getValue)
+            .filter(
+                each -> siblings.stream().noneMatch(other -> each.equals(names.get(other.name()))))
+            .distinct()
+            .toList();
+    return alike.size() == 1 ? alike.getFirst() : UNMAPPED;
   }
 
   private static void apply(Amendments file, Field field, Mapped mapped, boolean repeats) {
@@ -41,7 +61,7 @@ final class NameMapping {
       apply(
           file,
           member,
-          mapped.members().getOrDefault(role == null ? member.name() : role, UNMAPPED),
+          find(mapped.members(), role == null ? member.name() : role, members),
           member.repetition() > entries);
     }
   }

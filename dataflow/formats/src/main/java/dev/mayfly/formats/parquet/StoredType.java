@@ -27,6 +27,8 @@ record StoredType(Meaning meaning, int scale) {
     /** Part of a variant, which is held in a VARCHAR vector only until it is decoded. */
     BYTES("VARCHAR"),
     ALWAYS_NULL(""),
+    /** Any type, of which only the levels are wanted. */
+    UNREAD(""),
     UNSUPPORTED("");
 
     /** The type to declare for it. */
@@ -38,6 +40,8 @@ record StoredType(Meaning meaning, int scale) {
   }
 
   static final StoredType BYTES = new StoredType(Meaning.BYTES);
+
+  static final StoredType UNREAD = new StoredType(Meaning.UNREAD);
 
   private StoredType(Meaning meaning) {
     this(meaning, 0);
@@ -131,7 +135,7 @@ record StoredType(Meaning meaning, int scale) {
   /** A type that holds every value. */
   Type widest() {
     return switch (meaning) {
-      case BOOLEAN -> Type.BOOLEAN;
+      case BOOLEAN, UNREAD -> Type.BOOLEAN;
       case EXACT, UNSIGNED -> Type.decimal(Type.MAX_PRECISION, scale);
       case FLOATING -> Type.DOUBLE;
       case DATE -> Type.DATE;
@@ -162,7 +166,7 @@ record StoredType(Meaning meaning, int scale) {
   private boolean canBeReadAs(Type declared) {
     Type.Kind kind = declared.kind();
     return switch (meaning) {
-      case BOOLEAN -> kind == Type.Kind.BOOLEAN;
+      case BOOLEAN, UNREAD -> kind == Type.Kind.BOOLEAN;
       case EXACT, UNSIGNED, FLOATING -> declared.isNumeric();
       case DATE, TIMESTAMP -> declared.hasDate();
       case TIME -> kind == Type.Kind.TIME;

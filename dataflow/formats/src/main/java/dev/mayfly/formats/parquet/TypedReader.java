@@ -135,13 +135,10 @@ final class TypedReader extends AssemblingReader {
       Field witness =
           leavesOf(field)
               .min(
-                  Comparator.comparing(
-                          (Field leaf) ->
-                              StoredType.of(leaf.element()).meaning()
-                                  == StoredType.Meaning.UNSUPPORTED)
+                  Comparator.comparing((Field leaf) -> !leaf.element().isSetType())
                       .thenComparingInt(Field::repetition))
               .orElseThrow();
-      leaf(witness, StoredType.of(witness.element()).widest());
+      leaves.add(new LeafCursor(readers.open(witness, StoredType.UNREAD, Type.BOOLEAN), false));
     }
     return new TypedPart.Struct(wanted.column(), field, members, leavesFrom(from));
   }

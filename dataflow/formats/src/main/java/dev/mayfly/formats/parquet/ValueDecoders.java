@@ -7,6 +7,7 @@ import dev.mayfly.formats.value.Words;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
@@ -47,7 +48,7 @@ final class ValueDecoders {
   }
 
   Decoder open(Encoding encoding, ByteBuffer in, StoredDictionary dictionary) throws IOException {
-    if (conversion.mismatch() != null) {
+    if (conversion.mismatch() != null || conversion.wantsNoValues()) {
       return plain(in);
     }
     if (!in.hasRemaining()) {
@@ -68,6 +69,9 @@ final class ValueDecoders {
   }
 
   Decoder plain(ByteBuffer in) {
+    if (conversion.wantsNoValues()) {
+      return (values, out) -> Arrays.fill(longs(values.count(), out), 0, values.count(), 0);
+    }
     String mismatch = conversion.mismatch();
     if (mismatch != null) {
       return (values, _) -> {

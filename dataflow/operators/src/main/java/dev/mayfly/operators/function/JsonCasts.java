@@ -26,8 +26,13 @@ public final class JsonCasts {
   /** Takes a value of any type. */
   public static final String TO_JSON = "value as json";
 
-  /** Takes JSON, and gives an array, a map or a row whose members are JSON. */
+  /**
+   * Takes JSON or its text, and gives an array, a map or a row whose members are JSON. Its second
+   * operand has a letter for each field, which is {@link #STAYS_JSON} unless a cast will follow.
+   */
   public static final String MEMBERS = "members of json";
+
+  public static final char STAYS_JSON = 'j';
 
   private JsonCasts() {}
 
@@ -99,7 +104,7 @@ public final class JsonCasts {
     if (target.equals("flag")) {
       return json.getDoubleValue() == 0 ? "0" : "1";
     } else if (json.currentToken() == JsonToken.VALUE_NUMBER_INT) {
-      return json.getString();
+      return target.equals("text") ? json.getString() : json.getNumberValue().toString();
     }
     return switch (target) {
       case "text" -> TrinoFunctions.text(json.getDoubleValue());
@@ -121,6 +126,7 @@ public final class JsonCasts {
           JsonToken first = json.currentToken();
           boolean isObject = first == JsonToken.START_OBJECT;
           if (first == JsonToken.VALUE_NULL) {
+            JsonText.requireEnd(json);
             out.appendNull();
             return;
           } else if (!first.isStructStart()
@@ -134,8 +140,17 @@ public final class JsonCasts {
             if (isObject) {
               keys.appendString(json.currentName());
             }
-            JsonText.copy(json, values);
+            int field =
+                type.kind() != Type.Kind.ROW
+                    ? fields.size() - 1
+                    : isObject ? fields.find(json.currentName()) : values.size();
+            boolean staysJson =
+                field >= 0
+                    && field < fields.size()
+                    && in[1].bytes()[CodePoints.start(in[1], row) + field] == STAYS_JSON;
+            JsonText.copy(json, !staysJson, values);
           }
+          JsonText.requireEnd(json);
           if (type.kind() == Type.Kind.ROW && isObject) {
             addByName(fields, keys, values, built);
           } else if (type.kind() == Type.Kind.ROW && values.size() != fields.size()) {

@@ -88,12 +88,19 @@ final class JsonText {
 
   /** Appends the value that a parser is at, with its keys as they come. */
   static void copy(JsonParser from, Vector out) {
+    copy(from, false, out);
+  }
+
+  /** The same, but it may leave each number all its digits, where JSON has only a double's. */
+  static void copy(JsonParser from, boolean allDigits, Vector out) {
     write(
         out,
         to -> {
           for (int depth = 0; ; from.nextToken()) {
             JsonToken token = from.currentToken();
-            if (token.isScalarValue()) {
+            if (allDigits && token.isNumeric()) {
+              to.writeNumber(from.getString());
+            } else if (token.isScalarValue()) {
               writeTree(scalar(from), to);
             } else {
               to.copyCurrentEvent(from);

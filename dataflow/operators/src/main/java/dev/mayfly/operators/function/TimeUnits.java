@@ -96,7 +96,7 @@ public enum TimeUnits {
       LocalDate date = dateOf(time).plusMonths(Math.toIntExact(count) * (long) months);
       return midnight(date) + Math.floorMod(time, DAY.micros);
     } catch (ArithmeticException _) {
-      throw TimeFunctions.outOfRange();
+      throw new ArithmeticException(TimeFunctions.outOfRange().getMessage());
     }
   }
 }

@@ -11,6 +11,7 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.ValueException.Reason;
+import java.time.YearMonth;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -114,7 +115,13 @@ final class TrinoSpellings {
       return text.group(1);
     }
     int year = Integer.parseInt(text.group(1));
-    if (year < 1 || year > 9999) {
+    int month = Integer.parseInt(text.group(2));
+    if (month < 1
+        || month > 12
+        || !YearMonth.of(year, month).isValidDay(Integer.parseInt(text.group(3)))) {
+      // It is no date in any year, as the cast will find.
+      return text.group();
+    } else if (year < 1 || year > 9999) {
       throw new UnsupportedValueException("The year of '" + text.group() + "' is not supported");
     }
     return padded(Integer.toString(year), 4)

@@ -109,7 +109,8 @@ final class KeyPacking {
     for (int row = 0; Hasher.isWide(column) && row < rows; row++) {
       long excess = Hasher.excessOf(column, row);
       // A narrow value must hash as it does in a batch that has no wide one.
-      hashes[row] = excess == 0 ? hashes[row] : withExcess(hashes[row], excess); any |= excess;
+      hashes[row] = excess == 0 ? hashes[row] : withExcess(hashes[row], excess);
+      any |= excess;
     }
     return any;
   }

@@ -82,6 +82,8 @@ public final class LambdaCall implements Evaluator {
       reduce(input.size());
     } else if (use == Use.ARRAY_SORT) {
       IntStream.range(0, input.size()).forEach(this::sort);
+    } else if (use == Use.ANY_MATCH) {
+      match(input.size());
     } else {
       callOnAll(input.size());
     }
@@ -106,6 +108,33 @@ public final class LambdaCall implements Evaluator {
         appendCollection(members.get(row), first);
       }
     }
+  }
+
+  /**
+   * An element after a row's first match must not fail it, so a batch that fails goes one by one.
+   */
+  private void match(int rows) {
+    try {
+      callOnAll(rows);
+    } catch (ArithmeticException perhapsAfterAMatch) {
+      pending.clear();
+      IntStream.range(0, rows).forEach(this::matchInOrder);
+    }
+  }
+
+  private void matchInOrder(int row) {
+    if (values[0].isNull(row)) {
+      result.appendNull();
+      return;
+    }
+    answers.clear();
+    boolean matched = false;
+    for (int member = 0; !matched && member < members.get(row).size(); member++) {
+      call(row, member);
+      flush();
+      matched = !answers.isNull(member) && answers.getLong(member) != 0;
+    }
+    appendAny(0, answers.size());
   }
 
   private void sort(int row) {

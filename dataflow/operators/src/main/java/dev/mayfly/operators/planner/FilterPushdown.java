@@ -1,14 +1,18 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.nested.Forms;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Moves filters towards the scans. A condition that can fail, such as a division, never moves to
@@ -43,6 +47,8 @@ final class FilterPushdown {
       case Plan.Unnest unnest -> {
         List<Expr> staying = new ArrayList<>(conditions);
         List<Expr> passed = take(staying, 1, unnest.input().schema().size());
+        passed.addAll(
+            guards(staying, 1, unnest.input().schema().size(), () -> mayFail(unnest, List.of())));
         yield filter(Plans.mapInputs(unnest, input -> push(input, passed)), staying);
       }
       case Plan.Join join -> pushIntoJoin(join, conditions);
@@ -73,13 +79,20 @@ final class FilterPushdown {
       within.addAll(take(above, 0, Integer.MAX_VALUE));
     }
     List<Expr> left = takeWithImplied(above, 0, width);
+    List<Expr> droppingLeft = above;
     if (join.kind() == Plan.JoinKind.INNER || join.kind() == Plan.JoinKind.SEMI) {
       left.addAll(takeWithImplied(within, 0, width));
+      droppingLeft = Plans.concat(within, above);
     }
-    List<Expr> right =
-        takeWithImplied(within, width, Integer.MAX_VALUE).stream()
-            .map(each -> Plans.renumber(each, index -> index - width))
-            .toList();
+    List<Expr> right = takeWithImplied(within, width, Integer.MAX_VALUE);
+    left.addAll(guards(droppingLeft, 0, width, () -> mayFail(join, above)));
+    right.addAll(
+        guards(
+            join.kind() == Plan.JoinKind.INNER ? droppingLeft : within,
+            width,
+            Integer.MAX_VALUE,
+            () -> mayFail(join, above)));
+    right.replaceAll(each -> Plans.renumber(each, index -> index - width));
     return filter(
         new Plan.Join(
             push(join.left(), left),
@@ -89,6 +102,55 @@ final class FilterPushdown {
             Exprs.and(within),
             join.strategy()),
         above);
+  }
+
+  /**
+   * Copies of the conditions on these columns, which keep a row for which they fail. They spare a
+   * step that can fail the rows that the conditions would drop after it.
+   */
+  private static List<Expr> guards(List<Expr> staying, int from, int to, BooleanSupplier needed) {
+    return staying.stream()
+        .filter(each -> Plans.readsOnly(each, from, to) && needed.getAsBoolean())
+        .map(FilterPushdown::trueOrFailing)
+        .toList();
+  }
+
+  private static Expr trueOrFailing(Expr condition) {
+    Expr drops = new Expr.Not(isTrue(condition));
+    return new Expr.Not(isTrue(new Expr.Call(Attempts.OR_NULL, List.of(drops), Type.BOOLEAN)));
+  }
+
+  private static Expr isTrue(Expr condition) {
+    return new Expr.Compare(Expr.Comparison.NOT_DISTINCT, condition, Exprs.TRUE);
+  }
+
+  /**
+   * Whether an array to unnest, or a link between a join's sides, can fail in these steps.
+   *
+   * @param filters the conditions just above them, which may become such links
+   */
+  private static boolean mayFail(Plan plan, List<Expr> filters) {
+    return switch (plan) {
+      case Plan.Filter filter ->
+          mayFail(filter.input(), Plans.concat(filters, Exprs.conjuncts(filter.condition())));
+      case Plan.Unnest(Plan.Project input, _) when !Plans.cannotFail(input.exprs().getFirst()) ->
+          true;
+      case Plan.Join join when !links(join, filters).allMatch(Plans::cannotFail) -> true;
+      case Plan.Project _, Plan.Unnest _, Plan.Join _ ->
+          Plans.inputs(plan).stream().anyMatch(input -> mayFail(input, List.of()));
+      default -> false;
+    };
+  }
+
+  private static Stream<Expr> links(Plan.Join join, List<Expr> filters) {
+    int width = join.left().schema().size();
+    return Stream.concat(
+        join.keys().stream().flatMap(key -> Stream.of(key.left(), key.right())),
+        Plans.concat(filters, Exprs.conjuncts(join.condition())).stream()
+            .filter(
+                each ->
+                    !Plans.readsOnly(each, 0, width)
+                        && !Plans.readsOnly(each, width, Integer.MAX_VALUE)));
   }
 
   /** Removes and returns the conditions that are safe to move and read only these columns. */

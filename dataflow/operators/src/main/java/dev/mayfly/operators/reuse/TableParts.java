@@ -88,7 +88,7 @@ record TableParts(int depth, List<Part> parts) {
         // Each listing numbers the scopes in the order in which it happens to meet them.
         value ->
             value instanceof Amendments.Keys keys
-                ? List.of(keys.file(), keys.key(), keys.sequence())
+                ? List.of(keys.file(), keys.origin(), keys.key(), keys.sequence())
                 : value);
   }
 

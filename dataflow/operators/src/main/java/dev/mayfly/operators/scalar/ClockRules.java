@@ -6,6 +6,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.SessionZone;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,10 @@ public final class ClockRules {
             name,
             now ->
                 Objects.requireNonNull(
-                    ((Expr.Literal) Coercion.constant(Exprs.literal(now), type)).value())),
+                    ((Expr.Literal)
+                            Coercion.constant(
+                                Exprs.literal(now.truncatedTo(ChronoUnit.MICROS)), type))
+                        .value())),
         type);
   }
 }

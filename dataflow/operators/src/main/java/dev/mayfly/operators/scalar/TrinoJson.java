@@ -45,10 +45,9 @@ final class TrinoJson {
       boolean orNull = name.equals("try_cast");
       return Rule.binary(
           (value, like) ->
-              TrinoNestedCasts.ofJson(
-                  value.type().equals(VARCHAR) ? parsed(value, orNull) : value,
-                  like.type(),
-                  orNull));
+              value.type().equals(VARCHAR)
+                  ? parsed(value, like.type(), orNull)
+                  : TrinoNestedCasts.ofJson(value, like.type(), orNull));
     } else if (operands.isEmpty()
         || !operands.getFirst().type().equals(JSON)
         || !(name.startsWith("json_") || name.startsWith("->"))) {
@@ -57,10 +56,10 @@ final class TrinoJson {
     return new Rule(1, Rule.MANY, in -> Scalars.apply(name, withText(in)));
   }
 
-  private static Expr parsed(Expr text, boolean orNull) {
+  private static Expr parsed(Expr text, Type to, boolean orNull) {
     return orNull
-        ? Lambdas.let(text, given -> Try.of(parsed(given, false)))
-        : call("json_parse", List.of(text));
+        ? Lambdas.let(text, given -> Try.of(parsed(given, to, false)))
+        : TrinoNestedCasts.ofJson(call("json_parse", List.of(text)), to, false);
   }
 
   private static Expr call(String name, List<Expr> in) {
@@ -104,6 +103,19 @@ final class TrinoJson {
     return new Expr.Call(JsonCasts.TO_JSON, List.of(value), JSON);
   }
 
+  /**
+   * The text that a call of json_parse reads, or else the value itself. As in Trino, a cast of such
+   * a call to a nested type reads that text, and so keeps its digits and the order of its keys. A
+   * constant is parsed first.
+   */
+  private static Expr unparsed(Expr json) {
+    return json instanceof Expr.Call call
+            && call.name().equals("trino json json_parse")
+            && !Exprs.columns(call.arguments()).isEmpty()
+        ? call.arguments().getFirst()
+        : json;
+  }
+
   /** Takes JSON apart by one level, into something that an ordinary cast makes the type of. */
   static Expr opened(Expr json, Type to) {
     if (to.isNested()) {
@@ -111,7 +123,11 @@ final class TrinoJson {
           to.kind() == Type.Kind.MAP
               ? Type.map(VARCHAR, JSON)
               : to.withFieldTypes(Collections.nCopies(to.fields().size(), JSON));
-      return new Expr.Call(JsonCasts.MEMBERS, List.of(json), shape);
+      StringBuilder uses = new StringBuilder();
+      to.fields()
+          .forEach(field -> uses.append(field.type().equals(JSON) ? JsonCasts.STAYS_JSON : '-'));
+      return new Expr.Call(
+          JsonCasts.MEMBERS, List.of(unparsed(json), Exprs.literal(uses.toString())), shape);
     } else if (!to.isNumeric() && !to.equals(VARCHAR) && !to.equals(BOOLEAN)) {
       throw TrinoRules.unsupported("A cast from JSON to " + to);
     }

@@ -54,6 +54,10 @@ final class Literals {
 
   private static Expr tagged(String tag, String text, Dialect dialect) {
     Type type = TypeNames.inCast(tag, dialect);
+    if (dialect == Dialect.TRINO && type.equals(Type.DATE) && text.matches("\\d{1,3}-.*")) {
+      // Trino's Python client writes early years so.
+      return tagged(tag, "0" + text, dialect);
+    }
     return dialect == Dialect.TRINO && type.kind().hasSeconds()
         ? time(text, type.hasDate())
         : Coercion.written(text, type);

@@ -15,6 +15,7 @@ import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.RowFilter;
 import dev.mayfly.formats.Scan;
@@ -321,6 +322,49 @@ class OutsideTablesTest {
 
     assertThat(refusals).isPositive();
     assertThat(spark.rows(spark.table(name).scan())).containsExactlyInAnyOrderElementsOf(whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"total-data-files", "total-delete-files"})
+  void aSnapshotWithoutATotalIsReadOnlyOnTrust(String total) throws IOException {
+    List<String> whole = spark.rows(spark.table("positions").scan());
+    change("positions", total, "unknown");
+    isRefused(() -> filesOf(spark.table("positions").scan()), total, "missing_totals");
+    var trusting = IcebergOptions.parse(Map.of("format", "iceberg", "missing_totals", "trust"));
+    assertThat(
+            spark.rows(
+                OutsideTable.open(SparkTables.headOf("positions"), trusting, spark.files).scan()))
+        .isEqualTo(whole);
+  }
+
+  @Test
+  void aNameMappingMayDifferFromTheFilesInLetterCase() throws IOException {
+    List<String> whole = spark.rows(spark.table("adopted").scan());
+    change("adopted", "title", "TITLE");
+    assertThat(spark.rows(spark.table("adopted").scan())).isEqualTo(whole);
+  }
+
+  @Test
+  void aFileIsKnownByTheSnapshotThatAddedIt() throws IOException {
+    assertThat(
+            filesOf(spark.table("adopted").scan()).stream()
+                .map(file -> file.amendments().origin())
+                .distinct())
+        .hasSize(2);
+  }
+
+  /** Spark put the least integer in the partition 2147483646. */
+  @ParameterizedTest
+  @CsvSource({"x = -2147483648, 1", "'x IN (-2147483648, 7)', 2", "x < 0, 2", "x = 7, 1"})
+  void aFilterFindsAnIntegerWhoseTruncationOverflowed(String condition, int rows)
+      throws IOException {
+    spark.load("/spark-truncated.zip");
+    Plan query =
+        query(
+            "SELECT * FROM t WHERE " + condition,
+            spark.at(spark.keys("spark/db/cut/", ".json").getLast()).scan());
+    assertThat(spark.rows(query)).hasSize(rows);
+    assertThat(filesOf(Planner.scansOf(query).getFirst())).hasSize(rows);
   }
 
   private void change(String table, String old, String changed) throws IOException {

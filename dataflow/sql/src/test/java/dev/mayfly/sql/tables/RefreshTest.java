@@ -1,5 +1,6 @@
 package dev.mayfly.sql.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,8 +14,10 @@ import dev.mayfly.tables.MaterializedView;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -280,6 +283,27 @@ class RefreshTest {
       assertThat(notes(view.refresh()).getFirst()).contains("parts reused");
       assertThat(view.refresh().changesNothing()).isTrue();
     }
+  }
+
+  @Test
+  void anotherEnginesTableThatIsMadeAgainOverTheSameNamesIsReadAgain() throws IOException {
+    SparkTables spark = new SparkTables();
+    for (String key : spark.keys("spark/", "")) {
+      views.lake.store.put(key, spark.store.get(key));
+    }
+    ViewLake.View view = views.view("SELECT part, count(*) FROM theirs GROUP BY part");
+    String metadata = spark.metadata("positions");
+    List<Integer> reused = new ArrayList<>();
+    for (int version = 0; version < 3; version++) {
+      String changed =
+          metadata
+              .replaceAll("(table-uuid\\W+)[-\\w]+", "$1" + new UUID(-1, version / 2))
+              .replaceAll("(last-updated-ms\\W+)\\d+", "$1 900000000000" + version);
+      spark.store.put(SparkTables.headOf("positions"), changed.getBytes(UTF_8));
+      views.files.put("theirs", spark.table("positions").scan());
+      reused.add(Integer.signum(view.refresh().uses().getFirst().reused()));
+    }
+    assertThat(reused).containsExactly(0, 1, 0);
   }
 
   @ParameterizedTest

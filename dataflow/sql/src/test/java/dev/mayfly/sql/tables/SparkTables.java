@@ -32,7 +32,11 @@ final class SparkTables {
   final OutsideFiles files = new OutsideFiles(this::whole, "mayfly");
 
   SparkTables() {
-    try (var zip = new ZipInputStream(getClass().getResourceAsStream("/spark-tables.zip"))) {
+    load("/spark-tables.zip");
+  }
+
+  void load(String resource) {
+    try (var zip = new ZipInputStream(getClass().getResourceAsStream(resource))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         store.put(entry.getName(), zip.readAllBytes());
       }

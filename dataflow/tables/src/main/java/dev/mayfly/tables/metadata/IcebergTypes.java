@@ -100,6 +100,7 @@ public final class IcebergTypes {
       case BINARY, FIXED ->
           Binary.of(
               value instanceof byte[] bytes ? bytes : ByteBuffers.toByteArray((ByteBuffer) value));
+      case FLOAT -> ((Number) value).floatValue();
       case DOUBLE -> ((Number) value).doubleValue();
       case STRING -> value.toString();
       default -> value;

@@ -38,13 +38,19 @@ public final class OutsideTable implements Snapshots {
   private final TableMetadata metadata;
   private final OutsideFiles files;
   private final @Nullable Schema listed;
+  private final boolean needsTotals;
 
   private OutsideTable(
-      String name, TableMetadata metadata, OutsideFiles files, @Nullable Schema listed) {
+      String name,
+      TableMetadata metadata,
+      OutsideFiles files,
+      @Nullable Schema listed,
+      boolean needsTotals) {
     this.name = name;
     this.metadata = metadata;
     this.files = files;
     this.listed = listed;
+    this.needsTotals = needsTotals;
   }
 
   /** Reads a metadata file, or what a catalog has under a name. */
@@ -52,7 +58,11 @@ public final class OutsideTable implements Snapshots {
       throws IOException {
     try {
       return new OutsideTable(
-          location, reading(location, () -> parse(fetch(location, options, files))), files, null);
+          location,
+          reading(location, () -> parse(fetch(location, options, files))),
+          files,
+          null,
+          options.needsTotals());
     } catch (OutsideFiles.StorageFault e) {
       throw e.getCause();
     }
@@ -115,7 +125,7 @@ public final class OutsideTable implements Snapshots {
 
   /** The same table, with only these of its columns. */
   public OutsideTable withColumns(Schema columns) {
-    return new OutsideTable(name, metadata, files, columns);
+    return new OutsideTable(name, metadata, files, columns, needsTotals);
   }
 
   /** Differs between any two versions of tables whose rows may differ. */
@@ -172,7 +182,7 @@ public final class OutsideTable implements Snapshots {
                         name,
                         () ->
                             new ScannedFiles(metadata, files, fields, columns)
-                                .in(snapshot, wanted)));
+                                .in(snapshot, wanted, needsTotals)));
     return new Plan.Scan(name, IcebergTypes.schemaOf(columns), Map.of("format", "parquet"))
         .withIndex(index);
   }

@@ -25,10 +25,8 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types.NestedField;
@@ -49,6 +47,7 @@ final class ScannedFiles {
 
   private final TableMetadata table;
   private final OutsideFiles files;
+  private final FileOrigins origins;
   private final OutsideFields fields;
   private final Map<Integer, NestedField> scanned;
   private final @Nullable Map<String, Amendments.Mapped> names;
@@ -64,19 +63,19 @@ final class ScannedFiles {
       TableMetadata table, OutsideFiles files, OutsideFields fields, List<NestedField> columns) {
     this.table = table;
     this.files = files;
+    this.origins = new FileOrigins(files);
     this.fields = fields;
     this.scanned = OutsideFields.within(columns);
     this.names = fields.nameMapping();
     this.scopes = PartitionMap.create(table.specsById());
   }
 
-  List<InputFile> in(Snapshot snapshot, Wanted rows) throws IOException {
-    requireAll(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP, snapshot.dataManifests(files));
-    requireAll(snapshot, SnapshotSummary.TOTAL_DELETE_FILES_PROP, snapshot.deleteManifests(files));
+  List<InputFile> in(Snapshot snapshot, Wanted rows, boolean needsTotals) throws IOException {
+    new SnapshotTotals(table, snapshot, files, needsTotals).requireAllFiles();
     // Filters use today's names, and with useSnapshot the library would bind them to older ones.
     @SuppressWarnings("serial")
     BaseTable asOfSnapshot =
-        new BaseTable(new Draft(table, files), table.location(), _ -> {}) {
+        new BaseTable(new Draft(table, origins), table.location(), _ -> {}) {
           @Override
           public Snapshot currentSnapshot() {
             return snapshot;
@@ -108,26 +107,6 @@ final class ScannedFiles {
     return found.stream().sorted(ORDER).map(Found::file).toList();
   }
 
-  /**
-   * A list of manifests has no recorded length, so only the snapshot's totals show a cut between
-   * two of its blocks. They are optional, as are the counts in a list of format version 1.
-   */
-  private static void requireAll(Snapshot snapshot, String total, List<ManifestFile> manifests) {
-    long listed = 0;
-    for (ManifestFile manifest : manifests) {
-      if (manifest.addedFilesCount() == null || manifest.existingFilesCount() == null) {
-        return;
-      }
-      listed += (long) manifest.addedFilesCount() + manifest.existingFilesCount();
-    }
-    String stated = snapshot.summary() == null ? null : snapshot.summary().get(total);
-    if (stated != null && listed < Long.parseLong(stated)) {
-      throw new BadInputException(
-          "Its metadata is damaged: the snapshot's %s is %s, but %s lists %d. That list is cut off, or the total is wrong."
-              .formatted(total, stated, snapshot.manifestListLocation(), listed));
-    }
-  }
-
   /** Iceberg never changes a file, so none is pinned by its ETag. Its folders mean nothing. */
   private InputFile inputOf(ContentFile<?> file, FileFormat readable) {
     if (file.format() != readable) {
@@ -156,6 +135,7 @@ final class ScannedFiles {
     applied.sort(Comparator.comparing(each -> each.file().key()));
     return new Amendments(
         task.file().location(),
+        table.uuid() + " " + origins.of(task.file()),
         partitionOf(task, compared),
         names,
         defaults.computeIfAbsent(compared, this::defaultsWith),
@@ -175,6 +155,7 @@ final class ScannedFiles {
       }
       return new Amendments.Keys(
           inputOf(file, FileFormat.PARQUET),
+          origins.of(file),
           file.equalityFieldIds().stream()
               .sorted()
               .map(id -> keyFields.computeIfAbsent(id, fields::keyField))
@@ -185,10 +166,11 @@ final class ScannedFiles {
     return file.format() == FileFormat.PUFFIN
         ? new Amendments.DeletionVector(
             inputOf(file, FileFormat.PUFFIN),
+            origins.of(file),
             file.contentOffset(),
             file.contentSizeInBytes(),
             file.recordCount())
-        : new Amendments.Positions(inputOf(file, FileFormat.PARQUET));
+        : new Amendments.Positions(inputOf(file, FileFormat.PARQUET), origins.of(file));
   }
 
   /** Fields that are not read are left out, since Mayfly may have no type for them. */

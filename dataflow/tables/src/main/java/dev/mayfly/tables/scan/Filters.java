@@ -109,15 +109,18 @@ public final class Filters {
   private Optional<OrderedTerm> term(Expr expr) {
     return OrderedTerm.columnOf(expr)
         .map(column -> table.schema().findField(fields.get(column.index()).id()))
-        .map(field -> new OrderedTerm(expr, field.name(), isTruncated(field.fieldId())));
+        .map(field -> new OrderedTerm(expr, field.name(), truncationOf(field.fieldId())));
   }
 
-  private boolean isTruncated(int fieldId) {
+  private long truncationOf(int fieldId) {
     return table.specs().stream()
         .flatMap(spec -> spec.fields().stream())
-        .anyMatch(
-            each ->
-                each.sourceId() == fieldId && each.transform().toString().startsWith("truncate"));
+        .filter(each -> each.sourceId() == fieldId)
+        .map(each -> each.transform().toString())
+        .filter(transform -> transform.startsWith("truncate"))
+        .mapToLong(transform -> Long.parseLong(transform.replaceAll("\\D", "")))
+        .max()
+        .orElse(0);
   }
 
   /** The value of an expression of no column, in a vector's first row. Null for any other. */

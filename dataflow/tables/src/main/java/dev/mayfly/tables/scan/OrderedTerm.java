@@ -24,9 +24,9 @@ import org.apache.iceberg.expressions.Expressions;
  * {@code year(time) = 2027} prunes, and no rule of rounding is written a second time.
  *
  * @param name the column's, for Iceberg
- * @param truncated whether some partitions hold the column's values rounded down
+ * @param truncation the widest unit to which partitions round the column down, or zero
  */
-record OrderedTerm(Expr expr, String name, boolean truncated) {
+record OrderedTerm(Expr expr, String name, long truncation) {
   /** The library would overflow in truncating a number that is this near its type's least. */
   private static final long WIDEST_TRUNCATION = 1 << 30;
 
@@ -68,6 +68,8 @@ record OrderedTerm(Expr expr, String name, boolean truncated) {
         // The library orders UUIDs as signed numbers, unlike the bounds that writers store.
         case UUID -> notNull();
         case DOUBLE, REAL -> aroundDouble(constant.getDouble(0), sides);
+        case INTEGER, BIGINT ->
+            Expressions.or(aroundCounted(constant, sides), wrappedAround(constant, sides));
         default -> aroundCounted(constant, sides);
       };
     } catch (ArithmeticException | BadInputException e) {
@@ -131,6 +133,24 @@ record OrderedTerm(Expr expr, String name, boolean truncated) {
     return any(sides, before(firstEqual), equal, from(firstAbove));
   }
 
+  /**
+   * Other engines' truncation of the least numbers overflows, and puts them in a partition of the
+   * greatest. A BIGINT may once have been an INTEGER.
+   */
+  private Expression wrappedAround(Vector constant, Sides sides) {
+    if (truncation == 0 || !(sides.below() || constant.getHigh(0) < 0)) {
+      return Expressions.alwaysFalse();
+    }
+    Expression fromNearIntegers = Expressions.greaterThan(name, Integer.MAX_VALUE - truncation);
+    return columnType().equals(Type.INTEGER)
+        ? fromNearIntegers
+        : Expressions.or(
+            Expressions.and(
+                fromNearIntegers,
+                Expressions.lessThanOrEqual(name, Integer.MAX_VALUE + truncation)),
+            Expressions.greaterThan(name, Long.MAX_VALUE - truncation));
+  }
+
   private Expression from(long start) {
     return start == least() ? notNull() : Expressions.greaterThanOrEqual(name, literal(start));
   }
@@ -167,7 +187,7 @@ record OrderedTerm(Expr expr, String name, boolean truncated) {
       case TIME -> 0;
       case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> FIRST_DAY * Times.MICROS_PER_DAY;
       case DECIMAL -> -most();
-      default -> -most() + (truncated ? WIDEST_TRUNCATION : 0);
+      default -> -most() + (truncation > 0 ? WIDEST_TRUNCATION : 0);
     };
   }
 

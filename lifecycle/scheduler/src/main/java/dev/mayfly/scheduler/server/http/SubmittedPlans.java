@@ -37,6 +37,13 @@ final class SubmittedPlans {
   private static final int NAME_CHARACTERS = 1000;
   private static final int MAX_COLUMNS = 10_000;
 
+  // These two are the planner's limits on a column.
+  private static final int COLUMN_NAME_CHARACTERS = 1024;
+  private static final int TYPE_CHARACTERS = 20_000;
+
+  /** Whoever shows an output holds its types all at once. */
+  private static final int ALL_TYPES_CHARACTERS = 10_000_000;
+
   private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
   private static final Pattern UPLOAD = Pattern.compile(Layout.uploadName(SHA256.pattern()));
 
@@ -101,9 +108,11 @@ final class SubmittedPlans {
       required(column, field);
       output.addColumns(
           ColumnSpec.newBuilder()
-              .setName(text(column.name(), field + ".name", NAME_CHARACTERS))
-              .setType(text(column.type(), field + ".type", NAME_CHARACTERS)));
+              .setName(text(column.name(), field + ".name", COLUMN_NAME_CHARACTERS))
+              .setType(text(column.type(), field + ".type", TYPE_CHARACTERS)));
     }
+    long typeCharacters = columns.stream().mapToLong(column -> column.type().length()).sum();
+    limit(typeCharacters, ALL_TYPES_CHARACTERS, "an output", "characters in its columns' types");
     return output.build();
   }
 
