@@ -10,7 +10,7 @@ plain numbers, in paths that only large or uneven inputs reach.
 |---|---|
 | `HashJoin` copies the right key from the left | Wrong. It now asks `Canonical.hasSeveralForms` |
 | `SplitAggregate` reads an expression from a key | Wrong. The form becomes a further key |
-| `FilterPushdown` moves a condition on a key below its grouping | Wrong, and not reported: `hour(t) = 8` above `GROUP BY t` counted one row of a group of three. Only comparisons and tests for null of such keys move now |
+| `FilterPushdown` moves a condition on a key below its grouping | Wrong: `hour(t) = 8` above `GROUP BY t` counted one row of a group of three. Only comparisons and tests for null of such keys move now |
 | `min` and `max` of nested values | Wrong in SQL, and in another way in the Java API |
 | `Fold` | Wrong for plain keys. Nested keys and orders reached the folder in UTC, which nobody had reported |
 | `EagerAggregation`, `KeyFilter`, `Decorrelation` | Right, by reading |

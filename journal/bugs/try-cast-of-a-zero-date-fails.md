@@ -8,7 +8,8 @@ null. `try` also let an overflow of `date_add` through.
 **Cause.** `try` does not hide a value that only Mayfly's limits refuse. The year was judged before the month and the
 day, so bad input passed for such a value.
 
-**Fix.** A text that is no date in any year is bad input, and so is a sum of times that overflows.
+**Fix.** A text that is no date in any year is bad input, and so is an interval that overflows a count of
+milliseconds.
 
 **Test.** `TrinoDialectTest`, with the answers of `verify/trino/columns.py`.
 

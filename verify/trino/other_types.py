@@ -267,7 +267,7 @@ QUERIES = [
     "SELECT count(*) FROM t GROUP BY v ORDER BY min(n)",
     "SELECT count(*) FROM t GROUP BY ARRAY[v] ORDER BY min(n)",
     "SELECT count(DISTINCT v) FROM t",
-    "SELECT b.v FROM t a JOIN t b ON a.v = b.v ORDER BY a.n, b.n",
+    "SELECT b.v FROM t a LEFT JOIN t b ON a.v = b.v ORDER BY a.n, b.n",
     "SELECT rank() OVER (ORDER BY v) FROM t ORDER BY n",
     "SELECT count(*) OVER (PARTITION BY v) FROM t ORDER BY n",
     "SELECT lag(v) OVER (ORDER BY n) FROM t ORDER BY n",

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.function;
 
+import dev.mayfly.api.data.UnsupportedValueException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -96,7 +97,11 @@ public enum TimeUnits {
       LocalDate date = dateOf(time).plusMonths(Math.toIntExact(count) * (long) months);
       return midnight(date) + Math.floorMod(time, DAY.micros);
     } catch (ArithmeticException _) {
-      throw new ArithmeticException(TimeFunctions.outOfRange().getMessage());
+      UnsupportedValueException limit = TimeFunctions.outOfRange();
+      // What overflows even a count of milliseconds is bad input to Trino too.
+      throw months == 0 && Math.abs((double) count) * (double) micros / 1000 > 0x1p63
+          ? new ArithmeticException(limit.getMessage())
+          : limit;
     }
   }
 }
