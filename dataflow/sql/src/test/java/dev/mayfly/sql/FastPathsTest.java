@@ -36,21 +36,21 @@ final class FastPathsTest {
    */
   private static final String ROWS =
       """
-      CREATE TABLE %1$s AS SELECT i,
-        CASE WHEN i %% 97 > 0 THEN (hash(i, %2$d) %% 6000 * 37)::BIGINT END AS k,
-        CASE WHEN i %% 5 > 0 THEN k ELSE i END AS payer,
+      CREATE TABLE $table AS SELECT i,
+        CASE WHEN i % 97 > 0 THEN (hash(i, $rows) % 6000 * 37)::BIGINT END AS k,
+        CASE WHEN i % 5 > 0 THEN k ELSE i END AS payer,
         1::BIGINT AS fixed,
         (k::HUGEINT << 64)::DECIMAL(38,0) AS wide,
-        CASE WHEN i %% 5000 = 4000 THEN repeat('e', 9000) ELSE 'e' || i %% 3 END AS early,
-        CASE WHEN i %% 13 > 0 THEN range(i, i + 1 + i %% 3) END AS tags,
-        CASE WHEN i %% 11 > 0 THEN {'a': i, 'b': 'b' || i %% 50} END AS pair,
-        [{'sku': i + n, 'label': repeat('x', CASE WHEN i %% 999 = 0 THEN 2000 ELSE 2 END)}
-          FOR n IN range(1 + i %% 2)] AS items,
-        CASE WHEN i %% 5000 = 7 THEN repeat('u', 8000) ELSE 'u' || i %% 7 END AS url,
+        CASE WHEN i % 5000 = 4000 THEN repeat('e', 9000) ELSE 'e' || i % 3 END AS early,
+        CASE WHEN i % 13 > 0 THEN range(i, i + 1 + i % 3) END AS tags,
+        CASE WHEN i % 11 > 0 THEN {'a': i, 'b': 'b' || i % 50} END AS pair,
+        [{'sku': i + n, 'label': repeat('x', CASE WHEN i % 999 = 0 THEN 2000 ELSE 2 END)}
+          FOR n IN range(1 + i % 2)] AS items,
+        CASE WHEN i % 5000 = 7 THEN repeat('u', 8000) ELSE 'u' || i % 7 END AS url,
         TIMESTAMP '2027-01-04' + to_minutes(7 * i) AS seen,
-        (hash(i, %2$d, 1) %% 3 * 4)::INT AS east,
-        strftime(seen + to_hours(east), '%%Y-%%m-%%dT%%H:%%M:%%S+0') || east || ':00' AS written
-      FROM range(%2$d) AS r(i)\
+        (hash(i, $rows, 1) % 3 * 4)::INT AS east,
+        strftime(seen + to_hours(east), '%Y-%m-%dT%H:%M:%S+0') || east || ':00' AS written
+      FROM range($rows) AS r(i)\
       """;
 
   private static final String TABLE =
@@ -104,7 +104,7 @@ final class FastPathsTest {
 
   private void store(DuckDb duck, String table, int rows, Path folder)
       throws SQLException, IOException {
-    duck.execute(ROWS.formatted(table, rows));
+    duck.execute(ROWS.replace("$table", table).replace("$rows", Integer.toString(rows)));
     for (String format : List.of("json", "parquet")) {
       Path file = folder.resolve("rows." + format);
       duck.execute(
