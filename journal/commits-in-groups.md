@@ -45,3 +45,8 @@ Two turns are 1.4 s of that. The rest was not profiled. It holds 100 plans and 2
   reported a conflict before the drop was served. Such a stage now only makes an offer, and is opened again.
 - Groups at first never formed, because a waiting job's stage was not opened. All simulated runs passed, and only the
   counts of their branches showed it.
+
+## Since 0.6.0
+
+One snapshot for a group was a mistake: [a roll-back undid other users' inserts](bugs/l12-roll-back-undoes-a-shared-snapshot.md).
+Each job now has its own, in the group's one head. The times above are from before that.

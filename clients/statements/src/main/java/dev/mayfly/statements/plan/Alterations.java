@@ -1,6 +1,7 @@
 package dev.mayfly.statements.plan;
 
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.Alteration;
@@ -13,6 +14,7 @@ import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -20,8 +22,10 @@ import java.util.function.Predicate;
 final class Alterations {
   private final Binder binder;
   private final CatalogReader catalog;
+  private final boolean isRetry;
 
-  Alterations(Binder binder, CatalogReader catalog) {
+  Alterations(Binder binder, CatalogReader catalog, boolean isRetry) {
+    this.isRetry = isRetry;
     this.binder = binder;
     this.catalog = catalog;
   }
@@ -41,12 +45,23 @@ final class Alterations {
       return Draft.storing(changed.upload(), write);
     }
     Table table = catalog.table(entry);
-    return Draft.storing(
-        table.alter(
+    return changing(
+        entry,
+        table,
+        List.of(
             column == null
                 ? new TableChange.Comment(comment.text())
-                : new TableChange.CommentOnColumn(existing(column, table), comment.text())),
-        write);
+                : new TableChange.CommentOnColumn(existing(column, table), comment.text())));
+  }
+
+  /**
+   * A head that the client makes needs no worker, but any commit overtakes it. So a later try waits
+   * for the table's turn.
+   */
+  private Draft changing(CatalogEntry entry, Table table, List<TableChange> changes) {
+    return isRetry && entry.kind() == EntryKind.TABLE
+        ? Draft.inTurn(Write.commit(entry, List.of()), table, changes)
+        : Draft.storing(Draft.altered(table, changes), head -> Write.alter(entry, head));
   }
 
   Draft alter(Statement.AlterTable alter) throws IOException {
@@ -59,8 +74,7 @@ final class Alterations {
     }
     CatalogEntry entry = names.requireTable(alter.target());
     Table table = catalog.table(entry);
-    Function<Head, Write> write = head -> Write.alter(entry, head);
-    Function<TableChange, Draft> making = change -> Draft.storing(table.alter(change), write);
+    Function<TableChange, Draft> making = change -> changing(entry, table, List.of(change));
     Predicate<Identifier> exists = column -> table.schema().find(column.name()) >= 0;
     return switch (alter.alteration()) {
       case Alteration.AddColumn add when !exists.test(add.column().name()) ->
@@ -85,7 +99,7 @@ final class Alterations {
       case Alteration.DropNotNull drop ->
           making.apply(new TableChange.DropNotNull(existing(drop.column(), table)));
       case Alteration.SetProperties set ->
-          Draft.storing(TableProperties.of(set.properties()).applyTo(table), write);
+          changing(entry, table, TableProperties.of(set.properties()).changes());
       case Alteration.Execute _ -> throw new IllegalStateException("planned above");
     };
   }

@@ -109,7 +109,7 @@ final class Procedures {
     }
     KeptCommits kept = table.commitsIn(snapshot);
     return Draft.inTurn(
-        Write.commit(entry, List.of()).rollingBackTo(kept.version()),
+        Write.commit(entry, List.of()).rollingBackTo(kept.version(), kept.jobs()),
         table,
         List.of(new TableChange.RollBack(snapshot)));
   }

@@ -99,10 +99,16 @@ public final class StatementPlanner {
     return PlannedTransaction.ofQuery(graph, binder.reads());
   }
 
-  /** The job of a change. Its transaction has no writes if there is nothing to do. */
+  /** The first try of a change. */
   public PlannedTransaction change(Statement.Change change, @Nullable CommitKey key)
       throws IOException {
-    Draft draft = binder.located(change.target().place(), () -> draft(change));
+    return change(change, key, false);
+  }
+
+  /** The job of a change. Its transaction has no writes if there is nothing to do. */
+  public PlannedTransaction change(
+      Statement.Change change, @Nullable CommitKey key, boolean isRetry) throws IOException {
+    Draft draft = binder.located(change.target().place(), () -> draft(change, isRetry));
     Catalog storage = catalog.storage();
     TaskGraph graph =
         draft.rows().isEmpty()
@@ -130,11 +136,12 @@ public final class StatementPlanner {
     return List.copyOf(compiled);
   }
 
-  Draft draft(Statement.Change change) throws IOException {
+  Draft draft(Statement.Change change, boolean isRetry) throws IOException {
     Creations creations = new Creations(binder, catalog, script);
     EntryChanges entries = new EntryChanges(binder, catalog);
     return switch (change) {
-      case Statement.Transaction steps -> new TransactionSteps(binder, catalog).draft(steps);
+      case Statement.Transaction steps ->
+          new TransactionSteps(binder, catalog).draft(steps, isRetry);
       case Statement.CreateSchema create -> creations.schema(create);
       case Statement.CreateRole create -> creations.role(create.target());
       case Statement.CreateTable create -> creations.table(create);
@@ -147,8 +154,8 @@ public final class StatementPlanner {
       case Statement.Rename rename -> entries.rename(rename);
       case Statement.SetOwner set -> entries.setOwner(set);
       case Statement.Rights rights -> entries.rights(rights);
-      case Statement.Comment comment -> new Alterations(binder, catalog).comment(comment);
-      case Statement.AlterTable alter -> new Alterations(binder, catalog).alter(alter);
+      case Statement.Comment comment -> new Alterations(binder, catalog, isRetry).comment(comment);
+      case Statement.AlterTable alter -> new Alterations(binder, catalog, isRetry).alter(alter);
       case Statement.RowChange rows ->
           new RowWrites(binder, catalog, script.settings()).draft(rows);
     };

@@ -2,12 +2,12 @@ package dev.mayfly.statements.plan;
 
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
-import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The properties that a statement gives a table. Those that it does not give are null. */
@@ -51,11 +51,10 @@ record TableProperties(@Nullable List<String> partitioning, @Nullable List<Strin
         comment);
   }
 
-  Table applyTo(Table table) {
-    Table partitioned =
-        partitioning == null ? table : table.alter(new TableChange.SetPartitioning(partitioning));
-    return sortedBy == null
-        ? partitioned
-        : partitioned.alter(new TableChange.SetSortedBy(sortedBy));
+  List<TableChange> changes() {
+    return Stream.<TableChange>concat(
+            Stream.ofNullable(partitioning).map(TableChange.SetPartitioning::new),
+            Stream.ofNullable(sortedBy).map(TableChange.SetSortedBy::new))
+        .toList();
   }
 }

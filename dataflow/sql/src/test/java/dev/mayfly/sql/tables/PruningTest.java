@@ -12,9 +12,12 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
+import dev.mayfly.tables.scan.Filters;
+import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -23,7 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 
 class PruningTest {
@@ -171,5 +178,51 @@ class PruningTest {
     return random.nextBoolean()
         ? Exprs.compare(comparison, term, constant)
         : Exprs.compare(comparison, constant, term);
+  }
+
+  @Test
+  void aLongListIsSearchedAndNotTriedValueByValue() throws IOException {
+    lake.createAs(
+        "t", lake.query("SELECT n FROM UNNEST(ARRAY[2, 4, 8, 9, 19999, NULL]) AS u (n)"), "n");
+    String list =
+        IntStream.range(0, 4000)
+            .mapToObj(n -> "" + (n * 37 % 4000 * 4))
+            .collect(Collectors.joining(", ", "(", ")"));
+    assertThat(lake.files("SELECT * FROM t WHERE n IN " + list + " OR n > 19000")).hasSize(3);
+    assertThat(lake.rows("SELECT n FROM t WHERE n NOT IN " + list))
+        .containsExactly("19999", "2", "9");
+
+    Plan.Scan scan = Planner.scansOf(lake.query("SELECT * FROM t WHERE n IN " + list)).getFirst();
+    Wanted wanted = new Wanted(scan.index().fields(), Exprs.and(scan.conditions()));
+    TableMetadata table = TableMetadataParser.fromJson(lake.text(lake.head("t").key()));
+    for (var filter :
+        List.of(Filters.anyOf(List.of(wanted), table), Filters.allBut(wanted, table))) {
+      CountingRow row = new CountingRow();
+      var _ =
+          new org.apache.iceberg.expressions.Evaluator(table.schema().asStruct(), filter).eval(row);
+      assertThat(row.reads).isBetween(1, 200);
+    }
+    assertThat(lake.commit("t", lake.deleting("t", "n IN " + list))).isEqualTo(2);
+    assertThat(lake.rows("SELECT n FROM t")).containsExactly("", "19999", "2", "9");
+  }
+
+  private static final class CountingRow implements StructLike {
+    int reads;
+
+    @Override
+    public int size() {
+      return 1;
+    }
+
+    @Override
+    public <T> T get(int place, Class<T> type) {
+      reads++;
+      return type.cast(9001);
+    }
+
+    @Override
+    public <T> void set(int place, T value) {
+      throw new UnsupportedOperationException();
+    }
   }
 }

@@ -10,6 +10,7 @@ import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Evaluator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -35,7 +36,10 @@ public final class Filters {
   public static Expression anyOf(List<Wanted> wanted, TableMetadata table) {
     return join(
         wanted.stream()
-            .map(each -> new Filters(table, each.fields()).mayBe(true, each.condition()))
+            .map(
+                each ->
+                    new Filters(table, each.fields())
+                        .mayBe(true, ValueLists.searched(each.condition())))
             .toList(),
         true);
   }
@@ -44,7 +48,8 @@ public final class Filters {
   public static Expression allBut(Wanted wanted, TableMetadata table) {
     Filters filters = new Filters(table, wanted.fields());
     return Expressions.or(
-        filters.mayBe(false, wanted.condition()), filters.mayBeNull(wanted.condition()));
+        filters.mayBe(false, ValueLists.searched(wanted.condition())),
+        filters.mayBeNull(wanted.condition()));
   }
 
   private Expression mayBe(boolean wanted, Expr condition) {
@@ -76,10 +81,19 @@ public final class Filters {
     }
     return switch (value) {
       case Expr.IsNull _ -> NONE;
-      case Expr.Compare same when same.comparison() == Expr.Comparison.NOT_DISTINCT -> NONE;
       case Expr.Not _, Expr.Logic _, Expr.Compare _ ->
-          join(Exprs.children(value).stream().map(this::mayBeNull).toList(), true);
+          join(nullableParts(value).distinct().map(this::mayBeNull).toList(), true);
       default -> term(value).map(OrderedTerm::isNull).orElse(ANY);
+    };
+  }
+
+  /** The parts of a condition that can make it null. A long list has one column many times. */
+  private static Stream<Expr> nullableParts(Expr value) {
+    return switch (value) {
+      case Expr.Compare same when same.comparison() == Expr.Comparison.NOT_DISTINCT -> Stream.of();
+      case Expr.Not _, Expr.Logic _, Expr.Compare _ ->
+          Exprs.children(value).stream().flatMap(Filters::nullableParts);
+      default -> Stream.of(value);
     };
   }
 

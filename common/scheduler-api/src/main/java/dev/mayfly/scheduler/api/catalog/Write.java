@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     none is for the owner alone
  * @param grantOption whether a grant may be passed on, or a revocation takes only that away
  * @param rolledBackTo the version whose rows the new head goes back to, if it does
+ * @param sparedJobs the jobs whose rows it keeps too, of a group that made the version after that
  */
 public record Write(
     Action action,
@@ -31,7 +32,44 @@ public record Write(
     @Nullable String user,
     List<Privilege> privileges,
     boolean grantOption,
-    @Nullable Long rolledBackTo) {
+    @Nullable Long rolledBackTo,
+    List<String> sparedJobs) {
+
+  public Write {
+    sparedJobs = sparedJobs == null ? List.of() : sparedJobs;
+  }
+
+  /** One that spares no job. */
+  public Write(
+      Action action,
+      EntryName name,
+      @Nullable String id,
+      long version,
+      @Nullable EntryKind kind,
+      @Nullable Head head,
+      boolean staged,
+      List<EntryName> viewReads,
+      @Nullable EntryName newName,
+      @Nullable String user,
+      List<Privilege> privileges,
+      boolean grantOption,
+      @Nullable Long rolledBackTo) {
+    this(
+        action,
+        name,
+        id,
+        version,
+        kind,
+        head,
+        staged,
+        viewReads,
+        newName,
+        user,
+        privileges,
+        grantOption,
+        rolledBackTo,
+        List.of());
+  }
 
   /** What a write does. */
   public enum Action {
@@ -139,26 +177,35 @@ public record Write(
 
   /** For a new table with rows. The commit stage is given its {@code head}, if it has one. */
   public Write byCommitStage() {
-    return with(true, viewReads, user, rolledBackTo);
+    return with(true, viewReads, user, rolledBackTo, sparedJobs);
   }
 
   /** For a new view. */
   public Write reading(List<EntryName> names) {
-    return with(staged, names, user, rolledBackTo);
+    return with(staged, names, user, rolledBackTo, sparedJobs);
   }
 
   /** For a new entry that is not to be the caller's. */
   public Write ownedBy(String owner) {
-    return with(staged, viewReads, owner, rolledBackTo);
+    return with(staged, viewReads, owner, rolledBackTo, sparedJobs);
   }
 
   /** For a head that takes away the rows of all versions after this one. */
   public Write rollingBackTo(long earlier) {
-    return with(staged, viewReads, user, earlier);
+    return rollingBackTo(earlier, List.of());
+  }
+
+  /** The same, but for the rows of some jobs of the next version. */
+  public Write rollingBackTo(long earlier, List<String> spared) {
+    return with(staged, viewReads, user, earlier, spared);
   }
 
   private Write with(
-      boolean byStage, List<EntryName> reads, @Nullable String whose, @Nullable Long earlier) {
+      boolean byStage,
+      List<EntryName> reads,
+      @Nullable String whose,
+      @Nullable Long earlier,
+      List<String> spared) {
     return new Write(
         action,
         name,
@@ -172,6 +219,7 @@ public record Write(
         whose,
         privileges,
         grantOption,
-        earlier);
+        earlier,
+        spared);
   }
 }

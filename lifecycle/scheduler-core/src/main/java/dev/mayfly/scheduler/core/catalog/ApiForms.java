@@ -86,7 +86,8 @@ public final class ApiForms {
         write.getUser().isEmpty() ? null : write.getUser(),
         write.getPrivilegesList().stream().map(ApiForms::of).toList(),
         write.getGrantOption(),
-        write.hasRolledBackTo() ? Long.valueOf(write.getRolledBackTo()) : null);
+        write.hasRolledBackTo() ? Long.valueOf(write.getRolledBackTo()) : null,
+        write.getSparedJobsList());
   }
 
   private static EntryName of(NameSpec name) {
@@ -186,6 +187,6 @@ public final class ApiForms {
     Optional.ofNullable(write.newName()).ifPresent(name -> spec.setNewName(logged(name)));
     Optional.ofNullable(write.user()).ifPresent(spec::setUser);
     Optional.ofNullable(write.rolledBackTo()).ifPresent(spec::setRolledBackTo);
-    return spec.build();
+    return spec.addAllSparedJobs(write.sparedJobs()).build();
   }
 }

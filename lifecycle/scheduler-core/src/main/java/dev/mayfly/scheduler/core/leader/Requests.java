@@ -21,6 +21,7 @@ import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.retries.KeyPolicy;
+import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.StatementLine;
 import dev.mayfly.scheduler.core.state.Verdict;
@@ -173,7 +174,7 @@ final class Requests {
         SubmitJob.newBuilder()
             .setJob(request.job())
             .setAnalyst(request.caller().analyst())
-            .setSpec(request.spec())
+            .setSpec(Groups.forLevel(context.state.level(), request.spec()))
             .setInputHash(request.inputHash())
             .setRenewUntilMs(reservationEndMs())
             .setMaxTasks(context.settings.maxTasks())

@@ -57,7 +57,7 @@ final class EarlierObjects {
   /** The keys of a version that is undone vouch for nothing already, so its loss is not news. */
   private void visit(CommitId commit, EntryObjects added, Runnable then) {
     laterLists.addAll(added.getReleaseListsList());
-    if (commit.getSequence() <= upTo && !Spans.isUndone(entry, added.getVersion())) {
+    if (commit.getSequence() <= upTo && !Spans.isWhollyUndone(entry, added.getVersion())) {
       for (ObjectRef object : added.getObjectsList()) {
         if (!object.getKey().equals(head) && !object.getKey().equals(added.getReplacedHead())) {
           unchecked.put(object, new Missing(object.getKey(), commit, added.getVersion()));

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state.catalog;
 
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,23 +25,56 @@ public final class Spans {
     return entry.getUndoneList().stream().anyMatch(span -> holds(span, version));
   }
 
+  /** The same for one job's rows, since a roll-back can part a group. */
+  public static boolean isUndone(CatalogRecord entry, long version, CommitSummary commit) {
+    String job = commit.getRider().isEmpty() ? commit.getId().getJob() : commit.getRider();
+    return isUndone(entry, version) && !sparedIn(entry, version).contains(job);
+  }
+
+  /** Whether none of a version's rows are known to stay. */
+  public static boolean isWhollyUndone(CatalogRecord entry, long version) {
+    return isUndone(entry, version) && sparedIn(entry, version).isEmpty();
+  }
+
+  private static List<String> sparedIn(CatalogRecord entry, long version) {
+    return entry.getUndoneList().stream()
+        .filter(span -> span.getFirst() == version)
+        .flatMap(span -> span.getSparedJobsList().stream())
+        .toList();
+  }
+
   /**
    * Gives an entry a new version, and undoes all between {@code kept} and that. At the bound, the
    * two oldest spans become one, which can only turn a repeat into a refusal.
    */
   public static void undo(CatalogRecord.Builder entry, long kept, long version) {
+    undo(entry, kept, List.of(), version);
+  }
+
+  /** The same, but for some jobs of the first version that it undoes. */
+  public static void undo(
+      CatalogRecord.Builder entry, long kept, List<String> spared, long version) {
     List<Span> spans = new ArrayList<>(entry.getUndoneList());
-    long first = kept + 1;
-    if (first < version) {
-      while (!spans.isEmpty() && spans.getLast().getLast() >= first - 1) {
-        first = Math.min(first, spans.removeLast().getFirst());
+    if (kept + 1 < version) {
+      Span undone = of(kept + 1, version - 1).toBuilder().addAllSparedJobs(spared).build();
+      while (!spans.isEmpty() && spans.getLast().getLast() >= undone.getFirst() - 1) {
+        undone = joined(spans.removeLast(), undone);
       }
-      spans.add(of(first, version - 1));
+      spans.add(undone);
     }
     if (spans.size() > MOST_UNDONE) {
       Span oldest = spans.removeFirst();
-      spans.set(0, of(oldest.getFirst(), spans.getFirst().getLast()));
+      spans.set(0, joined(oldest, spans.getFirst()));
     }
     entry.clearUndone().addAllUndone(spans).setVersion(version);
+  }
+
+  private static Span joined(Span older, Span newer) {
+    Span start = older.getFirst() < newer.getFirst() ? older : newer;
+    List<String> spared = new ArrayList<>(start.getSparedJobsList());
+    if (older.getFirst() == newer.getFirst()) {
+      spared.retainAll(older.getSparedJobsList());
+    }
+    return of(start.getFirst(), newer.getLast()).toBuilder().addAllSparedJobs(spared).build();
   }
 }
