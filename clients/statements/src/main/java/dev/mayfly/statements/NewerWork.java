@@ -1,9 +1,13 @@
 package dev.mayfly.statements;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.RecipeInSource;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
@@ -86,6 +90,22 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
     firstWrites(planned).forEach(this::requireAsFound);
     return conflictingWithNewRows(planned)
         .noting(notes(planned, write -> before(write.name()).orElse(Found.by(write))));
+  }
+
+  /**
+   * A resumed job's path is free between its tries. Call this once the next try has reserved it.
+   */
+  static void requireNoneAtItsPath(MayflyClient client, JobStatus ended, EarlierTry earlier)
+      throws IOException {
+    String failed = earlier.resumes().orElse(null);
+    if (failed != null
+        && !ended.output().equals(Submission.NO_OUTPUT)
+        && client.api().jobs().stream()
+            .filter(job -> job.output().equals(ended.output()) && job.state() == JobState.SUCCEEDED)
+            .anyMatch(job -> job.reservedAt() >= ended.endedAt())) {
+      throw new BadInputException(
+          "job %s can't be resumed: '%s' has been written since".formatted(failed, ended.output()));
+    }
   }
 
   private boolean isOutdated(List<String> clockReadings) {

@@ -40,7 +40,7 @@ record OwnDrops(SqlFile file, int place) {
 
   private boolean hasCommitted(SchedulerApi api) throws IOException {
     try {
-      return api.catalog().key(Objects.requireNonNull(file.keyAt(place))).repeat() != null;
+      return api.catalog().key(Objects.requireNonNull(file.keyAt(place, api))).repeat() != null;
     } catch (RefusedException e) {
       return explain(e, api);
     }

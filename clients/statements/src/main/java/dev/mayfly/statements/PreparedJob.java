@@ -3,6 +3,7 @@ package dev.mayfly.statements;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.plan.DataflowPlanner;
@@ -21,7 +22,7 @@ public record PreparedJob(
     MayflyClient client, Path jar, String className, List<String> arguments, Session session) {
   /** For a job that ends with {@code write}. */
   public Submission publishingAt(String output) {
-    return submission(output, null, EarlierTry.NONE);
+    return submission(OutputPaths.normalise(output), null, EarlierTry.NONE);
   }
 
   /**

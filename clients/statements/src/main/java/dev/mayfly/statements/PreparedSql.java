@@ -10,6 +10,7 @@ import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.sql.script.ExternalTable;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
@@ -118,14 +119,15 @@ public final class PreparedSql {
   public PlannedTransaction plan(StoreCatalog storage, Function<Plan, Output> write)
       throws IOException {
     return script.statement() instanceof Statement.Change change
-        ? plan(storage, change, EarlierTry.NONE)
+        ? plan(storage, change, file.keyAt(place, client.api()), EarlierTry.NONE)
         : planningAt(file.received).run(storage, checked(planner -> planner.query(write)));
   }
 
-  private PlannedTransaction plan(StoreCatalog storage, Statement.Change change, EarlierTry earlier)
+  private PlannedTransaction plan(
+      StoreCatalog storage, Statement.Change change, @Nullable CommitKey key, EarlierTry earlier)
       throws IOException {
     Planning.Step<CatalogReader, PlannedTransaction> step =
-        checked(planner -> planner.change(change, file.keyAt(place)));
+        checked(planner -> planner.change(change, key));
     if (!(change instanceof Statement.RefreshMaterializedView) || earlier.resumes().isPresent()) {
       return new NewerWork(earlier, file.changesAt(place), session)
           .plan(planningAt(earlier.clock().orElse(file.received)), storage, step);
@@ -195,7 +197,7 @@ public final class PreparedSql {
   }
 
   /** What makes its tries. A query writes its rows to this output. */
-  public TryPlanner planner(QueryOutput output) {
+  public TryPlanner planner(QueryOutput output) throws IOException {
     return changeType().isPresent()
         ? asChange()
         : (_, options, reserved) -> startQuery(output, options, reserved);
@@ -220,21 +222,23 @@ public final class PreparedSql {
   }
 
   /** Only for a statement that has a {@link #changeType}. */
-  public PreparedChange asChange() {
+  public PreparedChange asChange() throws IOException {
+    CommitKey key = file.keyAt(place, client.api());
     Statement.Change change = (Statement.Change) script.statement();
     return new PreparedChange(
         client,
         change.type(),
-        file.keyAt(place),
-        earlier -> submission(change, earlier),
+        key,
+        earlier -> submission(change, key, earlier),
         new OwnDrops(file, place),
         commit -> file.committed(place, commit));
   }
 
-  private Submission submission(Statement.Change change, EarlierTry earlier) {
+  private Submission submission(
+      Statement.Change change, @Nullable CommitKey key, EarlierTry earlier) {
     Submission.Transacting work =
         storage -> {
-          PlannedTransaction planned = plan(storage, change, earlier);
+          PlannedTransaction planned = plan(storage, change, key, earlier);
           if (planned.transaction().writes().isEmpty() && session.key() == null) {
             throw new PreparedChange.NothingToCommit();
           }

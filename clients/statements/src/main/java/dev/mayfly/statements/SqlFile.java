@@ -1,12 +1,17 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.plan.ResolvedNames;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +25,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** The statements of one text, with what those that have run have committed. Thread-safe. */
 final class SqlFile {
   private static final String COMMIT = "commit ";
+
+  /** The level from which a key's hash is that of {@link Script#ownWords}. */
+  private static final int OWN_WORDS_LEVEL = 6;
 
   final String sql;
 
@@ -84,9 +92,34 @@ final class SqlFile {
     return place == 0 ? "" : "#" + (place + 1);
   }
 
-  @Nullable CommitKey keyAt(int place) {
+  /**
+   * Its hash leaves out the declarations that the statement does not use, so those may be mended.
+   */
+  @Nullable CommitKey keyAt(int place, SchedulerApi api) throws IOException {
     String key = sessionAt(place).key();
-    return key == null ? null : new CommitKey(key, StatementHash.of(scriptAt(place)));
+    if (key == null) {
+      return null;
+    }
+    Script script = scriptAt(place);
+    var withAll = new CommitKey(key, StatementHash.of(script));
+    return script.words().equals(script.ownWords())
+            || api.level().level() < OWN_WORDS_LEVEL
+            || isKnown(withAll, api)
+        ? withAll
+        : new CommitKey(key, StatementHash.of(script.settings(), script.ownWords()));
+  }
+
+  /** Whether the key has been sent with this hash, as it was before that level. */
+  private static boolean isKnown(CommitKey key, SchedulerApi api) throws IOException {
+    try {
+      CommitKeyStatus known = api.catalog().key(key);
+      return known.repeat() != null || known.running() != null;
+    } catch (RefusedException e) {
+      if (e.refusal().reason() != Refusal.Reason.CONFLICT) {
+        throw e;
+      }
+      return !e.refusal().message().endsWith(CommitKeyStatus.ANOTHER_STATEMENT);
+    }
   }
 
   /** The changes that a statement makes: a transaction has several, and a query none. */

@@ -159,7 +159,7 @@ public record StatementDriver(MayflyClient client, PreparedChange.Follower follo
     EarlierTry earlier = Replanning.earlierTry(client, due.job().id());
     try {
       return switch (planner.start(
-          earlier, plain -> earlier.passOn(asTry(due, plain)), _ -> requireDue(due))) {
+          earlier, plain -> earlier.passOn(asTry(due, plain)), _ -> requireDue(due, earlier))) {
         case Outcome.Change(_, JobStatus job) when job.repeat() -> Closing.joining(job.id());
         case Outcome.Finished done when done.repeat() -> Closing.repeating(done.job(), done.rows());
         case Outcome.Finished _ -> Closing.NOTHING_TO_DO;
@@ -186,11 +186,12 @@ public record StatementDriver(MayflyClient client, PreparedChange.Follower follo
   }
 
   /** The log does not bar a try under an output's own key, so each looks once it has reserved. */
-  private void requireDue(StatementStatus due) {
+  private void requireDue(StatementStatus due, EarlierTry earlier) {
     try {
       if (!isStillDue(due)) {
         throw new NotDue();
       }
+      NewerWork.requireNoneAtItsPath(client, due.job(), earlier);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

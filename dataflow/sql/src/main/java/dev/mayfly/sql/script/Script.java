@@ -12,14 +12,17 @@ import java.util.Map;
  *
  * @param tables those that it declares for itself, by name in any letter case
  * @param place where its statement starts
- * @param words its tokens, so that files which differ only in spaces and comments have the same
+ * @param words its tokens and those of every declaration before it, so that files which differ only
+ *     in spaces and comments have the same
+ * @param ownWords the same, with only the declarations whose names it has
  */
 public record Script(
     Map<String, ExternalTable> tables,
     Statement statement,
     Place place,
     SqlSettings settings,
-    List<String> words) {
+    List<String> words,
+    List<String> ownWords) {
   /** Reads {@code CREATE EXTERNAL TABLE} declarations, and then one statement or transaction. */
   public static Script read(String file, SqlSettings settings) {
     return new ScriptReader(file, settings).only();

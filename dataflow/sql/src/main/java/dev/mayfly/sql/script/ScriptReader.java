@@ -1,21 +1,27 @@
 package dev.mayfly.sql.script;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Divides a file into the statements and transactions that run one after another. */
 final class ScriptReader {
+  private static final Pattern QUOTES = Pattern.compile("[\"`]");
+
   private final Tokens tokens;
   private final SqlSettings settings;
   private final TreeMap<String, ExternalTable> tables =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-  /** Those of the declarations so far, which are part of every later statement. */
-  private final List<String> declaredWords = new ArrayList<>();
+  /** The tokens of the declarations so far, by their tables' names. */
+  private final Map<String, List<String>> declarations = new LinkedHashMap<>();
 
   /** The tables that statements have named without a schema, outside their queries. */
   private final Map<String, Identifier> bareNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -56,16 +62,28 @@ final class ScriptReader {
     }
     endStatement();
     List<Script> steps = new ArrayList<>();
-    List<String> words = new ArrayList<>(List.of("BEGIN"));
+
     do {
       readDeclarations();
       steps.add(step(place));
-      words.add(";");
-      words.addAll(steps.getLast().words());
+
     } while (!skipVerb("COMMIT"));
     endStatement();
     return new Script(
-        new TreeMap<>(tables), new Statement.Transaction(steps), place, settings, words);
+        new TreeMap<>(tables),
+        new Statement.Transaction(steps),
+        place,
+        settings,
+        joined(steps, Script::words),
+        joined(steps, Script::ownWords));
+  }
+
+  private static List<String> joined(List<Script> steps, Function<Script, List<String>> words) {
+    return Stream.concat(
+            Stream.of("BEGIN"),
+            steps.stream()
+                .flatMap(step -> Stream.concat(Stream.of(";"), words.apply(step).stream())))
+        .toList();
   }
 
   private boolean skipVerb(String verb) {
@@ -87,13 +105,36 @@ final class ScriptReader {
   }
 
   private Script statement() {
-    List<String> words = Stream.concat(declaredWords.stream(), nextWords().stream()).toList();
+    List<String> own = nextWords();
     Place place = tokens.place();
     Statement statement =
         Script.statement(
             tokens, new NameReader(tokens, settings.schema(), this::noteBare), settings);
     endStatement();
-    return new Script(new TreeMap<>(tables), statement, place, settings, words);
+    return new Script(
+        new TreeMap<>(tables),
+        statement,
+        place,
+        settings,
+        after(_ -> true, own),
+        after(table -> own.stream().anyMatch(word -> mayName(word, table)), own));
+  }
+
+  /** A statement's tokens, after those of some tables' declarations. */
+  private List<String> after(Predicate<String> tables, List<String> own) {
+    return Stream.concat(
+            declarations.entrySet().stream()
+                .filter(each -> tables.test(each.getKey()))
+                .flatMap(each -> each.getValue().stream()),
+            own.stream())
+        .toList();
+  }
+
+  private static boolean mayName(String word, String table) {
+    return QUOTES
+        .matcher(word)
+        .replaceAll("")
+        .equalsIgnoreCase(QUOTES.matcher(table).replaceAll(""));
   }
 
   private void noteBare(Identifier table) {
@@ -117,10 +158,11 @@ final class ScriptReader {
 
   private void readDeclarations() {
     while (startsDeclaration()) {
-      declaredWords.addAll(nextWords());
+      List<String> words = nextWords();
       tokens.expect("CREATE", "EXTERNAL", "TABLE");
       int offset = tokens.peek().offset();
       String name = tokens.name("the table's name");
+      declarations.put(name, words);
       if (tables.put(name, ExternalTable.read(tokens, settings.dialect())) != null) {
         throw tokens.error(offset, "The table " + name + " is declared twice");
       }

@@ -7,6 +7,7 @@ import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -164,6 +165,26 @@ class KeyedFilesTest {
 
     on(sql, 4).run(file);
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("0", "1");
+  }
+
+  @Test
+  void aFileGoesOnOnceALaterStatementsDeclarationIsMended() throws IOException {
+    Analyst sql = withATotal();
+    cluster.store().put("orders/a.csv", "day\n4\n".getBytes(StandardCharsets.UTF_8));
+    cluster.store().put("refunds/a.csv", "at\n24/01/2027\n".getBytes(StandardCharsets.UTF_8));
+    String file =
+        """
+        CREATE EXTERNAL TABLE orders (day INT) LOCATION 'orders/' %s;
+        CREATE EXTERNAL TABLE refunds ("at" DATE) LOCATION 'refunds/' %s;
+        INSERT INTO total SELECT * FROM "Orders";
+        INSERT INTO total SELECT extract(DAY FROM "at") FROM refunds
+        """;
+    String option = "OPTIONS (date_format 'dd/MM/yyyy')";
+    on(sql, 4).assertRefused(file.formatted("", ""), "date_format");
+
+    on(sql, 4).run(file.formatted("", option));
+    on(sql, 4).assertRefused(file.formatted(option, option), "another statement");
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "24");
   }
 
   @Test

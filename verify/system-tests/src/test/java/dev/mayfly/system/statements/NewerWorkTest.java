@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.statements.PreparedResume;
 import dev.mayfly.statements.StatementFailedException;
+import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -125,6 +126,27 @@ class NewerWorkTest {
     }
     assertThat(whyResumeFails(cluster.client(), job)).contains("can't be resumed", ".t has been");
     assertThat(sql.rows("SELECT n FROM t")).contains("777");
+  }
+
+  @Test
+  void aResumeKeepsAnOutputThatIsPublishedBetweenItsTries() throws Exception {
+    Analyst sql = withTables();
+    String schema = "--schema=" + sql.session().sql().schema();
+    String job =
+        Command.run(cluster.folder(), "sql", ROWS, schema, "--output=out", "--replace", "--detach")
+            .assertSucceeded();
+    assertThat(cluster.client().await(job).canBeResumed()).isTrue();
+    try (Proxied resumer =
+        Proxied.to(cluster)
+            .overtakenBy(sql, "CREATE OR REPLACE TABLE rates AS SELECT '3' AS rate")) {
+      String heir = PreparedResume.of(resumer.client(), job).start().id();
+      assertThat(cluster.client().await(heir).needsANewPlan()).isTrue();
+    }
+    Command.run(cluster.folder(), "sql", "SELECT 777", "--output=out", "--no-header")
+        .assertSucceeded();
+
+    Command.run(cluster.folder(), "wait", job).assertFailedWith("'out' has been written since");
+    assertThat(cluster.lines("out")).containsExactly("777");
   }
 
   @Test

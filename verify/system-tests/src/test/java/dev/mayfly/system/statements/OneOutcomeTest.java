@@ -6,6 +6,8 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.Shouting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,14 +51,17 @@ class OneOutcomeTest {
   /** Detaches a statement, and returns its job once that has met a conflict with the rival. */
   private static String conflicted(Analyst sql, String statement, String rival, String... options)
       throws Exception {
+    Stream<String> words =
+        Stream.of("sql", statement, "--schema=" + sql.session().sql().schema(), "--detach");
+    return conflicted(sql, rival, Stream.concat(words, Stream.of(options)));
+  }
+
+  private static String conflicted(Analyst sql, String rival, Stream<String> command)
+      throws Exception {
     try (Proxied sender = Proxied.to(cluster).overtakenBy(sql, rival)) {
       Path profile = Files.createTempDirectory(folder, "profile");
       sender.profile().write(profile);
-      Stream<String> words =
-          Stream.of("sql", statement, "--schema=" + sql.session().sql().schema(), "--detach");
-      String job =
-          Command.run(profile, Stream.concat(words, Stream.of(options)).toArray())
-              .assertSucceeded();
+      String job = Command.run(profile, command.toArray()).assertSucceeded();
       assertThat(cluster.client().await(job).needsANewPlan()).isTrue();
       return job;
     }
@@ -144,6 +149,45 @@ class OneOutcomeTest {
           .assertRefused(ADD, "the bucket is older", "may still take effect", "mayfly wait");
     }
     Eventually.until("it has committed", () -> sql.rows("SELECT n FROM t"), List.of("2")::equals);
+  }
+
+  @Test
+  void aWaitMakesTheNextTryOfADetachedJavaAppend() throws Exception {
+    Analyst sql = Analyst.inNewSchema(cluster, "flow");
+    sql.run(
+        "CREATE TABLE a (id, word) AS VALUES (1, 'hi'); CREATE TABLE t (id BIGINT, word VARCHAR)");
+    String job =
+        conflicted(
+            sql,
+            WIDEN,
+            Stream.of(
+                "submit",
+                TestJar.path().toString(),
+                Shouting.class.getName(),
+                "--detach",
+                "flow.a",
+                "flow.t"));
+
+    mayfly("wait", job).assertSucceeded();
+    assertThat(sql.rows("SELECT word FROM t")).containsExactly("HI");
+  }
+
+  @Test
+  void anEmptyOutputDoesNotMakeAJavaAppendWithoutItsKey() throws Exception {
+    Analyst sql = Analyst.inNewSchema(cluster, "blank");
+    sql.run(
+        "CREATE TABLE a (id, word) AS VALUES (1, 'hi'); CREATE TABLE t (id BIGINT, word VARCHAR)");
+
+    mayfly(
+            "submit",
+            TestJar.path(),
+            Shouting.class.getName(),
+            "--key=blank",
+            "--output=",
+            "blank.a",
+            "blank.t")
+        .assertFailedWith("path");
+    assertThat(sql.rows("SELECT word FROM t")).isEmpty();
   }
 
   @Test

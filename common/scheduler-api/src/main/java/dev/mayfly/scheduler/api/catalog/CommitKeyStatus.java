@@ -19,6 +19,9 @@ public record CommitKeyStatus(
   /** A new key for a whole file or transaction would write the rest of it twice. */
   public static final String ADVICE = "; send only what is missing, under a new key";
 
+  /** How the refusal of a key ends if it was spent with another hash. */
+  public static final String ANOTHER_STATEMENT = " on another statement" + ADVICE;
+
   /**
    * How the refusal of a key ends if it was spent on this very statement, so many of whose tables
    * have gone, while its rows stand in any others.
