@@ -28,7 +28,7 @@ One class, `Rights`, judges a transaction at admission and at the seal, and also
   read, so late binding gives nothing away.
 - **Nobody can give a view to another user,** or alter one that reads with another's rights.
 - **A hidden table is denied, not missing.** That shows that its name exists, and tells a user whom to ask.
-- **A grant records no grantor,** so only owners revoke, and a revocation does not cascade. Views, which are the dangerous case, stop at once.
+- **A grant recorded no grantor,** so a revocation did not cascade. That let a user keep his own access, and [was changed](rights-over-time.md). Only owners revoke.
 
 ## Errors leak what a view hides
 
@@ -48,7 +48,7 @@ A model that had not written the code attacked it as an untrusted user.
 | 8,200 such requests of one user shut the scheduler's API | It had one budget for all | An untrusted user has 64 open requests |
 | One query over 500 views and 3,000 grants held the scheduler for 11.5 s | Each read walked the views anew, and each step converted every grant | Each view and each grant is looked at once |
 
-Whether a query fails, and its counts of rows and bytes, still tell a patient reader something about hidden rows.
+A query's counts of bytes [still gave an exact value](bugs/l58-bytes-read-tell-a-hidden-rows-value.md), and are concealed now too.
 
 ## Two gaps that were closed later
 

@@ -9,6 +9,6 @@ grant option. The same held after `DROP SCHEMA`, for an external table and throu
 A table that was renamed during a refresh escaped a later `REVOKE` too. The seal recorded its new name, so it did not seem to have moved, and the query no longer led to it.
 
 **Fix.** The rows are shown only while the view's query leads to exactly the entries that its last refresh read.
-[The options are with the design](../trust-and-rights.md#rows-that-outlive-their-table), and [two races remain](gaps-in-tables-and-rights.md).
+[The options are with the design](../trust-and-rights.md#rows-that-outlive-their-table), and [two races were mended later](gaps-in-tables-and-rights.md).
 
 **Test.** `StoredRowsRightsTest`, and `StoredRowsTest.renamingTheTableInMidRefreshDoesNotEscapeARevoke`.

@@ -124,6 +124,13 @@ public final class CatalogObjects {
         : Optional.empty();
   }
 
+  /**
+   * How a commit spells a key that so many strangers have spent before. No user's key is as long.
+   */
+  public static String keyAtTurn(String key, int turn) {
+    return turn == 0 ? key : key + " ".repeat(200) + turn;
+  }
+
   /** A key is spent at most once in an era, so this is only ever written with one byte string. */
   public static String markKey(String key, long era) {
     return MARKS

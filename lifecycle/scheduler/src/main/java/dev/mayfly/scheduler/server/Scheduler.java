@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.server.chores.ChoreRunner;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
+import dev.mayfly.scheduler.server.http.DemotedUsers;
 import dev.mayfly.scheduler.server.http.Users;
 import dev.mayfly.scheduler.server.incidents.IncidentBook;
 import dev.mayfly.scheduler.server.incidents.OutageWatch;
@@ -189,6 +190,7 @@ final class Scheduler implements AutoCloseable {
                 .withTls(tls.serverContext()),
             own(new Api(services, users))));
     driver.start(log);
+    own(new DemotedUsers(driver, users));
   }
 
   /** The address of this member's API and web page. */

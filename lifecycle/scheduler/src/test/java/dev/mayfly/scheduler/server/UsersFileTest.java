@@ -3,6 +3,8 @@ package dev.mayfly.scheduler.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A removed token stops working, whatever else happens to the file. */
 class UsersFileTest {
@@ -36,6 +40,20 @@ class UsersFileTest {
 
   private int cleoGets() {
     return api.as("token-of-cleo").send("GET", "/v1/me", "").statusCode();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"admin, ''", "admin, untrusted", "'', untrusted", "'',"})
+  void theJobsOfAUserWhoIsDemotedOrRemovedEnd(String before, String after) throws Exception {
+    Files.writeString(rig.users, withCleo.strip() + " " + before);
+    String others = api.submit("out/others", 1);
+    String cleos = api.as("token-of-cleo").submit("out-of-cleo/a", 1);
+
+    Files.writeString(rig.users, after == null ? original : withCleo.strip() + " " + after);
+
+    assertThat(api.get("/v1/jobs/" + cleos + "?wait=30000", JobStatus.class).cancelledBy())
+        .isEqualTo("a change of the users file");
+    assertThat(api.get("/v1/jobs/" + others, JobStatus.class).state()).isEqualTo(JobState.RUNNING);
   }
 
   @Test

@@ -1,16 +1,27 @@
 package dev.mayfly.scheduler.api.catalog;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * An entry that a job reads, at the version from which it was planned.
  *
  * @param indirect whether the statement reaches it only through views
+ * @param name the name that it had then. Without one, it counts as read by the name that it has
  */
-public record Read(String id, long version, boolean indirect) {
+public record Read(String id, long version, boolean indirect, @Nullable EntryName name) {
+  public Read(String id, long version, boolean indirect) {
+    this(id, version, indirect, null);
+  }
+
   public static Read of(CatalogEntry entry) {
-    return new Read(entry.id(), entry.version(), false);
+    return new Read(entry.id(), entry.version(), false, entry.name());
   }
 
   public static Read throughView(CatalogEntry entry) {
-    return new Read(entry.id(), entry.version(), true);
+    return new Read(entry.id(), entry.version(), true, entry.name());
+  }
+
+  public Read directly() {
+    return new Read(id, version, false, name);
   }
 }

@@ -1,6 +1,8 @@
 package dev.mayfly.scheduler.core.catalog;
 
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.LapsedGrants;
+import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.RowSource;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
@@ -16,39 +18,90 @@ import dev.mayfly.scheduler.core.state.catalog.Entries;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One state of the catalog in the API's forms, for judging rights and for answering reads. */
-public record CatalogView(Entries entries) implements Rights.Catalog {
+/**
+ * One state of the catalog in the API's forms, for judging rights and for answering reads. It
+ * remembers what it has worked out, so it must not be used once its entries have changed.
+ */
+public final class CatalogView implements Rights.Catalog {
 
   /** The answer to a read. With a denial, it lists nothing. */
   public record Answer(CatalogListing listing, Optional<String> denial) {}
 
+  private final Entries entries;
+  private final Function<String, @Nullable CatalogRecord> byId;
+  private final Function<NameSpec, @Nullable CatalogRecord> byName;
+  private final StandingGrants grants;
+  private @Nullable Rights judged;
+
+  public CatalogView(Entries entries) {
+    this(entries, entries::byId, entries::byName);
+  }
+
+  private CatalogView(
+      Entries entries,
+      Function<String, @Nullable CatalogRecord> byId,
+      Function<NameSpec, @Nullable CatalogRecord> byName) {
+    this.entries = entries;
+    this.byId = byId;
+    this.byName = byName;
+    grants = new StandingGrants(byName, () -> entries.in("").toList());
+  }
+
+  /** The same roles and schemas, but no other entries than these, which go by these names. */
+  public CatalogView holdingOnly(Map<NameSpec, CatalogRecord> named) {
+    Map<String, CatalogRecord> ids = new HashMap<>();
+    named.values().forEach(entry -> ids.put(entry.getId(), entry));
+    return new CatalogView(
+        entries,
+        id -> ids.get(id),
+        name ->
+            named.containsKey(name) || (!name.getSchema().isEmpty() && !name.getName().isEmpty())
+                ? named.get(name)
+                : entries.byName(name));
+  }
+
   @Override
   public @Nullable CatalogEntry byId(String id) {
-    CatalogRecord entry = entries.byId(id);
-    return entry == null ? null : ApiForms.of(entry);
+    CatalogRecord entry = byId.apply(id);
+    return entry == null ? null : formOf(entry);
   }
 
   @Override
   public @Nullable CatalogEntry byName(EntryName name) {
-    CatalogRecord entry = entries.byName(ApiForms.logged(name));
-    return entry == null ? null : ApiForms.of(entry);
+    CatalogRecord entry = byName.apply(ApiForms.logged(name));
+    return entry == null ? null : formOf(entry);
+  }
+
+  private CatalogEntry formOf(CatalogRecord entry) {
+    return ApiForms.of(grants.in(entry));
   }
 
   @Override
   public List<RowSource> rowSourcesOf(String id) {
-    CatalogRecord entry = entries.byId(id);
+    CatalogRecord entry = byId.apply(id);
     return entry == null ? List.of() : entry.getRowSourcesList();
   }
 
   public Rights rightsOf(Event.Caller caller) {
-    return new Rights(this, caller);
+    judged = judged == null ? new Rights(this, caller) : judged.of(caller);
+    return judged;
+  }
+
+  /** The grants that are still stored, but no longer stand. */
+  public List<LapsedGrants> lapsedGrants() {
+    return entries.all().stream()
+        .filter(StandingGrants::hasPassedOn)
+        .flatMap(grants::lapsedOn)
+        .toList();
   }
 
   /** Answers one user from the commits that have been served. */
@@ -87,7 +140,7 @@ public record CatalogView(Entries entries) implements Rights.Catalog {
       }
     }
     view.listed(request)
-        .map(ApiForms::of)
+        .map(view::formOf)
         .filter(rights::sees)
         .forEach(entry -> found.put(entry.name(), entry));
     return new Answer(new CatalogListing(sequence, List.copyOf(found.values())), denial);

@@ -10,23 +10,22 @@ import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event.Caller;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Judges one user's requests against one state of the catalog.
  *
- * <p>An entry that a transaction names and the catalog lacks is no denial. A read of it was judged
- * when it was admitted, and a write of it is a conflict.
+ * <p>An entry that a transaction names and the catalog lacks is no denial. A read of it is judged
+ * against a catalog that still has it, and a write of it is a conflict.
  */
 public final class Rights {
   /** The entries, all as of one place in the log. */
@@ -39,22 +38,29 @@ public final class Rights {
     List<RowSource> rowSourcesOf(String id);
   }
 
-  /**
-   * One step on the way through views.
-   *
-   * @param passedOn whether the rows go on to someone other than the reader
-   */
-  private record Reading(Principal reader, CatalogEntry entry, boolean passedOn) {}
-
-  private record Source(String id, EntryName name) {}
-
   private final Catalog catalog;
+  private final ViewRights views;
   private final Principal user;
-  private final Map<String, Principal> owners = new HashMap<>();
 
   public Rights(Catalog catalog, Caller caller) {
     this.catalog = new RememberedCatalog(catalog);
+    this.views = new ViewRights(this.catalog);
     this.user = new Principal(this.catalog, caller.analyst(), caller.admin());
+  }
+
+  private Rights(Rights other, Principal user) {
+    this.catalog = other.catalog;
+    this.views = other.views;
+    this.user = user;
+  }
+
+  /** Another user's rights. What either finds out about the catalog is not worked out again. */
+  public Rights of(Caller other) {
+    return new Rights(
+        this,
+        other.admin()
+            ? new Principal(catalog, other.analyst(), true)
+            : views.principal(other.analyst()));
   }
 
   /** Whether the user may know an entry's name and definition. */
@@ -94,6 +100,36 @@ public final class Rights {
         .flatMap(entry -> denial(Write.commit(entry, change.privileges())));
   }
 
+  /** Whether a transaction reads through views what the user may not read directly. */
+  public boolean hidesSomethingIn(Transaction transaction) {
+    List<Read> direct = transaction.reads().stream().map(Read::directly).toList();
+    // The writes tell a refresh, which needs no right to its view's old rows, from a read of them.
+    return !direct.equals(transaction.reads())
+        && denial(new Transaction(direct, transaction.writes(), null)).isPresent();
+  }
+
+  /** Whether a write grants what the user does not own. */
+  public boolean passesOn(Write write) {
+    CatalogEntry entry = entryOf(write);
+    return write.action() == Write.Action.GRANT && entry != null && !user.controls(entry);
+  }
+
+  /** Whether the user could make this write, or change the rows of its table. */
+  public boolean hasAPartIn(Write write) {
+    CatalogEntry entry = entryOf(write);
+    return entry == null
+        ? write.id() == null
+            && !write.name().name().isEmpty()
+            && denialToTake(write.name()).isEmpty()
+        : denial(write).isEmpty()
+            || Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)
+                .anyMatch(privilege -> user.has(privilege, entry, false));
+  }
+
+  private @Nullable CatalogEntry entryOf(Write write) {
+    return write.id() == null ? null : catalog.byId(write.id());
+  }
+
   /** Rights go by name, so such a user would have the role's. */
   private Optional<String> denialOfName() {
     return unless(
@@ -111,14 +147,14 @@ public final class Rights {
 
   /** Whoever refreshes a materialized view, its owner gets the rows. */
   private Optional<String> denialToStore(Write write, List<Read> reads, @Nullable String renewed) {
-    CatalogEntry view = write.id() == null ? null : catalog.byId(write.id());
+    CatalogEntry view = entryOf(write);
     if (view == null
         || view.kind() != EntryKind.MATERIALIZED_VIEW
         || (write.action() != Write.Action.COMMIT && !view.id().equals(renewed))
         || view.owner().equalsIgnoreCase(user.name())) {
       return Optional.empty();
     }
-    return new Rights(catalog, new Caller(view.owner(), false))
+    return of(new Caller(view.owner(), false))
         .denialToRead(reads, view.id())
         .map(
             why ->
@@ -126,7 +162,7 @@ public final class Rights {
   }
 
   private Optional<String> denial(Write write) {
-    CatalogEntry entry = write.id() == null ? null : catalog.byId(write.id());
+    CatalogEntry entry = entryOf(write);
     if (entry == null) {
       return write.action() == Write.Action.CREATE ? denialToCreate(write) : Optional.empty();
     }
@@ -149,7 +185,9 @@ public final class Rights {
   private Optional<String> denialToCreate(Write write) {
     return denialToTake(write.name())
         .or(() -> denialToSpeakFor(write.kind(), write.user()))
-        .or(() -> denialToRead(named(write.viewReads()).stream().map(Read::of).toList(), null));
+        .or(
+            () ->
+                denialToRead(views.named(write.viewReads()).stream().map(Read::of).toList(), null));
   }
 
   /** A role gets the rights of any user of its name, so only an administrator names one. */
@@ -188,96 +226,58 @@ public final class Rights {
 
   /** A refresh counts its own view as read. That one, {@code renewed}, shows it no old rows. */
   private Optional<String> denialToRead(List<Read> reads, @Nullable String renewed) {
-    Set<String> reached = new HashSet<>();
-    Set<String> opened = new HashSet<>();
+    if (user.admin()) {
+      return Optional.empty();
+    }
+    Map<String, CatalogEntry> found = new LinkedHashMap<>();
+    List<CatalogEntry> direct = new ArrayList<>();
     boolean allFound = true;
     for (Read read : reads) {
       CatalogEntry entry = catalog.byId(read.id());
       allFound &= entry != null;
-      if (entry != null && !read.indirect() && !user.admin()) {
-        Optional<String> denial =
-            denialToUse(entry, List.of(Privilege.SELECT), false)
-                .or(() -> denialToOpen(entry, entry.id().equals(renewed), reached, opened));
-        if (denial.isPresent()) {
-          return denial;
+      if (entry != null) {
+        found.put(entry.id(), entry);
+        if (!read.indirect()) {
+          direct.add(entry);
         }
       }
     }
-    // If an entry has gone since the admission, it may be the view that led to the others.
-    return !allFound
-        ? Optional.empty()
-        : reads.stream()
-            .filter(read -> !reached.contains(read.id()))
-            .map(read -> Objects.requireNonNull(catalog.byId(read.id())))
-            .flatMap(entry -> denialToUse(entry, List.of(Privilege.SELECT), false).stream())
+    Optional<String> denial =
+        direct.stream()
+            .flatMap(entry -> denialToOpen(entry, entry.id().equals(renewed)).stream())
             .findFirst();
-  }
-
-  /** It does not recurse, since users choose how deep their views go. */
-  private Optional<String> denialToOpen(
-      CatalogEntry first, boolean renews, Set<String> reached, Set<String> opened) {
-    Deque<Reading> pending = new ArrayDeque<>(List.of(new Reading(user, first, false)));
-    for (boolean showsRows = !renews; !pending.isEmpty(); showsRows = true) {
-      Reading step = pending.pop();
-      CatalogEntry entry = step.entry();
-      // What a view reads may itself be a secret, so neither denial gives that away.
-      if (!step.reader().has(Privilege.SELECT, entry, step.passedOn())) {
-        return denied(
-            "can't read %s, since a view's owner may not pass on all that it reads"
-                .formatted(first.name()));
-      }
-      if (showsRows
-          && entry.kind() == EntryKind.MATERIALIZED_VIEW
-          && opened.add(entry.id() + " rows")
-          && !leadsToItsSources(entry)) {
-        return denied(
-            "can't read %s until %s is refreshed, since a table or a view behind its rows has been dropped, replaced or renamed"
-                .formatted(
-                    first.name(),
-                    sees(entry) ? entry.name() : "a materialized view that it reads"));
-      }
-      reached.add(entry.id());
-      boolean passedOn = step.passedOn() || !step.reader().actsAs(entry.owner());
-      if (opened.add(entry.id() + " " + passedOn)) {
-        named(entry.viewReads())
-            .forEach(inner -> pending.push(new Reading(ownerOf(entry), inner, passedOn)));
-      }
+    // If an entry has gone since the admission, it may be the view that led to the others.
+    if (denial.isPresent() || !allFound) {
+      return denial;
     }
-    return Optional.empty();
+    List<CatalogEntry> closed =
+        found.values().stream().filter(entry -> !user.has(Privilege.SELECT, entry, false)).toList();
+    Set<String> unreached = closed.isEmpty() ? Set.of() : views.unreached(direct, found.keySet());
+    return closed.stream()
+        .filter(entry -> unreached.contains(entry.id()))
+        .findFirst()
+        .flatMap(entry -> denialToUse(entry, List.of(Privilege.SELECT), false));
   }
 
-  /**
-   * Whether a materialized view's query still leads to the very entries that its last refresh read,
-   * by the same names. Only then do the rights on that query say who may see the stored rows. A
-   * dropped table's grants go with it, and a table that takes its name can't answer for its rows.
-   */
-  private boolean leadsToItsSources(CatalogEntry view) {
-    Set<Source> unmet = new HashSet<>();
-    catalog
-        .rowSourcesOf(view.id())
-        .forEach(each -> unmet.add(new Source(each.getId(), nameOf(each))));
-    Set<EntryName> seen = new HashSet<>(view.viewReads());
-    Deque<EntryName> pending = new ArrayDeque<>(seen);
-    while (!pending.isEmpty()) {
-      CatalogEntry entry = catalog.byName(pending.pop());
-      if (entry == null || !unmet.remove(new Source(entry.id(), entry.name()))) {
-        return false;
-      }
-      entry.viewReads().stream().filter(seen::add).forEach(pending::push);
-    }
-    return unmet.isEmpty();
+  private Optional<String> denialToOpen(CatalogEntry entry, boolean renews) {
+    return denialToUse(entry, List.of(Privilege.SELECT), false)
+        .or(
+            () ->
+                views
+                    .closureOfRows(entry)
+                    .filter(_ -> !renews)
+                    .or(() -> views.closureOfQuery(entry, user))
+                    .flatMap(closure -> denied(explain(entry, closure.stale()))));
   }
 
-  private static EntryName nameOf(RowSource source) {
-    return new EntryName(source.getName().getSchema(), source.getName().getName());
-  }
-
-  private Principal ownerOf(CatalogEntry entry) {
-    return owners.computeIfAbsent(entry.owner(), name -> new Principal(catalog, name, false));
-  }
-
-  private List<CatalogEntry> named(List<EntryName> viewReads) {
-    return viewReads.stream().map(catalog::byName).filter(Objects::nonNull).toList();
+  /** What a view reads may itself be a secret, so neither denial gives that away. */
+  private String explain(CatalogEntry read, @Nullable CatalogEntry stale) {
+    return stale == null
+        ? "can't read %s, since a view's owner may not pass on all that it reads"
+            .formatted(read.name())
+        : "can't read %s until %s is refreshed, since a table or a view behind its rows has been dropped, replaced or renamed"
+            .formatted(
+                read.name(), sees(stale) ? stale.name() : "a materialized view that it reads");
   }
 
   private Optional<String> unless(boolean allowed, String problem) {

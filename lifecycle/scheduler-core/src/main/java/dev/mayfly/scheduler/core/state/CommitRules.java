@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The records by which the catalog changes, and by which the jobs that change it end. */
 final class CommitRules {
@@ -95,9 +96,28 @@ final class CommitRules {
       case CLOSE -> doneIf(close(step.getClose()));
       case DELETED -> doneIf(deleted(step.getDeleted()));
       case RESTORE -> restore(step.getRestore(), at);
-      case ADMIT, CONCEAL, STEP_NOT_SET ->
+      case ADMIT ->
+          note(
+              job,
+              spec ->
+                  spec.setTransaction(
+                      spec.getTransaction().toBuilder()
+                          .setAdmitted(true)
+                          .setKeyTurn(step.getAdmit())));
+      case CONCEAL -> note(job, spec -> spec.setConfidential(true));
+      case STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
+  }
+
+  private static Verdict note(@Nullable Job job, Consumer<JobSpec.Builder> change) {
+    if (job == null || job.state != JobState.RUNNING) {
+      return Verdict.REFUSED;
+    }
+    JobSpec.Builder spec = job.spec.toBuilder();
+    change.accept(spec);
+    job.spec = spec.build();
+    return Verdict.DONE;
   }
 
   private static Verdict doneIf(boolean applied) {
@@ -150,12 +170,18 @@ final class CommitRules {
               catalog.sealed(),
               proposal,
               riders.get().stream().map(Job::proposal).toList(),
+              seal,
               id,
               at);
       new Room(catalog, seal, job.analyst(), job.byAdmin()).require(job.transaction(), commit);
     } catch (Obstacle obstacle) {
       stopAt(obstacle, job, proposal, at);
       return Verdict.REFUSED;
+    }
+    if (seal.getKeepsOrigins()) {
+      Stream<ReadSpec> reads =
+          state.activeJobs().stream().flatMap(each -> each.transaction().getReadsList().stream());
+      state.departed().follow(proposal, commit, catalog, reads, seal.getMaxBytes());
     }
     catalog.seal(notingOutputs(group, commit).setPrevious(previous).build());
     for (int index = 0; index < group.size(); index++) {
@@ -268,6 +294,15 @@ final class CommitRules {
     }
     state.catalog = new Catalog(restore.getCatalog());
     endings.dropAllWork(at);
+    for (Job job : state.activeJobs()) {
+      if (job.transaction().getAdmitted()) {
+        // The versions that it reads may have been given up.
+        var _ =
+            note(
+                job,
+                spec -> spec.setTransaction(spec.getTransaction().toBuilder().clearAdmitted()));
+      }
+    }
     leaveFolders(restore.getGivenUpList());
     leaveFolders(restore.getKeptList());
     restore.getGivenUpList().forEach(this::adopt);

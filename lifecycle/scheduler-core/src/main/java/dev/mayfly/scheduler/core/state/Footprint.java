@@ -5,6 +5,9 @@ import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SavedTask;
+import dev.mayfly.proto.StagedTable;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +34,7 @@ public final class Footprint {
     // Until then, its files are its tasks' segments.
     bytes += job.state.ended() ? of(job.files) : 0;
     bytes += MESSAGE * (job.tries.size() + job.spec.getOutput().getColumnsCount());
-    bytes += 2 * MESSAGE * (job.transaction().getReadsCount() + job.transaction().getWritesCount());
+    bytes += ofParts(job.transaction());
     if (!job.findings.isEmpty()) {
       bytes += 3 * of(job.findings.toMessage());
     }
@@ -41,6 +44,12 @@ public final class Footprint {
       bytes += STAGE + 2 * of(stage.spec) + MESSAGE * stage.spec.getTasksCount() + stage.taskBytes;
     }
     return bytes;
+  }
+
+  /** What a transaction takes beyond its encoded bytes. A name is a message and two strings. */
+  static long ofParts(TransactionSpec transaction) {
+    long names = transaction.getWritesList().stream().mapToLong(WriteSpec::getViewReadsCount).sum();
+    return 2 * MESSAGE * (transaction.getReadsCount() + transaction.getWritesCount() + names);
   }
 
   static long of(KeptStage stage) {
@@ -61,7 +70,14 @@ public final class Footprint {
   }
 
   static long ofHead(@Nullable Checkpoint head) {
-    return head == null ? 0 : of(head) + MESSAGE * head.getKeptCount();
+    if (head == null) {
+      return 0;
+    }
+    long keys = head.getStaged().getOffer().getAddedCount();
+    for (StagedTable table : head.getStaged().getTablesList()) {
+      keys += 1 + table.getAddedCount() + table.getCachedCount() + table.getReleaseListsCount();
+    }
+    return of(head) + MESSAGE * (head.getKeptCount() + keys);
   }
 
   private static long of(@Nullable MessageLite message) {

@@ -59,7 +59,10 @@ public final class KeptWork {
 
   /** Its {@link Footprint}. */
   public long bytes() {
-    return taskBytes + 2L * spec.getSerializedSize() + 3L * findings.getSerializedSize();
+    return taskBytes
+        + Footprint.ofParts(spec.getTransaction())
+        + 2L * spec.getSerializedSize()
+        + 3L * findings.getSerializedSize();
   }
 
   void add(KeptStage stage) {

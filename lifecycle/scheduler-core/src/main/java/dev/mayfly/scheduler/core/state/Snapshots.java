@@ -41,6 +41,7 @@ public final class Snapshots {
           .setStamp(state.stamp)
           .setSpending(state.spending().save())
           .setCatalog(state.catalog.save())
+          .addAllDeparted(state.departed().save())
           .addAllPuts(state.puts().save())
           .addAllResults(state.lineage.save())
           .addAllClosedTries(state.closedTries.all())
@@ -73,6 +74,7 @@ public final class Snapshots {
     state.stamp = saved.getStamp();
     state.spending().load(saved.getSpending());
     state.catalog = new Catalog(saved.getCatalog());
+    state.departed().load(saved.getDepartedList());
     state.puts().load(saved.getPutsList());
 
     state.lineage.load(saved.getResultsList());

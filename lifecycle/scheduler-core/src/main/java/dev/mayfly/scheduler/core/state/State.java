@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.catalog.DepartedEntries;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,6 +50,7 @@ public final class State {
   private final Spending spending = new Spending();
 
   Catalog catalog = new Catalog(SavedCatalog.getDefaultInstance());
+  private final DepartedEntries departed = new DepartedEntries();
   long lastToken;
 
   /** The random number of the last record that doubted the log or the bucket, or gave up a loss. */
@@ -185,6 +187,10 @@ public final class State {
   }
 
   /** An accepted loss puts another in its place. */
+  public DepartedEntries departed() {
+    return departed;
+  }
+
   public Catalog catalog() {
     return catalog;
   }

@@ -32,6 +32,7 @@ class RightsTest implements Rights.Catalog {
   private final CatalogEntry sales = schema("sales", "ana");
   private final CatalogEntry orders = orders();
   private int lookUps;
+  private int walks;
 
   @Override
   public CatalogEntry byId(String id) {
@@ -46,6 +47,7 @@ class RightsTest implements Rights.Catalog {
 
   @Override
   public List<RowSource> rowSourcesOf(String id) {
+    walks++;
     return rowSources.get(id);
   }
 
@@ -277,6 +279,23 @@ class RightsTest implements Rights.Catalog {
     assertThat(allowed(Write.grant(team, "dee", List.of(MEMBER), false))).containsExactly("bo");
     assertThat(allowed(Write.create(EntryName.ofRole("ana"), EntryKind.ROLE, null, null)))
         .isEmpty();
+  }
+
+  @Test
+  void manyReadersShareOneWalkThroughTheViews() {
+    CatalogEntry stored = materialized("ana", orders);
+    Rights shared = of("ana");
+
+    for (int job = 0; job < 200; job++) {
+      CatalogEntry top = view("v" + job, "ana", stored, new Grant("public", SELECT, false));
+      assertThat(
+              shared
+                  .of(new Caller("user" + job, false))
+                  .denial(Transaction.reading(List.of(Read.of(top)))))
+          .isEmpty();
+    }
+
+    assertThat(walks).isOne();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.server.http.Json.required;
 
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -15,6 +16,7 @@ import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.api.catalog.Write.Action;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
+import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SubmittedTransactions {
   private static final int KEY_CHARACTERS = 200;
   private static final int ID_CHARACTERS = 80;
+  private static final int MOST_VIEW_READS = 100_000;
   private static final Pattern UPLOAD =
       Pattern.compile(Layout.uploadName("[0-9a-f]{64}") + "(\\.[A-Za-z0-9]{1,16}){0,4}");
 
@@ -37,6 +40,7 @@ final class SubmittedTransactions {
   static TransactionSpec encode(Transaction transaction) {
     for (Read read : list(transaction.reads(), "transaction.reads", Transaction.MOST_READS)) {
       word(read.id(), "a read's id", ID_CHARACTERS);
+      Optional.ofNullable(read.name()).ifPresent(SubmittedTransactions::checkName);
     }
     Set<String> givenHeads = new HashSet<>();
     for (Write write : list(transaction.writes(), "transaction.writes", Transaction.MOST_WRITES)) {
@@ -46,6 +50,12 @@ final class SubmittedTransactions {
           (write.action() != Action.ALTER && write.action() != Action.COMMIT)
               || givenHeads.add(write.id()),
           "a transaction may give " + write.name() + " only one new head");
+    }
+    if (transaction.writes().stream().mapToInt(write -> write.viewReads().size()).sum()
+        > MOST_VIEW_READS) {
+      throw new RefusedException(
+          Refusal.Reason.TOO_LARGE,
+          "the views that one transaction creates may name " + MOST_VIEW_READS + " tables in all");
     }
     Optional.ofNullable(transaction.key()).ifPresent(SubmittedTransactions::checkKey);
     return ApiForms.logged(transaction);

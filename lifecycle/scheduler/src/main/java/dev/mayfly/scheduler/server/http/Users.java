@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +44,11 @@ public final class Users {
   private final Path file;
   private final byte[] gatewaySecret;
   private Map<String, Access> byTokenHash = Map.of();
+  private boolean isWellFormed;
   private byte @Nullable [] loaded;
+
+  /** The most that each user has been trusted, since {@link #settle} was last called for them. */
+  private final Map<String, Integer> highest = new HashMap<>();
 
   /** Reads the file, which must be there and well formed. */
   public Users(Path file, String gatewaySecret) throws IOException {
@@ -67,6 +73,13 @@ public final class Users {
     if (MessageDigest.isEqual(gatewaySecret, token.getBytes(UTF_8))) {
       return Optional.of(Access.GATEWAY);
     }
+    reread();
+    String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
+    return Optional.ofNullable(byTokenHash.get(hash))
+        .map(user -> new Access(user.caller(), user.trusted(), gateway != null));
+  }
+
+  private void reread() {
     try {
       // A bad line is skipped, so that a typo cannot keep a removed user's token alive.
       loadIfChanged().forEach(LOG::warn);
@@ -77,9 +90,37 @@ public final class Users {
       loaded = null;
       throw RefusedException.unavailable("the scheduler cannot read its users file");
     }
-    String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
-    return Optional.ofNullable(byTokenHash.get(hash))
-        .map(user -> new Access(user.caller(), user.trusted(), gateway != null));
+  }
+
+  /** The users whom this process has seen removed or trusted less. A bad line removes nobody. */
+  synchronized Set<String> demoted() {
+    reread();
+    Map<String, Integer> now = trust();
+    return highest.entrySet().stream()
+        .filter(user -> isWellFormed && now.getOrDefault(user.getKey(), 0) < user.getValue())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Forgets that a user was once trusted more. */
+  synchronized void settle(String name) {
+    highest.compute(name, (_, _) -> trust().get(name));
+  }
+
+  /** Whether a user is there, and is no administrator. */
+  synchronized boolean isOrdinary(String name) {
+    return has(name)
+        && byTokenHash.values().stream()
+            .noneMatch(user -> user.caller().equals(new Caller(name, true)));
+  }
+
+  private Map<String, Integer> trust() {
+    return byTokenHash.values().stream()
+        .collect(
+            Collectors.toMap(
+                user -> user.caller().analyst(),
+                user -> user.caller().admin() ? 3 : user.trusted() ? 2 : 1,
+                Math::max));
   }
 
   /** As of the last request. */
@@ -128,6 +169,8 @@ public final class Users {
       }
     }
     byTokenHash = users;
+    isWellFormed = problems.isEmpty() && !users.isEmpty();
+    trust().forEach((name, now) -> highest.merge(name, now, Math::max));
     loaded = bytes;
     return problems;
   }

@@ -18,12 +18,14 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,57 +40,120 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
   /** What a statement under a key is. */
   sealed interface Standing {}
 
-  record Unspent() implements Standing {}
+  /** Strangers have spent it this many times. */
+  record Unspent(int turn) implements Standing {
+    Unspent() {
+      this(0);
+    }
+  }
 
   record Repeat(CommitSummary commit) implements Standing {}
 
   /** The analyst is whoever spent the key, or empty if that is not known. */
   record Refused(String reason, String analyst) implements Standing {}
 
-  /** Marks are asked for by name, once for each era, since a listing may leave one out. */
+  /** One turn of a key, which is spent unless both are null. */
+  private record Mark(@Nullable CommitSummary commit, @Nullable Refused doubt) {
+    static final Mark NONE = new Mark(null, null);
+  }
+
+  /**
+   * Goes through the commits under a key, of which there is at most one for each user.
+   *
+   * @param binds whether the commit of a user who is not trusted counts for this statement
+   */
+  void find(
+      CommitKey key,
+      Predicate<CommitSummary> binds,
+      BooleanSupplier wanted,
+      Consumer<Standing> then) {
+    findFrom(0, key, binds, wanted, then);
+  }
+
   void find(CommitKey key, BooleanSupplier wanted, Consumer<Standing> then) {
+    find(key, _ -> true, wanted, then);
+  }
+
+  private void findFrom(
+      int turn,
+      CommitKey key,
+      Predicate<CommitSummary> binds,
+      BooleanSupplier wanted,
+      Consumer<Standing> then) {
+    findMark(
+        key,
+        turn,
+        wanted,
+        mark -> {
+          CommitSummary commit = mark.commit();
+          if (commit == null) {
+            then.accept(Objects.requireNonNullElse(mark.doubt(), new Unspent(turn)));
+          } else if (commit.getUntrusted() && !binds.test(commit)) {
+            findFrom(turn + 1, key, binds, wanted, then);
+          } else if (commit.getUntrusted()
+              && !commit.getStatementHash().equals(key.statementHash())) {
+            // Its user may have been a stranger when this statement committed.
+            findFrom(
+                turn + 1,
+                key,
+                binds,
+                wanted,
+                later -> then.accept(later instanceof Unspent ? judge(key, commit) : later));
+          } else {
+            then.accept(judge(key, commit));
+          }
+        });
+  }
+
+  /** Marks are asked for by name, once for each era, since a listing may leave one out. */
+  private void findMark(CommitKey key, int turn, BooleanSupplier wanted, Consumer<Mark> then) {
+    String spelling = CatalogObjects.keyAtTurn(key.key(), turn);
     Optional<Job> remembered =
         context.state.jobs().stream()
             .filter(
-                job -> job.state() == JobState.SUCCEEDED && job.commit().getKey().equals(key.key()))
+                job -> job.state() == JobState.SUCCEEDED && job.commit().getKey().equals(spelling))
             .findFirst();
     if (remembered.isPresent()) {
-      then.accept(judge(key, remembered.get().commit()));
+      then.accept(new Mark(remembered.get().commit(), null));
       return;
     }
-    SortedMap<Long, Standing> found = new TreeMap<>();
+    SortedMap<Long, Mark> found = new TreeMap<>();
     Steps.forAll(
         context.state.catalog().eras().stream().map(Span::getFirst).toList(),
         (era, done) ->
             findIn(
                 era,
                 key,
+                spelling,
                 wanted,
-                standing -> {
-                  if (!(standing instanceof Unspent)) {
-                    found.put(era, standing);
+                mark -> {
+                  if (!mark.equals(Mark.NONE)) {
+                    found.put(era, mark);
                   }
                   done.run();
                 }),
-        () -> then.accept(found.isEmpty() ? new Unspent() : found.lastEntry().getValue()));
+        () -> then.accept(found.isEmpty() ? Mark.NONE : found.lastEntry().getValue()));
   }
 
-  private void findIn(long era, CommitKey key, BooleanSupplier wanted, Consumer<Standing> then) {
-    String mark = CatalogObjects.markKey(key.key(), era);
-    Standing unknown =
-        new Refused(
-            "it is not known whether the key '%s' has committed, since its mark %s is damaged or is of no known commit"
-                .formatted(key.key(), mark),
-            "");
+  private void findIn(
+      long era, CommitKey key, String spelling, BooleanSupplier wanted, Consumer<Mark> then) {
+    String mark = CatalogObjects.markKey(spelling, era);
+    Mark unknown =
+        new Mark(
+            null,
+            new Refused(
+                "it is not known whether the key '%s' has committed, since its mark %s is damaged or is of no known commit"
+                    .formatted(key.key(), mark),
+                ""));
     Consumer<CommitSummary> verify =
         commit -> {
           if (wasGivenUp(era, commit)) {
-            then.accept(new Unspent());
+            then.accept(Mark.NONE);
           } else {
             ask(
                 CatalogObjects.copyKey(commit.getId()),
                 wanted,
-                () -> then.accept(judge(key, commit)),
+                () -> then.accept(new Mark(commit, null)),
                 () -> then.accept(unknown));
           }
         };
@@ -100,9 +165,9 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
                 new Effect.Get(mark, CatalogObjects.MARK_BYTES),
                 wanted,
                 got ->
-                    CatalogObjects.mark(key.key(), ((Event.Got) got).bytes())
+                    CatalogObjects.mark(spelling, ((Event.Got) got).bytes())
                         .ifPresentOrElse(verify, () -> then.accept(unknown))),
-        () -> then.accept(new Unspent()));
+        () -> then.accept(Mark.NONE));
   }
 
   /**

@@ -9,17 +9,13 @@ import dev.mayfly.proto.RejectJob;
 import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.SealCommit;
 import dev.mayfly.proto.TableBase;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
-import dev.mayfly.scheduler.api.catalog.Read;
-import dev.mayfly.scheduler.api.catalog.Transaction;
-import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.catalog.ApiForms;
-import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
-import dev.mayfly.scheduler.core.rights.Rights;
 import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
@@ -29,6 +25,7 @@ import dev.mayfly.scheduler.core.state.catalog.Draft;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.scheduler.core.state.catalog.Obstacle;
 import dev.mayfly.scheduler.core.state.catalog.Proposal;
+import dev.mayfly.scheduler.core.state.catalog.RowSources;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +47,9 @@ public final class Transactions {
 
   private static final long MOST_BYTES = 16 << 20;
 
+  /** From this level, the log says who passed a grant on, and what a job read by which name. */
+  public static final int LEVEL_OF_ORIGINS = 6;
+
   private final LeaderContext context;
   private final Vouching vouching;
   private final Consumer<Job> proceed;
@@ -67,6 +67,9 @@ public final class Transactions {
   /** Jobs whose seal is proposed, and whether the check of their objects still counts. */
   private final Map<Job, BooleanSupplier> sealing = new HashMap<>();
 
+  private JobRights asServed;
+  private JobRights asSealed;
+
   /**
    * @param proceed opens a job's stages, or takes it towards its seal
    */
@@ -76,6 +79,8 @@ public final class Transactions {
     this.vouching = vouching;
     this.proceed = job -> context.serve(job, () -> proceed.accept(job));
     keys = new SpentKeys(context, chores, vouching);
+    asServed = new JobRights(catalog().served(), catalog().lastServed(), context.state.departed());
+    asSealed = asServed;
     copies = new Copies(context, chores, vouching);
     summaries = new Summaries(context, chores, vouching);
     deletions = new Deletions(context, chores, vouching, summaries);
@@ -98,11 +103,11 @@ public final class Transactions {
   }
 
   private void admit(Job job) {
-    if (job.state() != JobState.RUNNING || rejectIfDenied(job, catalog().served())) {
+    if (job.state() != JobState.RUNNING || rejectIfDenied(job, asServed())) {
       return;
     }
     if (job.transaction().getKey().isEmpty()) {
-      start(job);
+      start(job, 0);
     } else if (job.holdsKey()) {
       lookForKey(job);
     } else {
@@ -118,7 +123,7 @@ public final class Transactions {
         standing -> {
           switch (standing) {
             case SpentKeys.Standing _ when !unbroken.getAsBoolean() -> begin(job);
-            case SpentKeys.Unspent _ -> start(job);
+            case SpentKeys.Unspent(int turn) -> start(job, turn);
             case SpentKeys.Repeat(CommitSummary commit) ->
                 propose(job, CatalogStep.newBuilder().setRepeat(commit));
             case SpentKeys.Refused(String reason, String _) ->
@@ -129,17 +134,19 @@ public final class Transactions {
         () ->
             keys.find(
                 key,
+                commit -> asServed().sharesWork(job, commit),
                 () -> job.state() == JobState.RUNNING,
                 standing -> vouching.look(() -> context.serve(job, () -> act.accept(standing)))));
   }
 
-  private void start(Job job) {
+  private void start(Job job, int keyTurn) {
     if (job.state() != JobState.RUNNING) {
       return;
     }
-    // Once it has run, what it reads is pinned, and may be dropped under it.
-    if (job.tally(Tally.GRANTS) == 0
-        && !job.transaction().getReadsList().stream().allMatch(this::stands)) {
+    TransactionSpec transaction = job.transaction();
+    // Once it is admitted, what it reads is pinned, and may be dropped under it.
+    boolean isNew = !transaction.getAdmitted() && job.tally(Tally.GRANTS) == 0;
+    if (isNew && !transaction.getReadsList().stream().allMatch(read -> stands(read, job))) {
       reject(
           job,
           new Obstacle(
@@ -147,17 +154,30 @@ public final class Transactions {
               "a table or a view that it reads has been dropped, replaced, rolled back or"
                   + " expired"));
     } else if (!rejectIfOutdated(job)) {
+      if (keepsOrigins()
+          && ((isNew && transaction.getReadsCount() > 0) || keyTurn != transaction.getKeyTurn())) {
+        propose(job, CatalogStep.newBuilder().setAdmit(keyTurn));
+      }
       admitted.add(job);
       proceed.accept(job);
     }
   }
 
-  private boolean stands(ReadSpec read) {
+  private boolean keepsOrigins() {
+    return context.state.level() >= LEVEL_OF_ORIGINS;
+  }
+
+  /** Old rows of a materialized view can be judged only if they have the newest one's sources. */
+  private boolean stands(ReadSpec read, Job job) {
     CatalogRecord entry = catalog().served().byId(read.getId());
     return entry != null
         && read.getVersion() <= entry.getVersion()
         && read.getVersion() >= catalog().releases().of(read.getId()).getClosed()
-        && !Spans.isUndone(entry, read.getVersion());
+        && !Spans.isUndone(entry, read.getVersion())
+        && (RowSources.describe(entry, read.getVersion())
+            || job.byAdmin()
+            || job.transaction().getWritesList().stream()
+                .anyMatch(write -> write.getId().equals(read.getId())));
   }
 
   private boolean rejectIfOutdated(Job job) {
@@ -173,30 +193,29 @@ public final class Transactions {
 
   /** Judges a job's rights as of the last seal, and fails it if it lacks one. */
   public boolean rejectIfDenied(Job job) {
-    return job.spec().hasTransaction() && rejectIfDenied(job, catalog().sealed());
+    return job.spec().hasTransaction() && rejectIfDenied(job, asSealed());
   }
 
-  private boolean rejectIfDenied(Job job, Entries entries) {
-    Rights rights =
-        new CatalogView(entries).rightsOf(new Event.Caller(job.analyst(), job.byAdmin()));
-    Transaction transaction = ApiForms.of(job.transaction());
-    Optional<String> denial = rights.denial(transaction);
-    if (denial.isPresent()) {
-      reject(job, Rejection.DENIED, denial.get());
-      return true;
+  private boolean rejectIfDenied(Job job, JobRights rights) {
+    Optional<RejectJob> rejection = rights.rejectionOf(job);
+    if (rejection.isPresent()) {
+      propose(job, CatalogStep.newBuilder().setReject(rejection.get()));
+    } else if (job.transaction().getUntrusted()
+        && !job.spec().getConfidential()
+        && rights.hidesSomethingFrom(job)) {
+      propose(job, CatalogStep.newBuilder().setConceal(true));
     }
-    // A view that has gone no longer answers for what the job read through it.
-    List<Read> remaining =
-        transaction.reads().stream().filter(read -> entries.byId(read.id()) != null).toList();
-    if (remaining.size() < transaction.reads().size()
-        && rights.denial(Transaction.reading(remaining)).isPresent()) {
-      reject(
-          job,
-          new Obstacle(
-              Obstacle.Kind.CONFLICT, "a view that it reads has been dropped or replaced"));
-      return true;
-    }
-    return false;
+    return rejection.isPresent();
+  }
+
+  private JobRights asServed() {
+    asServed = asServed.at(catalog().served(), catalog().lastServed());
+    return asServed;
+  }
+
+  private JobRights asSealed() {
+    asSealed = asSealed.at(catalog().sealed(), catalog().lastSealed());
+    return asSealed;
   }
 
   /** Whether a job may run tasks and be sealed. */
@@ -262,7 +281,15 @@ public final class Transactions {
   public Optional<String> waitOf(Job job) {
     return awaitingKey.contains(job)
         ? Optional.of("another job with its key to end")
-        : turns.ahead(job).map(other -> "its turn to commit, after job " + other.id());
+        : turns
+            .ahead(job)
+            .map(
+                other ->
+                    "its turn to commit, after "
+                        + (job.transaction().getUntrusted()
+                                && !other.analyst().equals(job.analyst())
+                            ? "another user's job"
+                            : "job " + other.id()));
   }
 
   /** Proposes the seal of a job whose objects have just been checked. */
@@ -273,15 +300,16 @@ public final class Transactions {
     }
     if (!rejectIfDenied(job)) {
       sealing.put(job, unbroken);
-      propose(
-          job,
-          CatalogStep.newBuilder()
-              .setSeal(
-                  SealCommit.newBuilder()
-                      .setEpoch(job.epoch())
-                      .setJudgedAfter(catalog().lastSealed().getSequence())
-                      .setMaxEntries(MOST_ENTRIES)
-                      .setMaxBytes(MOST_BYTES)));
+      SealCommit.Builder seal =
+          SealCommit.newBuilder()
+              .setEpoch(job.epoch())
+              .setJudgedAfter(catalog().lastSealed().getSequence())
+              .setMaxEntries(MOST_ENTRIES)
+              .setMaxBytes(MOST_BYTES);
+      if (keepsOrigins()) {
+        asSealed().noteGrants(job, seal.setKeepsOrigins(true));
+      }
+      propose(job, CatalogStep.newBuilder().setSeal(seal));
     }
   }
 
@@ -318,7 +346,10 @@ public final class Transactions {
   private void sealDecided(Job job, SealCommit seal) {
     BooleanSupplier unbroken = sealing.remove(job);
     if (job.state() == JobState.PUBLISHING) {
-      if (catalog().rightsChanged() == job.commit().getId().getSequence()) {
+      // A revocation that changes no entry may still count for one that has gone.
+      if (catalog().rightsChanged() == job.commit().getId().getSequence()
+          || job.transaction().getWritesList().stream()
+              .anyMatch(write -> write.getAction() == WriteSpec.Action.REVOKE)) {
         judgeRunningJobs();
       }
       turns.leave(job).forEach(proceed);

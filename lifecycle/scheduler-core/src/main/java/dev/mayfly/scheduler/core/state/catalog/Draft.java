@@ -5,10 +5,11 @@ import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.EntryObjects;
+import dev.mayfly.proto.LapsedGrants;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ReadSpec;
-import dev.mayfly.proto.RowSource;
+import dev.mayfly.proto.SealCommit;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.TransactionSpec;
@@ -21,7 +22,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +37,7 @@ public final class Draft {
 
   private final Entries base;
   private final Proposal proposal;
+  private final SealCommit seal;
   private final Iterator<StagedTable> stagedTables;
 
   /** The names whose meaning earlier writes have changed. */
@@ -47,7 +48,8 @@ public final class Draft {
   private final CatalogCommit.Builder commit = CatalogCommit.newBuilder();
   private final CommitSummary.Builder summary;
 
-  private Draft(Entries base, Proposal proposal, CommitId id, long atMs) {
+  private Draft(Entries base, Proposal proposal, SealCommit seal, CommitId id, long atMs) {
+    this.seal = seal;
     summary = proposal.summary().setId(id).setAtMs(atMs);
     this.base = base;
     this.proposal = proposal;
@@ -59,9 +61,14 @@ public final class Draft {
 
   /** Returns the commit of a job, and of the appends that its commit stage has taken along. */
   public static CatalogCommit of(
-      Entries base, Proposal proposal, List<Proposal> riders, CommitId id, long atMs)
+      Entries base,
+      Proposal proposal,
+      List<Proposal> riders,
+      SealCommit seal,
+      CommitId id,
+      long atMs)
       throws Obstacle {
-    return new Draft(base, proposal, id, atMs).complete(riders);
+    return new Draft(base, proposal, seal, id, atMs).complete(riders);
   }
 
   /**
@@ -70,7 +77,14 @@ public final class Draft {
    */
   public static Optional<Obstacle> obstacle(Entries base, Proposal proposal) {
     try {
-      var _ = of(base, proposal, List.of(), CommitId.getDefaultInstance(), 0);
+      var _ =
+          of(
+              base,
+              proposal,
+              List.of(),
+              SealCommit.getDefaultInstance(),
+              CommitId.getDefaultInstance(),
+              0);
       return Optional.empty();
     } catch (Obstacle obstacle) {
       return Optional.of(obstacle);
@@ -78,9 +92,13 @@ public final class Draft {
   }
 
   private CatalogCommit complete(List<Proposal> riders) throws Obstacle {
+    removeLapsedGrants();
     TransactionSpec transaction = proposal.transaction();
     for (int index = 0; index < transaction.getWritesCount(); index++) {
-      apply(transaction.getWrites(index), proposal.idOf(index));
+      apply(
+          transaction.getWrites(index),
+          proposal.idOf(index),
+          seal.getPassedOnList().contains(index) ? proposal.analyst() : "");
     }
     StagedCommit staged = proposal.staged();
     if (staged != null) {
@@ -90,6 +108,15 @@ public final class Draft {
       takeAlong(rider);
     }
     return commit.setSummary(summary).addAllChanged(changed.values()).build();
+  }
+
+  private void removeLapsedGrants() {
+    Set<LapsedGrants> lapsed = Set.copyOf(seal.getLapsedList());
+    seal.getLapsedList().stream()
+        .map(LapsedGrants::getId)
+        .distinct()
+        .flatMap(id -> Stream.ofNullable(base.byId(id)))
+        .forEach(entry -> put(GrantLists.without(entry, lapsed)));
   }
 
   private void takeAlong(Proposal rider) throws Obstacle {
@@ -117,7 +144,7 @@ public final class Draft {
     return staged != null && !staged.getConflict().isEmpty();
   }
 
-  private void apply(WriteSpec write, String id) throws Obstacle {
+  private void apply(WriteSpec write, String id, String grantor) throws Obstacle {
     CatalogRecord before = named(write.getName()).orElse(CatalogRecord.getDefaultInstance());
     require(
         before.getId().equals(write.getId()),
@@ -148,7 +175,9 @@ public final class Draft {
         return;
       }
       case GRANT ->
-          after.clearGrants().addAllGrants(GrantLists.granting(before.getGrantsList(), write));
+          after
+              .clearGrants()
+              .addAllGrants(GrantLists.granting(before.getGrantsList(), write, grantor));
       case REVOKE ->
           after.clearGrants().addAllGrants(GrantLists.revoking(before.getGrantsList(), write));
       case SET_OWNER -> after.setOwner(write.getUser());
@@ -165,7 +194,10 @@ public final class Draft {
             && after.build().getSerializedSize() > before.getSerializedSize())) {
       after.setPayer(proposal.analyst());
     }
-    CatalogRecord entry = after.build();
+    put(after.build());
+  }
+
+  private void put(CatalogRecord entry) {
     names.put(entry.getName(), Optional.of(entry));
     changed.put(entry.getId(), entry);
   }
@@ -239,7 +271,7 @@ public final class Draft {
     }
     entry.setHeadFrom(summary.getId());
     if (entry.getKind() == Kind.MATERIALIZED_VIEW && refreshes(write)) {
-      entry.clearRowSources().addAllRowSources(sourcesOf(entry.getId()));
+      RowSources.renew(entry, proposal.transaction().getReadsList(), base, seal);
     }
     commit.addAdded(added.setVersion(entry.getVersion()));
     if (write.getStaged()) {
@@ -252,23 +284,6 @@ public final class Draft {
     TransactionSpec transaction = proposal.transaction();
     return write.getStaged()
         || (transaction.getWritesCount() == 1 && transaction.getReadsCount() > 0);
-  }
-
-  private List<RowSource> sourcesOf(String view) {
-    Set<RowSource> sources = new LinkedHashSet<>();
-    for (ReadSpec read : proposal.transaction().getReadsList()) {
-      CatalogRecord entry = base.byId(read.getId());
-      RowSource.Builder source = RowSource.newBuilder().setId(read.getId());
-      if (entry == null) {
-        // It has gone in mid-job, and may have been a view.
-        sources.add(source.setReadsOthers(true).build());
-      } else if (!entry.getId().equals(view)) {
-        sources.add(
-            source.setName(entry.getName()).setReadsOthers(entry.getViewReadsCount() > 0).build());
-        sources.addAll(entry.getRowSourcesList());
-      }
-    }
-    return List.copyOf(sources);
   }
 
   private void takeStaged(CatalogRecord.Builder entry, EntryObjects.Builder added) throws Obstacle {

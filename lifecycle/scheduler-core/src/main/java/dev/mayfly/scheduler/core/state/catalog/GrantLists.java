@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.state.catalog;
 
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.GrantRecord;
+import dev.mayfly.proto.LapsedGrants;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.WriteSpec;
 import java.util.ArrayList;
@@ -11,16 +12,22 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Changes of the grants on one entry. It has at most one for each grantee and privilege. */
+/**
+ * Changes of the grants on one entry. It has at most one for each grantee, privilege and grantor.
+ */
 public final class GrantLists {
   private GrantLists() {}
 
   /** A grant without the option does not take away an earlier one's. */
-  static List<GrantRecord> granting(List<GrantRecord> before, WriteSpec grant) {
+  static List<GrantRecord> granting(List<GrantRecord> before, WriteSpec grant, String grantor) {
     Set<GrantRecord> after = new LinkedHashSet<>(before);
     for (Right privilege : grant.getPrivilegesList()) {
       GrantRecord plain =
-          GrantRecord.newBuilder().setGrantee(grant.getUser()).setPrivilege(privilege).build();
+          GrantRecord.newBuilder()
+              .setGrantee(grant.getUser())
+              .setPrivilege(privilege)
+              .setGrantor(grantor)
+              .build();
       if (!after.contains(withOption(plain, true))) {
         after.remove(plain);
         after.add(withOption(plain, grant.getGrantOption()));
@@ -41,6 +48,22 @@ public final class GrantLists {
       }
     }
     return after;
+  }
+
+  static CatalogRecord without(CatalogRecord entry, Set<LapsedGrants> lapsed) {
+    LapsedGrants.Builder kind = LapsedGrants.newBuilder().setId(entry.getId());
+    return entry.toBuilder()
+        .clearGrants()
+        .addAllGrants(
+            entry.getGrantsList().stream()
+                .filter(
+                    grant ->
+                        !lapsed.contains(
+                            kind.setGrantor(grant.getGrantor())
+                                .setPrivilege(grant.getPrivilege())
+                                .build()))
+                .toList())
+        .build();
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.mayfly.proto.TableBase;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.UploadSpec;
 import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,8 +67,11 @@ public record Proposal(
     CommitSummary.Builder summary =
         CommitSummary.newBuilder()
             .setAnalyst(analyst)
-            .setKey(transaction.getKey())
+            .setKey(CatalogObjects.keyAtTurn(transaction.getKey(), transaction.getKeyTurn()))
             .setStatementHash(transaction.getStatementHash());
+    if (transaction.getUntrusted() && !transaction.getKey().isEmpty()) {
+      summary.setUntrusted(true).setIdle(transaction.getWritesCount() == 0);
+    }
     return staged == null ? summary : summary.setRows(staged.getRows());
   }
 

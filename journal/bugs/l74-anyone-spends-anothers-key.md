@@ -1,0 +1,15 @@
+# A user with no rights spent the key of another user's load
+
+**Found by** the tester of recorded bugs, a model that wrote none of the code.
+
+**How it showed.** eve sent `DROP TABLE IF EXISTS` under the key of ana's next load, which was then refused for good.
+
+**Cause.** A key could be spent once in the whole catalog, by anyone.
+
+**Fix.** An untrusted user's commit binds only those who share its work. For anyone else the key has a next turn, with a mark of its own.
+[The options are with the design](../rights-over-time.md).
+
+**Test.** `SharedKeysTest`.
+
+**Cost.** It needs level 6. A lookup takes one more mark for each stranger. A colleague's retry of a statement that had nothing to do, and
+again has nothing to do, is not called a repeat the first time.

@@ -1,0 +1,85 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.proto.WriteSpec.Action.COMMIT;
+import static dev.mayfly.proto.WriteSpec.Action.GRANT;
+import static dev.mayfly.proto.WriteSpec.Action.REVOKE;
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.RightsRig.CY;
+import static dev.mayfly.scheduler.core.TableRig.creation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.scheduler.api.catalog.CommitStatus.Outcome;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whom the key of a user who is not trusted binds. */
+class SharedKeysTest {
+  private final RightsRig sql = new RightsRig();
+
+  @BeforeEach
+  void create() {
+    sql.run(ANA, creation("t"));
+    sql.run(ANA, creation("cys").setUser("cy"));
+    sql.run(ANA, sql.right(GRANT, "t", "bo").addPrivileges(Right.INSERT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, ''", "other, cys", "load, ''"})
+  void aStrangerCannotSpendTheKeyOfALoad(String statement, String table) {
+    assertThat(send(CY, statement, table)).isEqualTo(Outcome.COMMITTED);
+
+    assertThat(send(ANA, "load", "t")).isEqualTo(Outcome.COMMITTED);
+
+    for (boolean anotherLeads : List.of(false, true)) {
+      if (anotherLeads) {
+        sql.rig.failOver();
+      }
+      assertThat(send(ANA, "load", "t")).isEqualTo(Outcome.REPEAT);
+      assertThat(send(BO, "load", "t")).isEqualTo(Outcome.REPEAT);
+      assertThat(send(BO, "edited", "t")).isEqualTo(Outcome.KEY_SPENT);
+      assertThat(send(CY, statement, table)).isEqualTo(Outcome.REPEAT);
+      assertThat(send(CY, "third", "")).isEqualTo(Outcome.KEY_SPENT);
+    }
+    assertThat(sql.rig.objects).filteredOn(key -> key.startsWith(CatalogObjects.MARKS)).hasSize(2);
+  }
+
+  @Test
+  void aRetryStaysARepeatWhenRightsChange() {
+    send(CY, "other", "cys");
+    send(BO, "load", "t");
+    sql.run(ANA, sql.right(GRANT, "t", "cy").addPrivileges(Right.INSERT));
+    assertThat(send(ANA, "load", "t")).isEqualTo(Outcome.REPEAT);
+
+    sql.run(ANA, sql.right(REVOKE, "t", "cy").addPrivileges(Right.INSERT));
+    sql.run(ANA, sql.right(REVOKE, "t", "bo").addPrivileges(Right.INSERT));
+
+    assertThat(send(ANA, "load", "t")).isEqualTo(Outcome.REPEAT);
+    assertThat(send(ANA, "edited", "t")).isEqualTo(Outcome.KEY_SPENT);
+  }
+
+  /** With no table, the statement has nothing to do. */
+  private Outcome send(Event.Caller user, String statement, String table) {
+    TransactionSpec.Builder transaction = sql.reading().setKey("day").setStatementHash(statement);
+    if (!table.isEmpty()) {
+      transaction.addWrites(sql.write(COMMIT, table).addPrivileges(Right.INSERT));
+    }
+    String job = Rig.idOf(sql.rig.reserve(user, ""));
+    sql.rig.plan(
+        user,
+        job,
+        JobSpec.newBuilder().setTransaction(transaction),
+        table.isEmpty() ? Rig.stage(0) : Rig.stage(1).setCommits(true));
+    if (sql.outcomeOf(job) == null) {
+      sql.tables.commit(job, 1, List.of());
+    }
+    return sql.outcomeOf(job);
+  }
+}
