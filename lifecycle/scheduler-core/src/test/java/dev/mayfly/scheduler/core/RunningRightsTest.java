@@ -12,13 +12,18 @@ import static dev.mayfly.scheduler.core.TableRig.creation;
 import static dev.mayfly.scheduler.core.TableRig.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.ResumeSpec;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Kind;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.catalog.CommitStatus.Outcome;
 import dev.mayfly.scheduler.core.state.Footprint;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +120,32 @@ class RunningRightsTest {
 
     assertThat(sql.outcomeOf(job)).isNull();
     assertThat(sql.rig.core.state().job(job).spec().getConfidential()).isTrue();
+  }
+
+  @Test
+  void aFailedJobOfAFormerReaderKeepsNoErasedRows() {
+    List<String> files = sql.tables.insert("t", 1);
+    sql.run(ANA, sql.right(GRANT, "t", "bo"));
+    String job = Rig.idOf(sql.rig.reserve(BO, "out"));
+    sql.rig.plan(
+        BO,
+        job,
+        JobSpec.newBuilder()
+            .setTransaction(sql.reading("t"))
+            .setResume(ResumeSpec.newBuilder().setKeepMs(3_600_000)),
+        Rig.stage(2));
+    sql.tables.workerOf(job).finish();
+    sql.tables.workerOf(job).fail(Failure.Cause.BAD_INPUT, "");
+    sql.run(ANA, sql.right(REVOKE, "t", "bo"));
+    sql.rig.passSeconds(5);
+    assertThat(sql.rig.status(job).canBeResumed()).isTrue();
+
+    sql.tables.expire("t", files);
+    sql.rig.passSeconds(30);
+
+    assertThat(sql.rig.objects)
+        .doesNotContainAnyElementsOf(files)
+        .noneMatch(key -> key.startsWith(Layout.jobFolder(job)));
   }
 
   @Test

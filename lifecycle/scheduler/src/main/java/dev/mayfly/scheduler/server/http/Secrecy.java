@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.Rejection;
+import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobSource;
@@ -14,6 +15,7 @@ import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
+import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.server.loop.Driver;
 import java.util.List;
@@ -29,27 +31,38 @@ record Secrecy(Driver driver) {
       "only a trusted user can see why, since that may quote data which a view hides";
 
   /** Marks a plan if its user is not trusted, and may not read all of its tables directly. */
-  JobSpec marked(Access access, JobSpec spec, @Nullable Transaction transaction) {
+  JobSpec marked(Access access, JobSpec planned, @Nullable Transaction transaction) {
+    JobSpec spec = transaction == null ? planned : atLevel(planned, access);
     if (access.trusted()
         || transaction == null
         || transaction.reads().stream().noneMatch(Read::indirect)) {
       return spec;
     }
-    List<Read> direct =
-        transaction.reads().stream()
-            .map(read -> new Read(read.id(), read.version(), false))
-            .toList();
-    // The writes tell a refresh, which needs no right to its view's old rows, from a read of them.
-    var withoutViews = new Transaction(direct, transaction.writes(), transaction.key());
+
     boolean hides =
         await(
             driver.query(
                 core -> {
                   var catalog = new CatalogView(core.state().catalog().served());
-                  return direct.stream().anyMatch(read -> catalog.byId(read.id()) == null)
-                      || catalog.rightsOf(access.caller()).denial(withoutViews).isPresent();
+                  return transaction.reads().stream()
+                          .anyMatch(read -> catalog.byId(read.id()) == null)
+                      || catalog.rightsOf(access.caller()).hidesSomethingIn(transaction);
                 }));
     return spec.toBuilder().setConfidential(hides).build();
+  }
+
+  private JobSpec atLevel(JobSpec planned, Access access) {
+    TransactionSpec.Builder logged = planned.getTransaction().toBuilder();
+    if (driver.level() >= Transactions.LEVEL_OF_ORIGINS) {
+      logged.setUntrusted(!access.trusted());
+    } else {
+      logged.clearReads();
+      planned
+          .getTransaction()
+          .getReadsList()
+          .forEach(read -> logged.addReads(read.toBuilder().clearName()));
+    }
+    return planned.toBuilder().setTransaction(logged).build();
   }
 
   /** Every route's answer passes through here. */

@@ -62,6 +62,11 @@ public final class KeyInquiries {
     boolean trusted = vouching.trusted();
     keys.find(
         request.key(),
+        // Only a plan shows who else shares the work.
+        commit ->
+            commit.getAnalyst().equals(request.caller().analyst())
+                || (!commit.getIdle()
+                    && commit.getStatementHash().equals(request.key().statementHash())),
         () -> true,
         standing -> {
           waiting--;

@@ -70,10 +70,6 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
     findFrom(0, key, binds, wanted, then);
   }
 
-  void find(CommitKey key, BooleanSupplier wanted, Consumer<Standing> then) {
-    find(key, _ -> true, wanted, then);
-  }
-
   private void findFrom(
       int turn,
       CommitKey key,
