@@ -68,7 +68,7 @@ public final class TableChecks {
 
   void accepted(LogRecord record, State state) {
     CatalogStep step = record.getCatalog();
-    if (step.hasClose() || step.hasDeleted()) {
+    if (step.hasClose() || step.hasDeleted() || step.hasAdmit() || step.hasConceal()) {
       return;
     }
     JobAccount job = accounts.job(step.getJob());

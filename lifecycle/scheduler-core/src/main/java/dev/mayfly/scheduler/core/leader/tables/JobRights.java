@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges jobs by one state of the catalog. They share the work of going through its views. */
 final class JobRights {
@@ -66,9 +67,15 @@ final class JobRights {
                     Obstacle.Kind.CONFLICT, "a view that it reads has been dropped or replaced")
                 .rejection());
       }
+      // A job that also writes what has gone meets a conflict, and its next try is judged.
+      Set<String> written =
+          transaction.writes().stream()
+              .flatMap(write -> Stream.ofNullable(write.id()))
+              .collect(Collectors.toSet());
       List<Read> traceable =
           transaction.reads().stream()
               .filter(read -> read.name() != null || !read.indirect())
+              .filter(read -> entries.byId(read.id()) != null || !written.contains(read.id()))
               .toList();
       denial = asItWasRead(job).rightsOf(userOf(job)).denial(Transaction.reading(traceable));
     }

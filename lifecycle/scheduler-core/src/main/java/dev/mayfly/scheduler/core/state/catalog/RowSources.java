@@ -31,7 +31,8 @@ public final class RowSources {
       RowSource.Builder source = RowSource.newBuilder().setId(read.getId());
       if (entry != null && entry.getId().equals(view.getId())) {
         continue;
-      } else if (entry == null || (seal.getKeepsOrigins() && !describe(entry, read.getVersion()))) {
+      }
+      if (entry == null || (seal.getKeepsOrigins() && !describe(entry, read.getVersion()))) {
         // It has gone in mid-job, or its own sources have. With no name, it closes the rows.
         sources.add(source.setReadsOthers(true).build());
       } else {
