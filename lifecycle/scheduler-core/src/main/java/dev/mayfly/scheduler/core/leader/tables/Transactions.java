@@ -92,6 +92,7 @@ public final class Transactions {
 
   public void tick() {
     deletions.tick();
+    turns.review(context.nowMs()).forEach(proceed);
   }
 
   /** Call when a job has started, or this leader has inherited it. */
