@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /** The program of {@code scripts/recorded-logs}, which routes the simulator's entries here. */
 public final class LogRecorder {
   /** A log is kept if it has a record and outcome that fewer of the kept logs have. */
-  private static final int EXAMPLES = 16;
+  private static final int EXAMPLES = 8;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Stretch(byte[] start, List<LogEntry> entries) {}
@@ -72,7 +72,7 @@ public final class LogRecorder {
                 .filter(outcome -> examples.getOrDefault(outcome, 0) < EXAMPLES)
                 .toList();
         if (!news.isEmpty()) {
-          kept.add(log);
+          kept.add(log.withStates());
           news.forEach(each -> examples.merge(each, 1, Integer::sum));
         }
       }

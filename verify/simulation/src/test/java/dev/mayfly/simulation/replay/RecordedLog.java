@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
@@ -33,6 +34,26 @@ import java.util.zip.GZIPOutputStream;
 record RecordedLog(long seed, byte[] start, List<LogEntry> entries, List<String> results) {
   /** Applies the entries on this build, and leaves out those from the first above a level on. */
   static RecordedLog of(long seed, byte[] start, List<LogEntry> entries, int highestLevel) {
+    return of(seed, start, entries, highestLevel, _ -> "");
+  }
+
+  /** Applies the entries again, and adds the checksums, which take most of the time. */
+  RecordedLog withStates() {
+    return of(seed, start, entries, Integer.MAX_VALUE, RecordedLog::checksum);
+  }
+
+  private static String checksum(SchedulerCore core) {
+    CRC32C state = new CRC32C();
+    state.update(core.snapshot());
+    return Long.toHexString(state.getValue());
+  }
+
+  private static RecordedLog of(
+      long seed,
+      byte[] start,
+      List<LogEntry> entries,
+      int highestLevel,
+      Function<SchedulerCore, String> state) {
     List<String> outcomes = new ArrayList<>();
     SchedulerCore core =
         new SchedulerCore(
@@ -46,13 +67,12 @@ record RecordedLog(long seed, byte[] start, List<LogEntry> entries, List<String>
     List<String> results = new ArrayList<>();
     for (LogEntry entry : entries) {
       outcomes.clear();
+      String beside = core.state().resumableJobs().isEmpty() ? " " : "+KEPT_WORK ";
       core.apply(entry, Instant.EPOCH);
       if (core.state().level() > highestLevel) {
         break;
       }
-      CRC32C state = new CRC32C();
-      state.update(core.snapshot());
-      results.add(String.join(" ", outcomes) + " " + Long.toHexString(state.getValue()));
+      results.add(String.join(beside, outcomes) + beside + state.apply(core));
     }
     return new RecordedLog(seed, start, entries.subList(0, results.size()), results);
   }
@@ -71,7 +91,7 @@ record RecordedLog(long seed, byte[] start, List<LogEntry> entries, List<String>
 
   /** The first entry of which this build makes something else. */
   Optional<String> firstDifference() {
-    List<String> now = of(seed, start, entries, Integer.MAX_VALUE).results;
+    List<String> now = withStates().results;
     return IntStream.range(0, now.size())
         .filter(i -> !now.get(i).equals(results.get(i)))
         .mapToObj(
