@@ -105,12 +105,10 @@ final class AddressBook {
     }
   }
 
-  /**
-   * One of five that missed a replacement would count the old member, and the others the new one.
-   */
+  /** One that missed a replacement would count the old member, and the others the new one. */
   void checkMoves(List<Member> callersMembers) throws IOException {
     for (Move move : moved.values()) {
-      if (quorum().startsWithOneSilent() && !callersMembers.contains(move.to())) {
+      if (!callersMembers.contains(move.to())) {
         throw new IOException(
             "it has %s at %s; repeat that replacement"
                 .formatted(move.to().name(), move.to().address()));
@@ -128,12 +126,12 @@ final class AddressBook {
   }
 
   /**
-   * A move that others of five know and this member does not, perhaps since its disk went back.
-   * With another that has missed it and the old member, it would make a majority.
+   * A move that others know and this member does not, perhaps since its disk went back. With the
+   * old member, and among five another that has missed it, it would make a majority.
    */
   Optional<Member> missed(List<Move> all) {
     return all.stream()
-        .filter(move -> quorum().startsWithOneSilent() && otherNames().contains(move.to().name()))
+        .filter(move -> otherNames().contains(move.to().name()))
         .filter(move -> move.number() > latest(move.to()).number())
         .map(Move::to)
         .filter(member -> !members().contains(member))

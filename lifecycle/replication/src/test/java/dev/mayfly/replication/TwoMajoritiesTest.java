@@ -3,6 +3,7 @@ package dev.mayfly.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.testports.KnownBug;
 import dev.mayfly.testports.TestPorts;
 import java.nio.file.Path;
 import java.util.List;
@@ -108,6 +109,57 @@ class TwoMajoritiesTest {
 
       members.node("a").log().replaceMember(replacement).join();
       members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void oneOfThreeThatHasForgottenAReplacementMakesNoMajorityWithTheOldMember() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      LogSettings oldB = members.settings("b");
+      LogSettings oldC = members.settings("c");
+      members.stop("c");
+      Member replacement = new Member("c", "127.0.0.1", TestPorts.reserve());
+      members.node("a").log().replaceMember(replacement).join();
+      members.stop("b");
+      members.wipe("b");
+
+      members.start(oldC);
+      members.start(oldB);
+
+      members.awaitGated("b", "it has missed that c is now at");
+      members.node("a").log().replaceMember(replacement).join();
+      members.stop("c");
+      members.wipe("c");
+      members.addresses.set(2, replacement);
+      members.start("c");
+      members.commit(1);
+      members.awaitAgreement();
+    }
+  }
+
+  /** The port stands for a host name that now leads to the new machine. */
+  @Test
+  void aMemberThatWasReplacedAtItsOwnAddressIsKeptOut() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      LogSettings c = members.settings("c");
+      try (PeerLink ofOldMachine =
+          new PeerLink("b", new AddressBook(c), new Handshake(c), () -> {})) {
+        members.stop("c");
+        members.node("a").log().replaceMember(c.self()).join();
+        members.wipe("c");
+        members.start("c");
+        members.awaitAgreement();
+
+        KnownBug.shows(
+            "replacement-under-the-same-name-has-two-votes",
+            "Expecting code to raise a throwable",
+            () ->
+                assertThatThrownBy(
+                        () -> ofOldMachine.call(PeerCall.REPORT, new byte[0], PeerLink.SLOW))
+                    .hasMessageContaining("has been replaced"));
+      }
     }
   }
 }
