@@ -103,6 +103,11 @@ final class NamesAndLabelsTest {
     SELECT k FROM t JOIN u USING (k) WHERE EXISTS (SELECT 1 FROM v WHERE k = 1)
     SELECT k FROM t JOIN u USING (k) WHERE EXISTS (SELECT 1 FROM v WHERE EXISTS (SELECT 1 FROM (VALUES (1)) z (y) WHERE y = k))
     SELECT k, x FROM t JOIN (VALUES (1), (2)) w (x) ON EXISTS (SELECT 1 FROM (VALUES (1)) z (y) WHERE y = k) RIGHT JOIN u USING (k)
+    SELECT k, -n AS debit FROM t QUALIFY rank() OVER (ORDER BY (SELECT debit)) = 1
+    SELECT k, -n AS n FROM t QUALIFY rank() OVER (ORDER BY (SELECT n)) = 1
+    SELECT k, -n AS n FROM t WINDOW w AS (ORDER BY n) QUALIFY rank() OVER w = 1
+    SELECT k, sum(n) AS total FROM t GROUP BY k WINDOW w AS (ORDER BY total) QUALIFY rank() OVER w = 1
+    SELECT rank() OVER w, count(*) OVER w FROM t WINDOW w AS (ORDER BY (SELECT n + 1))
     SELECT k, CASE (SELECT count(*) FROM u WHERE u.k = t.k) WHEN 0 THEN 'none' WHEN 1 THEN 'one' END FROM t
     SELECT k, CASE 1 + (WITH w AS (SELECT DISTINCT u.k AS x FROM u JOIN v ON u.k = v.k ORDER BY 1 DESC NULLS LAST LIMIT 2) SELECT count(*) FROM w WHERE x = k) WHEN 1 THEN 'none' WHEN 2 THEN 'one' END FROM t
     SELECT k, CASE sum(k) OVER (ORDER BY k RANGE BETWEEN 1 PRECEDING AND CURRENT ROW) WHEN 0 THEN 'none' WHEN 1 THEN 'one' END FROM t
@@ -168,6 +173,18 @@ final class NamesAndLabelsTest {
     assertThat(engines.compile(query).schema().columns())
         .extracting(column -> column.name())
         .containsExactly("column1_", "column1", "EXPR$0", "column4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ORDER BY (SELECT n)",
+        "WINDOW w AS (ORDER BY n DESC) ORDER BY rank() OVER w",
+        "GROUP BY t.n ORDER BY (SELECT n + count(*) FROM (SELECT k FROM u))"
+      })
+  void aSubqueryOfOrderByReadsTheAliasAndANamedWindowTheColumn(String order) throws Exception {
+    assertThat(engines.lines("SELECT -n AS n FROM (VALUES (1), (2)) t (n) " + order + " LIMIT 1"))
+        .containsExactly("-2");
   }
 
   /** DuckDB refuses these. */

@@ -250,11 +250,23 @@ final class AggregateMask {
         || meaning.end() == Bound.Side.UNBOUNDED_PRECEDING) {
       throw Refusals.at(window.getParserPosition(), "This frame ends before it starts");
     }
-    operands.addAll(expressions.mask(window.getPartitionList().getList()));
-    operands.addAll(keys(window.getOrderList()));
+    window.getPartitionList().forEach(item -> operands.add(windowKey(item)));
+    window.getOrderList().forEach(item -> operands.add(windowKey(key(item))));
     operands.addAll(offset(window.getLowerBound(), call));
     operands.addAll(offset(window.getUpperBound(), call));
     return new Opaque(meaning.toString(), meaning, call.getParserPosition()).of(operands);
+  }
+
+  /** Masks an expression of a window. Several calls may share a named window's. */
+  private SqlNode windowKey(SqlNode expression) {
+    boolean isDeclared =
+        declared.stream()
+            .limit(1)
+            .flatMap(named -> named.values().stream())
+            .anyMatch(window -> RealNames.within(window).contains(expression));
+    return isDeclared
+        ? Names.asDeclaredKey(expressions.mask(ExpressionMask.copy(expression)))
+        : expressions.mask(expression);
   }
 
   private static Bound.Side side(@Nullable SqlNode bound, Bound.Side absent) {
@@ -275,7 +287,7 @@ final class AggregateMask {
     SqlNode amount = call.operand(0);
     return ExpressionMask.isInterval(amount)
         ? expressions.interval(amount, false)
-        : List.of(expressions.mask(amount), none);
+        : List.of(windowKey(amount), none);
   }
 
   /** A window with the clauses of the one that it names. */

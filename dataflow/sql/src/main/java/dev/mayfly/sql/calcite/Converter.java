@@ -88,9 +88,14 @@ final class Converter extends SqlToRelConverter {
 
   @Override
   protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard board) {
+    if (node instanceof SqlCall call && call.getOperator() instanceof OuterValue outer) {
+      return outer.owner().equals(board.scope.getNode())
+          ? board.convertExpression(outer.value())
+          : parameter(node, List.of(), board);
+    }
     return switch (node.getKind()) {
       case IDENTIFIER -> column((SqlIdentifier) node, board);
-      case OTHER -> isMerged(node) ? merged((SqlCall) node, board) : null;
+      case OTHER -> Names.isMerged(node) ? merged((SqlCall) node, board) : null;
       case SCALAR_QUERY -> subquery(Meaning.Form.SCALAR, SqlKind.EQUALS, (SqlCall) node, board);
       case EXISTS -> subquery(Meaning.Form.EXISTS, SqlKind.EQUALS, (SqlCall) node, board);
       case IN -> subquery(Meaning.Form.ANY, SqlKind.EQUALS, (SqlCall) node, board);
@@ -191,12 +196,6 @@ final class Converter extends SqlToRelConverter {
       throw Refusals.at(name.getParserPosition(), "Expression '" + name + "' is not being grouped");
     }
     return null;
-  }
-
-  private static boolean isMerged(SqlNode node) {
-    return node instanceof SqlCall call
-        && call.getOperator() instanceof Opaque opaque
-        && opaque.meaning() instanceof Meaning.Merged;
   }
 
   /** Likewise. It is one parameter, since it may be a key where its parts are not. */

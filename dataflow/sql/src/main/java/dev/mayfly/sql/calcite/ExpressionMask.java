@@ -8,6 +8,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.aggregate.WindowFunctions;
+import dev.mayfly.sql.script.Respellings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -184,7 +185,7 @@ final class ExpressionMask {
     return shared ? conditions.stream().map(ExpressionMask::copy).toList() : conditions;
   }
 
-  private static SqlNode copy(SqlNode node) {
+  static SqlNode copy(SqlNode node) {
     return switch (node) {
       case SqlNodeList list -> QueryMask.map(list, ExpressionMask::copy);
       case SqlCall call -> QueryMask.rebuild(call, part -> part == null ? part : copy(part));
@@ -249,6 +250,11 @@ final class ExpressionMask {
       return aggregates.aggregate(call);
     } else if (name.equals(Lambdas.AS_CALL) && call.operandCount() > 1) {
       return nested.lambda(call);
+    } else if (call.getKind() == SqlKind.OTHER
+        && name.equals(Respellings.AS_WRITTEN)
+        && !call.operand(0).isA(SqlKind.QUERY)) {
+      // It has kept a number from a sign, and must not keep it from matching one in a grouping key.
+      return mask(call.<SqlNode>operand(0));
     }
     boolean named = call.getOperator() instanceof SqlFunction;
     // Some internal names have spaces, and a quoted name could spell one.

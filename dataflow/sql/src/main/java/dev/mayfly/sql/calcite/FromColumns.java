@@ -14,11 +14,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
@@ -40,8 +42,10 @@ final class FromColumns {
   private final Map<String, List<Column>> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<Column> columns;
 
-  /** The clause of the query around this one. The left side of a semi or anti join is not that. */
-  private final @Nullable FromColumns outer;
+  /** The query around this one. The left side of a semi or anti join is not that. */
+  private final @Nullable SelectNames outer;
+
+  private final SqlSelect select;
 
   /** What each join's ON can read. */
   private final IdentityHashMap<SqlJoin, Map<String, List<Column>>> sides = new IdentityHashMap<>();
@@ -61,10 +65,9 @@ final class FromColumns {
 
   /** Also rewrites the conditions of the joins. */
   FromColumns(
-      Validator validator,
-      RealNames realNames,
-      @Nullable SqlNode from,
-      @Nullable FromColumns outer) {
+      Validator validator, RealNames realNames, SqlSelect select, @Nullable SelectNames outer) {
+    SqlNode from = select.getFrom();
+    this.select = select;
     this.realNames = realNames;
     this.validator = validator;
     this.outer = outer;
@@ -96,6 +99,18 @@ final class FromColumns {
     joining = before;
   }
 
+  /** Whether a resolved name is a column of an outer query. */
+  boolean isOuter(SqlNode column) {
+    if (Names.isMerged(column)) {
+      return isOuter(((SqlCall) column).operand(0));
+    }
+    return outer != null
+        && column instanceof SqlIdentifier name
+        && name.names.size() == 2
+        && !tables.containsKey(name.names.getFirst())
+        && (outer.input().tables.containsKey(name.names.getFirst()) || outer.input().isOuter(name));
+  }
+
   boolean has(SqlIdentifier name) {
     return name.isSimple() && own.containsKey(name.getSimple());
   }
@@ -108,13 +123,20 @@ final class FromColumns {
   }
 
   private SqlNode resolve(SqlNode node, Map<String, List<Column>> byName) {
-    return Names.replaceSimple(node, name -> value(name, byName));
+    return Names.replace(
+        node,
+        part ->
+            switch (part) {
+              case SqlIdentifier name when name.isSimple() -> find(name, byName);
+              case SqlCall key when Names.isDeclaredKey(key) -> resolve(key.operand(0), byName);
+              default -> null;
+            });
   }
 
-  private @Nullable SqlNode value(SqlIdentifier name, Map<String, List<Column>> byName) {
+  private @Nullable SqlNode find(SqlIdentifier name, Map<String, List<Column>> byName) {
     List<Column> found = byName.get(name.getSimple());
     if (found == null) {
-      return outer == null ? null : outer.value(name, outer.seenBySubqueries());
+      return outer == null ? null : outer.seenBy(select, name);
     }
     if (found.size() == 1) {
       return found.getFirst().value().apply(name.getParserPosition());
@@ -126,8 +148,9 @@ final class FromColumns {
     return null;
   }
 
-  private Map<String, List<Column>> seenBySubqueries() {
-    return joining == null ? visible : sides.getOrDefault(joining, visible);
+  /** Null unless the name means exactly one column, here or in an outer query. */
+  @Nullable SqlNode value(SqlIdentifier name) {
+    return find(name, joining == null ? visible : sides.getOrDefault(joining, visible));
   }
 
   /** Spells out a select list's stars, and resolves its other items under their own names. */
@@ -192,7 +215,7 @@ final class FromColumns {
       return tables.isEmpty() ? null : columns;
     }
     List<Column> found = tables.get(star.skipLast(1).toString());
-    return found != null || outer == null ? found : outer.starred(star);
+    return found != null || outer == null ? found : outer.input().starred(star);
   }
 
   /** The columns of each part between commas. Calcite binds a comma as tightly as JOIN. */

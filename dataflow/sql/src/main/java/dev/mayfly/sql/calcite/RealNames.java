@@ -36,7 +36,7 @@ final class RealNames {
   }
 
   /** The parser nests a chain as deep as it is long, and shares the parts of a CASE. */
-  private static Set<SqlNode> within(SqlNode top) {
+  static Set<SqlNode> within(SqlNode top) {
     Set<SqlNode> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     seen.add(top);
     Deque<SqlNode> rest = new ArrayDeque<>(seen);
