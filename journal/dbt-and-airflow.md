@@ -24,7 +24,7 @@ incremental strategy, contracts, grants and three kinds of snapshot, ran twice a
 | Run each statement, and seal them all at `COMMIT` | The log would need open transactions, with pins and expiry, and later statements would have to read unsealed heads |
 | Refuse it by name | Chosen, since neither client asks. Neither other option was built |
 
-The cost is that readers can see the gap inside dbt's `delete+insert`. The adapter would leave that gap even if the gateway had transactions.
+The adapter would leave the gap inside its `delete+insert` even if the gateway had transactions. [Macros](one-commit-for-each-dbt-change.md) have since closed it.
 
 ## Retries
 

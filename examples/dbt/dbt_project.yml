@@ -7,6 +7,7 @@ flags:
 
 models:
   # One commit, so readers never miss a table. dbt's default is two renames.
+  # It needs macros/mayfly.sql.
   +on_table_exists: replace
   +persist_docs: { relation: true, columns: true }
 

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -18,6 +19,7 @@ import trino
 ROOT = Path(__file__).resolve().parents[2]
 SHOP = ROOT / "examples/dbt"
 FEATURES = ROOT / "verify/examples/features"
+FAULTS = ROOT / "verify/examples/faults"
 AIRFLOW = Path(sys.executable).with_name("airflow")
 PATIENCE_SECONDS = 600
 
@@ -25,7 +27,7 @@ PATIENCE_SECONDS = 600
 WRITES = [
     "INSERT INTO orders",
     'insert into "mayfly"."shop"."invoices"',
-    'delete from "mayfly"."shop"."daily_revenue"',
+    'merge into "mayfly"."shop"."daily_revenue"',
     'merge into "mayfly"."shop"."account_totals"',
 ]
 
@@ -112,13 +114,18 @@ class Trial:
 
     def kill(self, role: str, write: str, dag: subprocess.Popen[bytes]) -> None:
         leader, victim = self.node("leader"), self.node(role)
-        while write not in self.running(leader):
-            assert dag.poll() is None, f"the DAG ended, and {write} was not seen"
-            time.sleep(0.02)
+        self.await_write(leader, write, dag)
         os.kill(victim["pid"], signal.SIGKILL)
         print(f"  killed the {role} during {write}")
         time.sleep(3)  # longer than the load's driver asks again
         self.mayfly("start", victim["name"])
+
+    def await_write(
+        self, leader: dict[str, Any], write: str, client: subprocess.Popen[bytes]
+    ) -> None:
+        while write not in " ".join(self.running(leader).split()):
+            assert client.poll() is None, f"the client ended, and {write} was not seen"
+            time.sleep(0.02)
 
     def most_tries(self, task: str) -> int:
         query = "SELECT max(try_number) FROM task_instance WHERE task_id = ?"
@@ -202,6 +209,52 @@ def check_features(trial: Trial) -> None:
     dbt(2, "source", "freshness")
 
 
+def check_failed_runs(trial: Trial) -> None:
+    def dbt(run: int, *arguments: str) -> None:
+        trial.run("dbt", "run", *arguments, "--vars", f"{{run: {run}}}", project=FAULTS)
+
+    trial.sql("CREATE TABLE texts AS SELECT '1' AS n")
+    for run in (1, 2):
+        dbt(run, "--exclude", "slow+")
+    trial.expect("SELECT count(*) FROM unchanged", "1")
+    trial.expect('SELECT count(*) FROM "was_a_view$snapshots"', "1")
+    trial.expect(
+        "SELECT grantee FROM information_schema.table_privileges WHERE table_name = 'granted'", "cy"
+    )
+    for bad in ("'n/a'", "NULL"):
+        trial.sql(f"UPDATE texts SET n = {bad}")
+        with suppress(subprocess.CalledProcessError):
+            dbt(2, "--full-refresh", "--select", "amounts", "more_amounts")
+            raise AssertionError(f"the contracts took {bad}")
+        trial.expect("SELECT n FROM amounts", "1")
+        trial.expect("SELECT n FROM more_amounts", "1", "1")
+
+
+def check_killed_runs(trial: Trial) -> None:
+    day = ["--event-time-start", "2026-01-01", "--event-time-end", "2026-01-02"]
+    build = ["dbt", "build", "--vars", "{run: 2}", *day, "--select"]
+    trial.sql(
+        "CREATE TABLE events AS SELECT id, TIMESTAMP '2026-01-01 10:00:00' AS seen, 'old' AS label,"
+        " 1 AS size FROM (VALUES 1, 2) AS t (id)"
+    )
+    trial.run(*build, "slow+", project=FAULTS)
+    trial.sql("UPDATE events SET label = 'new', size = 6000")
+    leader = trial.node("leader")
+    for model in ("by_batch", "by_key", "by_check"):
+        write = f'into "mayfly"."shop"."{model}"'
+        with subprocess.Popen([*build, model], cwd=FAULTS, stdout=trial.log) as killed:
+            try:
+                trial.await_write(leader, write, killed)
+            finally:
+                killed.kill()
+        trial.run(*build, model, project=FAULTS)
+        while write in trial.running(leader):
+            time.sleep(0.1)
+    for model in ("by_batch", "by_key", "by_check WHERE dbt_valid_to IS NULL"):
+        trial.expect(f"SELECT id, label FROM {model}", "1 new", "2 new")
+    trial.expect("SELECT count(*) FROM by_check", "4")
+
+
 def main() -> None:
     trial = Trial(Path(tempfile.mkdtemp(prefix="mayfly-examples-")))
     print("the logs are in", trial.folder)
@@ -210,6 +263,8 @@ def main() -> None:
         trial.connect()
         check_shop(trial)
         check_features(trial)
+        check_failed_runs(trial)
+        check_killed_runs(trial)
         print("every answer was right")
     finally:
         trial.mayfly("down")

@@ -1,6 +1,7 @@
 # What the example leaves out. Run it with the example's profile, and with --vars '{run: N}'.
 name: features
 profile: shop
+macro-paths: [../../../examples/dbt/macros]
 
 flags:
   send_anonymous_usage_stats: false

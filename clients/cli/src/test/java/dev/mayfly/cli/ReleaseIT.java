@@ -18,6 +18,8 @@ class ReleaseIT {
     new Shell(Path.of("tar"), folder).ok("xzf", archive);
     var release = new Installation(folder.resolve("mayfly-" + Installation.VERSION));
     assertThat(release.home().resolve("maven/dev/mayfly/mayfly-testkit")).isNotEmptyDirectory();
+    assertThat(release.home().resolve("maven/dev/mayfly/mayfly-cluster")).isNotEmptyDirectory();
+    assertThat(release.home().resolve("examples/dbt/macros/mayfly.sql")).exists();
     assertThat(release.home().resolve("LICENSE")).content().contains("Apache License");
     assertThat(release.home().resolve("clients/python/pyproject.toml")).exists();
     assertThat(release.home().resolve("clients/python/src/mayfly/_cluster.py")).exists();

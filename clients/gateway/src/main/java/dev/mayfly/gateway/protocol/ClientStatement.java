@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ public record ClientStatement(
   public static final int MOST_HEADER_BYTES = 1_000_000;
 
   private static final int MOST_PAIRS = 1000;
+  private static final Pattern WORD = Pattern.compile("\\w+");
   private static final Pattern FIRST_WORD =
       Pattern.compile("(?s)(?:[\\s(;]++|--[^\\r\\n]*+|/\\*.*?\\*/)*+(\\w{1,20})");
 
@@ -54,17 +59,22 @@ public record ClientStatement(
         .equalsIgnoreCase("NONE")) {
       throw ErrorName.NOT_SUPPORTED.because("Transactions of several statements are not supported");
     }
-    String start =
-        sql.substring(0, Math.min(sql.length(), START_CHARACTERS)).toLowerCase(Locale.ROOT);
-    Map<String, String> prepared = pairs(headers.apply("X-Trino-Prepared-Statement"));
-    prepared.keySet().removeIf(name -> !start.contains(name.toLowerCase(Locale.ROOT)));
+    Set<String> start = wordsOf(sql.substring(0, Math.min(sql.length(), START_CHARACTERS)));
     return new ClientStatement(
         sql,
         first.apply("X-Trino-Catalog"),
         first.apply("X-Trino-Schema"),
         first.apply("X-Trino-Time-Zone"),
-        pairs(headers.apply("X-Trino-Session")),
-        prepared);
+        pairs(headers.apply("X-Trino-Session"), _ -> true),
+        pairs(
+            headers.apply("X-Trino-Prepared-Statement"), name -> start.containsAll(wordsOf(name))));
+  }
+
+  private static Set<String> wordsOf(String text) {
+    return WORD.matcher(text.toLowerCase(Locale.ROOT))
+        .results()
+        .map(MatchResult::group)
+        .collect(Collectors.toSet());
   }
 
   /** Returns a statement unless it is over the limit. */
@@ -100,12 +110,15 @@ public record ClientStatement(
     }
   }
 
-  private static Map<String, String> pairs(List<String> headers) {
+  private static Map<String, String> pairs(List<String> headers, Predicate<String> isNeeded) {
     Map<String, String> pairs = new TreeMap<>();
     for (String pair : String.join(",", headers).split(",", -1)) {
       String[] parts = pair.strip().split("=", 2);
       if (parts.length == 2 && pairs.size() < MOST_PAIRS) {
-        pairs.put(decode(parts[0]), decode(parts[1]));
+        String name = decode(parts[0]);
+        if (isNeeded.test(name)) {
+          pairs.put(name, decode(parts[1]));
+        }
       } else if (!pair.isBlank()) {
         throw ErrorName.QUERY_REJECTED.because(
             "A session's header holds up to " + MOST_PAIRS + " pairs, each like NAME=VALUE");

@@ -3,7 +3,9 @@ package dev.mayfly.gateway.session;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.sql.script.Tokens.Token;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -26,6 +28,21 @@ final class Parameters {
   /** Drivers write these as {@code BIGINT '1'}, which Trino takes for a cast. */
   private static final Pattern CAST_FROM_TEXT =
       Pattern.compile("(?i)(BIG|SMALL|TINY)INT|INTEGER|DOUBLE|REAL|BOOLEAN");
+
+  private static final Pattern NUMBER = Pattern.compile("[ (+-]*+[\\d.][\\d.eE+-]*+[ )]*+");
+
+  /** JDBC gives a null the bare name of its type. */
+  private static final Map<String, String> NULLS_WITHOUT_SIZE =
+      Map.of(
+          "CAST(NULL AS DECIMAL)", "CAST(NULL AS DECIMAL(38,0))",
+          "CAST(NULL AS CHAR)", "CAST(NULL AS VARCHAR)");
+
+  /** What a question mark stands for. */
+  private enum Use {
+    COUNT,
+    KEY,
+    OPERAND
+  }
 
   private Parameters() {}
 
@@ -63,7 +80,10 @@ final class Parameters {
     if (tokens.peek().equals(first)) {
       throw tokens.expected("a value");
     }
-    return tokens.peek(-1).equals(first) ? value.toString() : "(" + value + ")";
+    String text = value.toString();
+    return tokens.peek(-1).equals(first)
+        ? text
+        : "(" + NULLS_WITHOUT_SIZE.getOrDefault(text.toUpperCase(Locale.ROOT), text) + ")";
   }
 
   static int count(String statement) {
@@ -81,27 +101,37 @@ final class Parameters {
               .formatted(count(statement), values.size()));
     }
     var remaining = values.iterator();
-    return replace(statement, isCount -> isCount ? asCount(remaining.next()) : remaining.next());
+    return replace(statement, use -> spell(remaining.next(), use));
   }
 
   /** The statement with values that serve to find its columns. */
   static String bindUnknown(String statement) {
-    return replace(statement, isCount -> isCount ? "1" : "NULL");
+    return replace(statement, use -> use == Use.OPERAND ? "NULL" : spell("1", use));
   }
 
-  private static String replace(String statement, Function<Boolean, String> nextValue) {
+  private static String replace(String statement, Function<Use, String> nextValue) {
+    BitSet keys = KeyPlaces.in(statement);
     var bound = new StringBuilder();
     int copied = 0;
     for (var tokens = new Tokens(statement, Map.of()); !tokens.atEnd(); tokens.take()) {
       if (tokens.peek().is("?")) {
         bound.append(statement, copied, tokens.peek().offset()).append(' ');
-        bound
-            .append(nextValue.apply(BEFORE_COUNT.matcher(tokens.peek(-1).text()).matches()))
-            .append(' ');
+        boolean isCount = BEFORE_COUNT.matcher(tokens.peek(-1).text()).matches();
+        Use use = isCount ? Use.COUNT : keys.get(tokens.peek().offset()) ? Use.KEY : Use.OPERAND;
+        bound.append(nextValue.apply(use)).append(' ');
         copied = tokens.peek().end();
       }
     }
     return bound.append(statement, copied, statement.length()).toString();
+  }
+
+  /** Spent keys keep the hash of this spelling, so it changes only where it would be misread. */
+  private static String spell(String value, Use use) {
+    return switch (use) {
+      case COUNT -> asCount(value);
+      case KEY -> NUMBER.matcher(value).matches() ? "CAST(" + value + " AS DOUBLE)" : value;
+      case OPERAND -> value;
+    };
   }
 
   /** A count of rows is written in digits, and JDBC sends each number with its type. */

@@ -8,6 +8,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** The properties that a client may set, and the session that they make. */
@@ -21,6 +22,9 @@ final class SessionProperties {
   private static final String MAX_COST = "mayfly.max_cost";
   private static final String PRIORITY = "mayfly.priority";
 
+  /** Trino's name for a deadline, under which JDBC sends its query timeout. */
+  private static final String RUN_TIME = "query_max_run_time";
+
   /** One property, as {@code SHOW SESSION} lists it. */
   record Property(String name, String type, String description) {}
 
@@ -30,6 +34,7 @@ final class SessionProperties {
           new Property(KEY, "varchar", "The key under which a write commits at most once"),
           new Property(MAX_COST, "double", "The cost in dollars at which a statement fails"),
           new Property(PRIORITY, "integer", "Your jobs get workers in falling order of this"),
+          new Property(RUN_TIME, "varchar", "A second deadline; the shorter one counts"),
           new Property(TIME_ZONE, "varchar", "The zone that SET TIME ZONE chose"));
 
   private SessionProperties() {}
@@ -74,8 +79,11 @@ final class SessionProperties {
     JobLimits old = session.limits();
     var limits =
         new JobLimits(
-            name.equals(DEADLINE)
-                ? Long.valueOf(Durations.parse(value).toMillis())
+            name.equals(DEADLINE) || name.equals(RUN_TIME)
+                ? Long.valueOf(
+                    Math.min(
+                        Durations.parse(value).toMillis(),
+                        Objects.requireNonNullElse(old.deadlineMs(), Long.MAX_VALUE)))
                 : old.deadlineMs(),
             name.equals(MAX_COST) ? Double.valueOf(value) : old.maxDollars(),
             name.equals(PRIORITY) ? Integer.valueOf(value) : old.priority());

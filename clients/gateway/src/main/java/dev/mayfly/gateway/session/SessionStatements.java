@@ -82,7 +82,7 @@ record SessionStatements(
     } else if (tokens.skip("SET", "SESSION")) {
       String name = String.join(".", dottedName(tokens));
       tokens.expect("=");
-      return set("SET SESSION", name, (tokens.skip("-") ? "-" : "") + tokens.take().value());
+      return set("SET SESSION", name, literal(tokens));
     } else if (tokens.skip("RESET", "SESSION")) {
       return clear("RESET SESSION", String.join(".", dottedName(tokens)));
     } else if (tokens.skip("SET", "TIME", "ZONE")) {
@@ -125,6 +125,20 @@ record SessionStatements(
       return contentOf(Schema.parse("_col0 VARCHAR"), List.of(Row.of(user)));
     }
     return null;
+  }
+
+  /** A property holds text, so a word such as NULL or current_date would stand for its letters. */
+  private static String literal(Tokens tokens) {
+    if (tokens.peek().isString() || tokens.peek().is("TRUE") || tokens.peek().is("FALSE")) {
+      return tokens.take().value();
+    }
+    String sign = tokens.skip("-") ? "-" : "";
+    if (!tokens.peek().text().matches("[0-9].*")) {
+      throw ErrorName.INVALID_SESSION_PROPERTY.because(
+          "A property's value must be a text in single quotes or a number, unlike '%s'; RESET SESSION removes a property"
+              .formatted(sign + tokens.peek().text()));
+    }
+    return sign + tokens.take().text();
   }
 
   static StatementException noTransactions() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Tokens;
+import java.util.Collections;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,23 @@ class ParametersTest {
   void aCountLosesItsType() {
     assertThat(bind("SELECT ? LIMIT ?", "USING CAST(NULL AS array(date)), BIGINT '3'"))
         .isEqualTo("SELECT  (CAST(NULL AS array(date)))  LIMIT  3 ");
+  }
+
+  /** Spent keys hold the hash of the bound text, so only the places marked with ! may differ. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ?, ? FROM t ORDER BY !, a, ! DESC, (!), -! LIMIT ?",
+        "SELECT f(a, ?) FROM t GROUP BY f(a, ?), ? + a, a + ?, a[?], ! HAVING a IN (?, ?)",
+        "SELECT 1 FROM t GROUP BY DISTINCT !, ROLLUP (a, !), GROUPING SETS ((!, a), !)",
+        "SELECT (SELECT a FROM t ORDER BY !), ? FROM t GROUP BY a UNION SELECT a, ?, b",
+        "INSERT INTO t VALUES (?, ?)"
+      })
+  void onlyAWholeKeyOfASortOrAGroupingIsCast(String marked) {
+    String statement = marked.replace('!', '?');
+
+    assertThat(Parameters.bind(statement, Collections.nCopies(Parameters.count(statement), "1")))
+        .isEqualTo(marked.replace("?", " 1 ").replace("!", " CAST(1 AS DOUBLE) "));
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.Statement;
@@ -21,7 +22,9 @@ import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.TableWrite;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Plans CREATE. */
@@ -102,17 +105,25 @@ final class Creations {
       return Draft.NOTHING;
     }
     Ways ways = Ways.withFirstCompiled(binder.plans(query));
-    if (create.names().isEmpty()) {
+    boolean isDeclared = !create.columns().isEmpty();
+    if (!isDeclared && create.names().isEmpty()) {
       query.requireNames();
     }
+    Place place = create.query().place();
     List<TableColumn> columns =
-        optional(NewColumns.of(ways.best().schema(), create.names(), create.query().place()));
+        isDeclared
+            ? create.columns().stream().map(Creations::column).toList()
+            : optional(NewColumns.of(ways.best().schema(), create.names(), place));
     Table table = define(create.target(), properties.define(columns, create.comment()));
+    NewRows rows = NewRows.ofSql(table, script.settings().dialect());
+    UnaryOperator<Plan> shape =
+        way -> isDeclared ? rows.inserted(way, List.of(), Map.of(), place) : way;
     if (!create.withData()) {
+      var _ = shape.apply(ways.best());
       return Draft.storing(table, vacancy::fill);
     }
-
-    return Draft.writing(vacancy.fill(null).byCommitStage(), TableWrite.append(table), ways.all());
+    return Draft.writing(
+        vacancy.fill(null).byCommitStage(), TableWrite.append(table), ways.all().map(shape));
   }
 
   private Table define(Target target, TableDefinition definition) throws IOException {

@@ -36,7 +36,12 @@ final class AlterReader {
     if (tokens.peek().is("SCHEMA")) {
       throw tokens.unsupported("COMMENT ON SCHEMA");
     } else if (!tokens.skip("COLUMN")) {
-      return new Statement.Comment(names.target(names.kind("COMMENT ON")), null, commentText());
+      // dbt's adapter for Trino writes its own name for this kind.
+      Target.Kind kind =
+          tokens.skip("MATERIALIZED_VIEW")
+              ? Target.Kind.MATERIALIZED_VIEW
+              : names.kind("COMMENT ON");
+      return new Statement.Comment(names.target(kind), null, commentText());
     }
     Place place = tokens.place();
     List<String> parts = names.parts("the column's name");

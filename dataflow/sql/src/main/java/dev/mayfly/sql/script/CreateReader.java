@@ -92,22 +92,23 @@ final class CreateReader {
 
   private Statement table(Target target, IfExists ifExists) {
     List<Identifier> aliases = names.columnsIfAny();
+    List<Statement.Column> columns = List.of();
     if (aliases.isEmpty() && tokens.skip("(")) {
-      List<Statement.Column> columns = tokens.list(this::column);
+      columns = tokens.list(this::column);
       tokens.expect(")");
       Identifier.requireDistinct(columns.stream().map(Statement.Column::name).toList());
-      return new Statement.CreateTable(
-          target, ifExists, columns, commentIfAny(), propertiesIfAny());
     }
     String comment = commentIfAny();
     List<Statement.Property> properties = propertiesIfAny();
-    if (!tokens.skip("AS")) {
+    if (!columns.isEmpty() && !tokens.peek().is("AS")) {
+      return new Statement.CreateTable(target, ifExists, columns, comment, properties);
+    } else if (!tokens.skip("AS")) {
       throw tokens.expected("columns with their types, or AS and a query,");
     }
     QueryText query = QueryText.until(tokens, "a query", this::startsWithData);
     boolean withData = tokens.skip("WITH", "DATA") || !tokens.skip("WITH", "NO", "DATA");
     return new Statement.CreateTableAs(
-        target, ifExists, aliases, comment, properties, query, withData);
+        target, ifExists, aliases, columns, comment, properties, query, withData);
   }
 
   /** A query may itself start with {@code WITH data AS}. */

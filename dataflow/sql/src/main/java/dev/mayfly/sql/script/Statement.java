@@ -90,11 +90,12 @@ public sealed interface Statement {
     }
   }
 
-  /** CREATE TABLE AS, whose {@code names} are empty if the query's count. */
+  /** CREATE TABLE AS, which has {@code names}, {@code columns} with types, or neither. */
   record CreateTableAs(
       Target target,
       IfExists ifExists,
       List<Identifier> names,
+      List<Column> columns,
       @Nullable String comment,
       List<Property> properties,
       QueryText query,

@@ -107,6 +107,38 @@ class DbtStatementsTest {
   }
 
   @Test
+  void aTableWithAContractIsReplacedWholeOrNotAtAll() throws Exception {
+    String build =
+        "create or replace table s.contracted (n bigint not null) comment 'kept' as"
+            + " (select cast(n as integer) from (values %s) t (n))";
+    ana.run(build.formatted("'1', '2'"));
+
+    assertThat(ana.failureOf(build.formatted("'3', 'n/a'")).getMessage()).contains("n/a");
+    assertThat(ana.failureOf(build.formatted("'3', null")).getMessage()).contains("NOT NULL");
+
+    assertThat(ana.query("select n, typeof(n) from s.contracted order by n"))
+        .containsExactly("1|bigint", "2|bigint");
+    assertThat(ana.failureOf("insert into s.contracted values null").getMessage())
+        .contains("NOT NULL");
+  }
+
+  @Test
+  void aMaterializedViewTakesACommentInTheAdaptersSpelling() throws Exception {
+    ana.run(
+        "create materialized view s.described as select 1 as n",
+        "comment on materialized_view s.described is 'told'");
+    try {
+      assertThat(
+              ana.query(
+                  "select comment from system.metadata.materialized_views where name ="
+                      + " 'described'"))
+          .containsExactly("told");
+    } finally {
+      ana.run("drop materialized view s.described");
+    }
+  }
+
+  @Test
   void aSnapshotClosesTheOldRowAndAddsTheNew() throws Exception {
     String hash = "lower(to_hex(md5(to_utf8(concat(coalesce(cast(plan as varchar), ''), '|')))))";
     ana.run(

@@ -107,6 +107,94 @@ class TrinoClientsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET SESSION mayfly.key = NULL",
+        "SET SESSION mayfly.key = current_timestamp",
+        "SET SESSION mayfly.key = \"name\"",
+        "SET SESSION mayfly.key = ?",
+        "SET SESSION mayfly.key = -'a'",
+        "SET SESSION mayfly.param.day = current_date",
+        "SET SESSION mayfly.param.day =",
+        "EXECUTE IMMEDIATE 'SET SESSION mayfly.key = ?' USING NULL"
+      })
+  void aPropertyDoesNotTakeAWordForItsText(String sql) throws Exception {
+    assertThat(ana.failureOf(sql).getMessage()).contains("a text in single quotes or a number");
+  }
+
+  @Test
+  void aPropertyTakesALiteral() throws Exception {
+    try (Connection connection = ana.connect()) {
+      var statement = connection.createStatement();
+      statement.execute("SET SESSION mayfly.param.a = 'NULL'");
+      statement.execute("SET SESSION mayfly.param.b = -1.5");
+      statement.execute("SET SESSION mayfly.param.c = true");
+
+      assertThat(Analyst.rows(statement.executeQuery("SELECT $a, $b, $c")))
+          .containsExactly("NULL|-1.5|true");
+    }
+  }
+
+  @Test
+  void aParameterIsNotTheNumberOfAColumn() throws Exception {
+    String run = "EXECUTE IMMEDIATE 'SELECT %s FROM (VALUES 1, 2, 3) t (n) %s' USING 1";
+
+    assertThat(ana.query(run.formatted("n", "ORDER BY ?, n DESC LIMIT 1"))).containsExactly("3");
+    assertThat(ana.query(run.formatted("count(*)", "GROUP BY ?"))).containsExactly("3");
+  }
+
+  @Test
+  void aQueryTimeoutEndsOnlyWhatOutlastsIt() throws Exception {
+    try (Connection connection = ana.connect()) {
+      var statement = connection.createStatement();
+      statement.execute("SET SESSION mayfly.deadline = '1h'");
+      statement.setQueryTimeout(Integer.MAX_VALUE);
+      assertThat(Analyst.rows(statement.executeQuery("SELECT 1"))).containsExactly("1");
+
+      statement.setQueryTimeout(1);
+      assertThatThrownBy(
+              () ->
+                  Analyst.rows(
+                      statement.executeQuery(
+                          """
+                          SELECT max(a * b % c) FROM UNNEST(sequence(1, 9000)) x (a),
+                            UNNEST(sequence(1, 9000)) y (b), UNNEST(sequence(1, 9000)) z (c)
+                          """)))
+          .hasMessageContaining("deadline");
+    }
+  }
+
+  @Test
+  void aNullNeedsNoSizeForItsType() throws Exception {
+    ana.run("CREATE TABLE sales.nulls (m decimal(9, 2), s varchar)");
+    try (Connection connection = ana.connect();
+        PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO sales.nulls VALUES (?, ?), (?, 'a')")) {
+      insert.setBigDecimal(1, null);
+      insert.setNull(2, Types.CHAR);
+      insert.setBigDecimal(3, new BigDecimal("1.25"));
+      insert.execute();
+
+      assertThat(ana.query("SELECT * FROM sales.nulls ORDER BY m"))
+          .containsExactly("1.25|a", "null|null");
+    } finally {
+      ana.run("DROP TABLE sales.nulls");
+    }
+  }
+
+  @Test
+  void aConnectionMayKeepOverAThousandPreparedStatements() throws Exception {
+    try (Connection connection = ana.connect()) {
+      PreparedStatement first = connection.prepareStatement("SELECT 7");
+      for (int more = 0; more < 1001; more++) {
+        var _ = connection.prepareStatement("SELECT 1");
+      }
+
+      assertThat(Analyst.rows(first.executeQuery())).containsExactly("7");
+    }
+  }
+
   @Test
   void aWriteWarnsOfTheRecordsThatItLeftOut() throws Exception {
     cluster.store().put("dirty/a.csv", "n\n1\nx\ny\n".getBytes(UTF_8));

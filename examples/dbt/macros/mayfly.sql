@@ -1,0 +1,134 @@
+{#
+  Copy this file to the macros folder of each dbt project that uses Mayfly.
+
+  dbt-trino makes several of its changes in two statements, and each statement commits by itself.
+  These macros take the place of the adapter's, so that a run which fails, or is killed and
+  repeated, loses and doubles no row. See docs/reference/dbt.md.
+#}
+
+{# For a contract, the adapter commits an empty table and then inserts. A temporary table may
+   have been left by a run that was killed. #}
+{% macro trino__create_table_as(temporary, relation, sql, on_exists=none) -%}
+  create {{ 'or replace' if temporary or on_exists == 'replace' }} table
+    {{ 'if not exists' if on_exists == 'skip' }} {{ relation }}
+  {%- if config.get('contract').enforced %}
+    {{ get_assert_columns_equivalent(sql) }}
+    {{ get_table_columns_and_constraints() }}
+    {%- set sql = get_select_subquery(sql) %}
+  {%- endif %}
+    {{ comment(model.get('description')) }}
+    {{ properties(temporary) }}
+  as (
+    {{ sql }}
+  );
+{%- endmacro %}
+
+
+{# Only a table can replace a table. A view makes way once the table has been built beside it. #}
+{% macro on_table_exists_logic(on_table_exists, existing, intermediate, backup, target) -%}
+  {% if on_table_exists == 'replace' and existing is not none and not existing.is_table %}
+    {% set on_table_exists = 'rename' %}
+    {% set intermediate = make_intermediate_relation(target) %}
+    {% set backup = make_backup_relation(target, existing.type) %}
+    {% do drop_relation_if_exists(load_cached_relation(intermediate)) %}
+    {% do drop_relation_if_exists(load_cached_relation(backup)) %}
+  {% endif %}
+  {% do dbt.on_table_exists_logic(on_table_exists, existing, intermediate, backup, target) %}
+{%- endmacro %}
+
+
+{# A table that is replaced keeps its grants, so dbt must look for those to revoke. #}
+{% macro trino__copy_grants() %}
+  {{ return(true) }}
+{% endmacro %}
+
+{# Names are stored in lower case, whatever the model is called. #}
+{% macro trino__get_show_grant_sql(relation) -%}
+  select grantee, lower(privilege_type) as privilege_type
+  from information_schema.table_privileges
+  where table_schema = '{{ relation.schema | lower | replace("'", "''") }}'
+    and table_name = '{{ relation.identifier | lower | replace("'", "''") }}'
+{%- endmacro %}
+
+{# The adapter quotes a user's name only when it grants. #}
+{% macro trino__get_revoke_sql(relation, privilege, grantees) -%}
+  revoke {{ privilege }} on {{ relation }} from {{ adapter.quote(grantees[0]) }}
+{%- endmacro %}
+
+
+{% macro trino__get_delete_insert_merge_sql(target, source, unique_key, columns, predicates) -%}
+  {% if unique_key %}
+    {% set keys = [unique_key] if unique_key is string else unique_key %}
+    {{ mayfly_replace_rows(target, source, columns, keys, predicates or []) }}
+  {% else %}
+    {{ get_insert_into_sql(target, source, columns) }}
+  {% endif %}
+{%- endmacro %}
+
+{% macro trino__get_incremental_microbatch_sql(arguments) -%}
+  {% set predicates = [] + (arguments.get('incremental_predicates') or []) %}
+  {% for edge, comparison in [('start', '>='), ('end', '<')] %}
+    {% set time = model.config.get('__dbt_internal_microbatch_event_time_' ~ edge) %}
+    {% if time %}
+      {% do predicates.append(model.config.event_time ~ comparison ~ " timestamp '" ~ time ~ "'") %}
+    {% endif %}
+  {% endfor %}
+  {{ mayfly_replace_rows(
+       arguments.target_relation, arguments.temp_relation, arguments.dest_columns, [], predicates) }}
+{%- endmacro %}
+
+{# Deletes the rows that have the source's keys and meet the predicates, and inserts the source's
+   rows, in one commit. Unlike a plain INSERT, it conflicts with a killed run's that still goes on. #}
+{% macro mayfly_replace_rows(target, source, columns, keys, predicates) -%}
+  merge into {{ target }}
+  using (
+    select *{% for column in columns %}, null as dbt_value_{{ loop.index }}{% endfor %}
+    from (
+      select distinct true as dbt_deletes
+        {%- for key in keys %}, ({{ key }}) as dbt_key_{{ loop.index }}{% endfor %}
+      {% if keys %} from {{ source }} {% endif %}
+    ) as dbt_keys
+    union all
+    select false
+      {%- for key in keys %}, null{% endfor %}
+      {%- for column in columns %}, {{ adapter.quote(column.name) }}{% endfor %}
+    from {{ source }}
+  ) as dbt_changes
+  on dbt_deletes
+    {%- for key in keys %} and ({{ key }}) = dbt_key_{{ loop.index }}{% endfor %}
+    {%- for predicate in predicates %} and ({{ predicate }}){% endfor %}
+  when matched then delete
+  when not matched and not dbt_deletes then
+    insert ({{ get_quoted_csv(columns | map(attribute='name')) }})
+    values ({% for column in columns %}dbt_value_{{ loop.index }}{{ ', ' if not loop.last }}{% endfor %})
+{%- endmacro %}
+
+
+{# With a view, a snapshot's changes are found by the statement that applies them. Changes that
+   were stored first would be applied again after a killed run's had committed. #}
+{% macro build_snapshot_staging_table(strategy, sql, target) %}
+  {% set staging = make_temp_relation(target).incorporate(type='view') %}
+  {% do drop_relation_if_exists(load_cached_relation(staging)) %}
+  {% call statement('build_snapshot_staging_relation') %}
+    {{ create_view_as(staging, snapshot_staging_table(strategy, sql, target)) }}
+  {% endcall %}
+  {{ return(staging) }}
+{% endmacro %}
+
+
+{# A type has changed only if a table would store it as another. #}
+{% macro trino__diff_column_data_types(source_columns, target_columns) %}
+  {% set changes = [] %}
+  {% for change in dbt.default__diff_column_data_types(source_columns, target_columns) %}
+    {% set old = target_columns | selectattr('name', 'equalto', change.column_name) | first %}
+    {% if mayfly_stored_type(change.new_type) != mayfly_stored_type(old.data_type) %}
+      {% do changes.append(change) %}
+    {% endif %}
+  {% endfor %}
+  {{ return(changes) }}
+{% endmacro %}
+
+{% macro mayfly_stored_type(type) %}
+  {% set widened = modules.re.sub('\\b(tiny|small)int\\b', 'integer', type | lower) %}
+  {{ return(modules.re.sub('\\b(time|timestamp)\\(\\d\\)', '\\1(6)', widened)) }}
+{% endmacro %}

@@ -1,0 +1,1 @@
+select cast(n as bigint) as n from shop.texts

@@ -1,0 +1,2 @@
+{{ config(materialized='materialized_view') }}
+select 1 as n
