@@ -12,6 +12,6 @@ statements were counted before those that the text does not name were dropped.
 name count.
 
 **Test.** `TrinoClientsTest.aQueryTimeoutEndsOnlyWhatOutlastsIt`, `aNullNeedsNoSizeForItsType` and
-`aConnectionMayKeepOverAThousandPreparedStatements`.
+`ClientStatementTest.aConnectionMayKeepOverAThousandPreparedStatements`.
 
 **Cost.** The timeout starts with the job, so it leaves out the wait for a planner.

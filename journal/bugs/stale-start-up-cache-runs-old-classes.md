@@ -15,5 +15,4 @@ Times alone would not do, since `tar` restores old ones. The next `up` or `prepa
 
 **Test.** `ScriptTest.aStartUpCacheIsUsedOnlyWithTheJarsThatItWasTrainedOn`.
 
-**Left.** Another build of the same release, unpacked over the first with times older than the cache, is not noticed until
-the next `up` or `prepare`.
+**Later.** Another build of the same release with older times was [not noticed at first](l44-older-build-runs-cached-classes.md).

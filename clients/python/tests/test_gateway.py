@@ -3,11 +3,16 @@ import json
 import math
 import pickle
 import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
+import trino
 
 import mayfly
+from mayfly._protocol import Endpoint
 
 EVERY_TYPE = """
 SELECT true AS b, 1 AS i, -9223372036854775807 AS l, 1e300 AS d, 12.50 AS m, 'é"' AS s,
@@ -58,9 +63,23 @@ def test_names_may_repeat_and_numbers_need_not_be_finite(gateway: mayfly.Gateway
     assert table[1].to_pylist() == pytest.approx([1, math.inf, math.nan], nan_ok=True)
 
 
-def test_an_instant_that_the_protocol_leaves_open_is_refused(gateway: mayfly.Gateway) -> None:
-    with pytest.raises(mayfly.MayflyError, match="twice"):
-        gateway.query("SELECT TIMESTAMP '2027-10-31 01:30 UTC' AT TIME ZONE 'Europe/Oslo'")
+@pytest.mark.parametrize("source", ["", "FROM information_schema.schemata LIMIT 1"])
+@pytest.mark.parametrize(
+    ("time", "zone"),
+    [
+        ("2027-10-31 01:30", "Europe/Oslo"),
+        ("9999-12-31 23:59", "Europe/Oslo"),
+        ("2027-01-05 12:00", "America/Vancouver"),
+    ],
+)
+def test_an_instant_is_the_same_in_any_zone(
+    gateway: mayfly.Gateway, time: str, zone: str, source: str
+) -> None:
+    utc = f"TIMESTAMP '{time} UTC'"
+    moved = f"{utc} AT TIME ZONE '{zone}'"
+    table = gateway.query(f"SELECT {utc}, {moved}, ARRAY[{moved}] {source}")
+
+    assert table[0][0] == table[1][0] == table[2][0][0]
 
 
 def test_a_keyed_write_is_applied_once_and_its_values_stay_values(gateway: mayfly.Gateway) -> None:
@@ -106,3 +125,61 @@ def test_failures_name_their_causes(gateway: mayfly.Gateway, access: tuple[str, 
         mayfly.Gateway(access[0], "wrong").query("SELECT 1")
     with pytest.raises(mayfly.MayflyError, match="in the clear"):
         mayfly.Gateway("http://gateway.invalid", "token")
+
+
+def test_a_write_and_its_repeat_warn_of_bad_records(
+    cluster: mayfly.Cluster, access: tuple[str, str], tmp_path: Path
+) -> None:
+    (tmp_path / "a.csv").write_text("n\n1\nx\ny\n")
+    cluster.put(tmp_path, "unclean")
+    cluster.execute(
+        "CREATE TABLE tess.clean (n INT); CREATE EXTERNAL TABLE tess.unclean (n INT)"
+        " LOCATION 'unclean' OPTIONS (max_bad_records 2)"
+    )
+    load = "INSERT INTO tess.clean SELECT n FROM tess.unclean"
+    clients: list[mayfly.Gateway | mayfly.Cluster] = [mayfly.Gateway(*access), cluster]
+
+    for client in clients:
+        for repeat in (False, True):
+            with pytest.warns(UserWarning, match="left out: 2"):
+                assert client.execute(load, key=type(client).__name__).repeat == repeat
+
+    cursor = trino.dbapi.connect(
+        access[0],
+        http_headers={"Authorization": f"Bearer {access[1].strip()}"},
+        session_properties={"mayfly.key": "Gateway"},
+        timezone="UTC",
+    ).cursor()
+    assert cursor.execute(load).fetchall() == [[1]]
+    repeated, left_out = cursor.stats["warnings"]
+    assert "already committed" in repeated
+    assert left_out.endswith("left out: 2")
+
+
+def test_a_reply_that_is_cut_in_its_headers_is_asked_for_again() -> None:
+    whole = b'HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\n{"id":"a"}'
+    replies = [whole, whole[:25]]
+
+    class Cutting(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.wfile.write(replies.pop())
+
+    with HTTPServer(("127.0.0.1", 0), Cutting) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        endpoint = Endpoint(f"http://127.0.0.1:{server.server_port}", "token", None, 60)
+        try:
+            assert [each.body for each in endpoint.run("", {})] == [{"id": "a"}]
+        finally:
+            server.shutdown()
+
+
+def test_an_exit_leaves_a_write_running(gateway: mayfly.Gateway, access: tuple[str, str]) -> None:
+    endpoint = Endpoint(*access, None, 60)
+    responses = endpoint.run("CREATE TABLE tess.outlives AS SELECT 1 AS n", {})
+    body = next(responses).body
+    with pytest.raises(SystemExit):
+        responses.throw(SystemExit())
+
+    while "nextUri" in body:
+        body = endpoint._ask("GET", urlsplit(body["nextUri"]).path, {}).body
+    assert gateway.query("SELECT * FROM outlives").num_rows == 1

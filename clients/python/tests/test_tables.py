@@ -107,6 +107,15 @@ def test_the_inner_of_two_folders_counts_in_any_letter_case(cluster: mayfly.Clus
     assert cluster.read("zips").to_pydict() == {"n": [1], "Zip": ["02"]}
 
 
+def test_a_folder_outranks_a_stored_column_as_in_a_query(cluster: mayfly.Cluster) -> None:
+    cluster.sql("SELECT DATE '2027-01-04' AS day, 'a' AS s", "late/Day=2027-01-05/s=b").wait()
+
+    for at, path in enumerate(["late", "late/Day=2027-01-05"]):
+        query = cluster.sql(f"CREATE EXTERNAL TABLE t LOCATION '{path}'; SELECT * FROM t", f"q{at}")
+        assert query.read().to_pylist() == [{"day": datetime.date(2027, 1, 5), "s": "b"}]
+        assert cluster.read(path).equals(query.read())
+
+
 def test_text_with_a_nul_comes_back_exactly(tmp_path: Path) -> None:
     # Arrow changes its way of parsing once it has seen many long values.
     values = ["an ordinary long value"] * 100_000 + ['a\0"b" and more text', "ACME Ltd\0", "\0"]

@@ -114,19 +114,21 @@ class Cluster:
         done = self._call("sql", [source], {**settings, **options}, text)
         if "type" not in done:
             raise JobError(done)
+        if count := done.get("badRecords"):
+            warnings.warn(f"Bad records of the input that were left out: {count}", stacklevel=2)
         return Commit(done["type"], done.get("rows"), done.get("job"), done["repeat"])
 
     def submit(
         self,
         jar: LocalPath,
         class_name: str,
-        output: str,
+        output: str | None,
         args: Sequence[Value] = (),
         *,
         repeatable: bool = False,
         **options: Unpack[JobOptions],
     ) -> Job:
-        """Starts a Java job, and returns once it is durable."""
+        """Starts a Java job, and returns once it is durable. A table's write has no `output`."""
         if isinstance(args, str):
             raise TypeError("args must be a list of arguments, not one string")
         arguments = [os.fspath(jar), class_name, *map(spell, args)]
@@ -151,13 +153,19 @@ class Cluster:
         self,
         command: str,
         arguments: Sequence[str],
-        output: str,
+        output: str | None,
         options: Mapping[str, object],
         text: str = "",
     ) -> Job:
         keyed = options.get("key") is not None
         options = {**options, "output": output, "detach": True, "retry": keyed}
-        return Job(self, self._call(command, arguments, options, text)["id"])
+        report = self._call(command, arguments, options, text)
+        if "id" not in report:
+            return _CommittedJob(self, report["job"])
+        if output is not None and not report["output"]:
+            # A statement before the query has failed, so the query was never submitted.
+            raise JobError(report)
+        return Job(self, report["id"])
 
     def _call(
         self,
@@ -224,10 +232,23 @@ class Job:
 
     def read(self) -> pa.Table:
         """Waits, and reads the version that this job published, even if there is a newer one."""
-        return self._cluster.read(self.wait()["manifest"])
+        manifest = self.wait().get("manifest")
+        if not manifest:
+            raise MayflyError(f"job {self.id} published no output; query the table that it wrote")
+        return self._cluster.read(manifest)
 
     def _ask(self, command: str) -> dict[str, Any]:
         return dict(self._cluster._call(command, [self.id]))
+
+
+class _CommittedJob(Job):
+    """The job that spent a key. The key is kept for good, but its job leaves the history."""
+
+    def wait(self) -> dict[str, Any]:
+        try:
+            return super().wait()
+        except MayflyError:
+            return {"id": self.id, "state": "SUCCEEDED", "repeat": True}
 
 
 def _source(sql: str | os.PathLike[str]) -> tuple[str, str]:

@@ -74,8 +74,7 @@ class Gateway:
 
         with closing(self._run(query, params, options)) as responses:
             for response in responses:
-                for warning in response.body["warnings"]:
-                    warnings.warn(warning["message"], stacklevel=2)
+                _pass_on_warnings(response)
                 if "columns" in response.body:
                     yield read_page(response.body["columns"], response.body.get("data", []))
 
@@ -93,6 +92,7 @@ class Gateway:
                 "execute takes a statement that changes tables; call query for rows, and give"
                 " a session's settings as arguments"
             )
+        _pass_on_warnings(done)
         return Commit(
             done.body["updateType"],
             done.body.get("updateCount"),
@@ -110,4 +110,12 @@ class Gateway:
         pairs |= {f"param.{spell(name)}": spell(value) for name, value in (params or {}).items()}
         session = ",".join(f"mayfly.{quote(name)}={quote(text)}" for name, text in pairs.items())
         text = sql if isinstance(sql, str) else Path(sql).read_bytes().decode("utf-8-sig")
-        return self._endpoint.run(text, {**self._headers, "X-Trino-Session": session})
+        more = {"X-Trino-Session": session, "X-Mayfly-Zones": "offsets"}
+        return self._endpoint.run(text, self._headers | more)
+
+
+def _pass_on_warnings(response: Response) -> None:
+    """That a write is a repeat is no fault, and its `Commit` says so."""
+    for warning in response.body["warnings"]:
+        if not warning["message"].startswith("This statement had already committed"):
+            warnings.warn(warning["message"], stacklevel=3)

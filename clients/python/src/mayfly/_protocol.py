@@ -61,16 +61,18 @@ class Endpoint:
                 raise MayflyError(f"cannot read the certificate {certificate}: {error}") from error
 
     def run(self, sql: str, headers: Mapping[str, str]) -> Generator[Response, None, None]:
-        """Yields each response. A statement that is left before its end is cancelled."""
+        """Yields each response. Leaving early cancels it, but a write outlives an exit."""
         response = self._ask("POST", "/v1/statement", headers, sql.encode())
+        may_write = response.headers["X-Mayfly-May-Write"] != "false"
         while "nextUri" in response.body:
             path = urlsplit(response.body["nextUri"]).path
             try:
                 yield response
                 response = self._ask("GET", path, {})
-            except (GeneratorExit, KeyboardInterrupt, SystemExit):
-                with suppress(OSError, HTTPException):
-                    self._send("DELETE", path, {}, None, _CANCEL_SECONDS)
+            except (GeneratorExit, KeyboardInterrupt, SystemExit) as reason:
+                if not (may_write and isinstance(reason, SystemExit)):
+                    with suppress(OSError, HTTPException):
+                        self._send("DELETE", path, {}, None, _CANCEL_SECONDS)
                 raise
         if error := response.body.get("error"):
             raise StatementError(error["errorName"], error["message"])
@@ -94,7 +96,8 @@ class Endpoint:
                     f"{self._url} is not trusted: {error.verify_message}; pass the cluster's"
                     " tls/public.crt as certificate="
                 ) from error
-            except (OSError, HTTPException) as error:
+            except (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError) as error:
+                # A reply that was cut inside its headers looks whole, with no body.
                 problem = repr(error)
             if time.monotonic() >= give_up_at:
                 outcome = "nothing was run" if method == "POST" else "a write may still commit"

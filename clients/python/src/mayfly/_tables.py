@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import Any
 from urllib.parse import unquote
-from zoneinfo import ZoneInfo
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -41,7 +40,7 @@ def read_outputs(location: str, outputs: Sequence[Mapping[str, Any]]) -> pa.Tabl
     """Joins the outputs under a location. A column that some of them lack is null in those."""
     depth = len([name for name in location.split("/") if name])
     try:
-        tables = [_with_folders(_read(each), each["path"].split("/")[depth:]) for each in outputs]
+        tables = [_with_folders(_read(each), each["path"].split("/"), depth) for each in outputs]
         return pa.concat_tables(_spelled_alike(tables), promote_options="default")
     except pa.ArrowException as error:
         raise MayflyError(f"'{location}' is not one table: {error}") from error
@@ -99,24 +98,20 @@ def _cast(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
 
 def _instants(texts: pa.ChunkedArray) -> pa.ChunkedArray:
     """Takes each time's offset off it. Arrow reads no offset with seconds, as old times have."""
-    parts = pc.extract_regex(texts, r"^(?P<local>\S+ [\d:.]+)")
-    # A region's offset depends on the time, which therefore stays.
-    zones = pc.replace_substring_regex(texts, r"^\S+ [\d:.]+ ?([+-].*|UTC)$", r"\1")
-    offsets = zones.combine_chunks().dictionary_encode()
+    parts = pc.extract_regex(texts, r"^(?P<local>\S+ [\d:.]+) ?(?P<zone>.*)")
+    offsets = pc.struct_field(parts, "zone").combine_chunks().dictionary_encode()
     lengths = [_offset(each) for each in offsets.dictionary.to_pylist()]
     local = _cast(pc.struct_field(parts, "local"), pa.timestamp("us"))
     return pc.subtract(local, pa.array(lengths, pa.duration("us")).take(offsets.indices))
 
 
-def _offset(text: str) -> datetime.timedelta | None:
-    """Reads an offset, or finds that of a time in a region, as a gateway sends it."""
-    shown, _, zone = text.rpartition(" ")
-    if not shown:
-        return datetime.time.fromisoformat("00:00" + zone.replace("UTC", "+00:00")).utcoffset()
-    time = datetime.datetime.fromisoformat(shown).replace(tzinfo=ZoneInfo(zone))
-    if time.utcoffset() != time.replace(fold=1).utcoffset():
-        raise MayflyError(f"clocks show '{text}' twice, so select it AT TIME ZONE 'UTC'")
-    return time.utcoffset()
+def _offset(zone: str) -> datetime.timedelta | None:
+    """A region's name is refused, since Python's rules for it may differ from the cluster's."""
+    if zone != "UTC" and not zone.startswith(("+", "-")):
+        raise MayflyError(
+            f"this gateway gives no offset for {zone}; upgrade it, or select AT TIME ZONE 'UTC'"
+        )
+    return datetime.time.fromisoformat("00:00" + zone.replace("UTC", "+00:00")).utcoffset()
 
 
 def _from_json(values: list[Any], kind: pa.DataType) -> pa.Array:
@@ -147,19 +142,30 @@ def _parse_json(text: str | bytes) -> Any:
     return json.loads(text, parse_int=str, parse_float=str)
 
 
-def _with_folders(table: pa.Table, folders: Sequence[str]) -> pa.Table:
-    """A `key=value` folder gives a column of text, unless the output has that column itself."""
-    own = {name.lower() for name in table.column_names}
-    parts = (folder.partition("=") for folder in folders)
-    pairs = [(unquote(key), unquote(text)) for key, sign, text in parts if key and sign]
-    innermost = {name.lower(): text for name, text in pairs}
-    for name, _ in pairs:
-        if name.lower() not in own:
-            own.add(name.lower())
-            text = innermost[name.lower()]
-            value = pa.scalar(None if text == _NULL_FOLDER else text, pa.string())
-            table = table.append_column(name, pa.repeat(value, table.num_rows))
+def _with_folders(table: pa.Table, folders: Sequence[str], depth: int) -> pa.Table:
+    """As in a query, a `key=value` folder gives its column's value, whatever the output holds.
+
+    One below the first `depth` adds a column of text if the output lacks it.
+    """
+    for at, folder in enumerate(folders):
+        key, sign, text = map(unquote, folder.partition("="))
+        names = [name.lower() for name in table.column_names]
+        if key and sign and key.lower() in names:
+            place = names.index(key.lower())
+            field = table.field(place)
+            table = table.set_column(place, field, _repeated(text, field.type, table.num_rows))
+        elif key and sign and at >= depth:
+            table = table.append_column(key, _repeated(text, pa.string(), table.num_rows))
     return table
+
+
+def _repeated(text: str, kind: pa.DataType, rows: int) -> pa.Array:
+    is_null = text == _NULL_FOLDER or (kind != pa.string() and text in ("", "NULL"))
+    try:
+        value = _cast(pa.chunked_array([[None if is_null else text]], pa.string()), kind)
+    except (ValueError, pa.ArrowException) as error:
+        raise MayflyError(f"a folder gives '{text}' to a column of the type {kind}") from error
+    return value.take(pa.repeat(0, rows))
 
 
 def _read_parquet(file: str, names: list[str], rows: int) -> pa.Table:

@@ -3,6 +3,7 @@
 
 const TOKEN = 'mayfly-token';
 const DRAFT = 'mayfly-draft';
+const OPEN_WRITE = 'mayfly-open-write';
 
 /** A gateway takes no longer statement, and a browser's storage is small. */
 const MOST_DRAFT = 1_000_000;
@@ -33,6 +34,7 @@ export const hasToken = () => currentToken() !== null;
 export function forgetToken() {
   sessionStorage.removeItem(TOKEN);
   sessionStorage.removeItem(DRAFT);
+  sessionStorage.removeItem(OPEN_WRITE);
 }
 
 export function setToken(token) {
@@ -43,6 +45,12 @@ export function setToken(token) {
 /** The editor's text outlives a reload, but not its user's token. */
 export const draft = () => sessionStorage.getItem(DRAFT) ?? '';
 export const keepDraft = (text) => sessionStorage.setItem(DRAFT, text.length <= MOST_DRAFT ? text : '');
+
+/** So does the place at which to ask about its write, until that has an outcome. */
+export const openWrite = () => JSON.parse(sessionStorage.getItem(OPEN_WRITE));
+export function keepOpenWrite(place, token) {
+  if (token === currentToken()) sessionStorage.setItem(OPEN_WRITE, JSON.stringify(place));
+}
 
 async function send(member, method, path, token) {
   // A browser refuses to send such a header, which would look like silence.

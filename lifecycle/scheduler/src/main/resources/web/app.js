@@ -121,8 +121,9 @@ byId('sign-out').onclick = () => {
   route();
 };
 addEventListener('hashchange', ({ oldURL }) => {
-  // A job's page may have been left with its cancel half confirmed, and a table's is read only once.
-  if (!LISTS[view.kind]) left.set(view.kind, { ...view, hash: new URL(oldURL).hash, top: scrollY });
+  // A job's page may have been left with its cancel half confirmed, and those of tables are read only once.
+  if (!LISTS[view.kind] && view.kind !== 'tables')
+    left.set(view.kind, { ...view, hash: new URL(oldURL).hash, top: scrollY });
   route();
 });
 history.scrollRestoration = 'manual';

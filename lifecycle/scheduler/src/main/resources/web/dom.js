@@ -10,6 +10,14 @@ export const count = (number) => number.toLocaleString('en-US');
 
 export const plural = (number, noun) => (number === 1 ? noun : `${noun}s`);
 
+const characters = new Intl.Segmenter();
+
+/** The start of a text, which ends between two characters. */
+export const startOf = (text, length) =>
+  text.length <= length
+    ? text
+    : text.slice(0, characters.segment(text.slice(0, length + 2)).containing(length).index);
+
 export const words = (name) => name.toLowerCase().replaceAll('_', ' ');
 
 /** A small job costs thousandths of a cent, and still gets two digits. */

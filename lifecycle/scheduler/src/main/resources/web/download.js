@@ -11,7 +11,7 @@ const MOST_BYTES = 250_000_000;
  * file's quotes, and so begins cells inside a value too.
  */
 const FORMULA = /(^|[;\t\r\n])(?=(?:[^\S\t\r\n]|["\0])*[=+\-@＝＋－＠])/g;
-const NUMBER = /^-?\d+(\.\d+)?(E[+-]?\d+)?$/i;
+const NUMBER = /^-?(\d+(\.\d+)?(E[+-]?\d+)?|Infinity|NaN)$/i;
 
 const quoted = (text) => `"${text.replace(FORMULA, (start) => `${start}'`).replaceAll('"', '""')}"`;
 
@@ -27,7 +27,8 @@ const names = (columns) => columns.map((column) => column.name);
 const FORMATS = {
   csv: {
     head: (columns) => `\uFEFF${names(columns).map(quoted).join(',')}\r\n`,
-    line: (row, columns) => `${row.map((value, at) => field(value, columns[at])).join(',')}\r\n`,
+    // Readers skip a blank line.
+    line: (row, columns) => `${row.map((value, at) => field(value, columns[at])).join(',') || '""'}\r\n`,
   },
   jsonl: {
     head: (columns) => `${JSON.stringify(names(columns))}\n`,

@@ -1,6 +1,6 @@
 // The SQL editor. It runs one statement at a time, which goes on while another view is open.
 
-import { draft, get, keepDraft } from './api.js';
+import { currentToken, draft, get, keepDraft, keepOpenWrite, openWrite } from './api.js';
 import { bytes, count, dollars, el, plural } from './dom.js';
 import { download } from './download.js';
 import { Session } from './gateway.js';
@@ -17,9 +17,17 @@ const askBeforeLeaving = (event) => event.preventDefault();
 const wasCancelled = ({ error, cancelling, job }) =>
   error?.errorName === 'USER_CANCELED' || (cancelling && !job && error && !error.outcomeUnknown);
 
+/** Whether running it again could do its work twice. */
+const mayHaveWritten = ({ mayWrite, error, updateType }) =>
+  mayWrite && (error ? error.outcomeUnknown : Boolean(updateType));
+
 function state(statement, job) {
+  if (statement.mayWrite && statement.error?.outcomeUnknown) return 'UNKNOWN';
   if (statement.ended)
     return wasCancelled(statement) ? 'CANCELLED' : statement.error ? 'FAILED' : 'SUCCEEDED';
+  // A job that has failed may still be tried again.
+  if (statement.trouble && statement.mayWrite)
+    return ['SUCCEEDED', 'CANCELLED'].includes(job?.state) ? job.state : 'UNKNOWN';
   if (statement.cancelling) return 'CANCELLING';
   if (!statement.job) return 'PLANNING';
   if (job && !job.endedAt) return stateOf(job);
@@ -54,6 +62,11 @@ function notices(statement, job, goTo) {
   const place = error?.errorLocation;
   return [
     !ended && trouble && notice(`${trouble} Still trying.`),
+    !ended &&
+      trouble &&
+      cancelling &&
+      !statement.job &&
+      notice('The cancel has not arrived, so the statement may still take effect.'),
     !ended && job?.waitingFor && notice(`It waits for ${job.waitingFor}`),
     ended && cancelling && !error && notice('It had finished before the cancel arrived.'),
     error &&
@@ -85,13 +98,22 @@ class Editor {
   #session;
   #statement = null;
   #job = null;
+  #token = currentToken();
+
+  /** The text that was run last, until it is edited. */
+  #ran = null;
+  #asksToRepeat = false;
 
   /** The last download: what to say of it, and its `stop` while it runs. */
   #saving = {};
 
   constructor(box, session) {
     this.#session = session;
-    this.#text.oninput = () => keepDraft(this.#text.value);
+    this.#text.oninput = () => {
+      keepDraft(this.#text.value);
+      [this.#ran, this.#asksToRepeat] = [null, false];
+      this.#draw();
+    };
     this.#text.onkeydown = (event) => {
       if (event.key !== 'Enter' || !(event.ctrlKey || event.metaKey)) return;
       event.preventDefault();
@@ -108,6 +130,8 @@ class Editor {
         this.#rows,
       ),
     );
+    const place = openWrite();
+    if (place) this.#follow(place);
     this.#draw();
   }
 
@@ -131,15 +155,24 @@ class Editor {
       this.#text.focus();
       return;
     }
+    this.#asksToRepeat = this.#text.value === this.#ran && mayHaveWritten(this.#statement);
+    if (this.#asksToRepeat) this.#draw();
+    else this.#follow();
+  }
+
+  /** Sends the text, or goes on from a place. */
+  #follow(place) {
+    [this.#ran, this.#asksToRepeat] = [this.#text.value, false];
     this.#saving.stop?.abort();
     [this.#saving, this.#job] = [{}, null];
     this.#rows.replaceChildren();
     addEventListener('beforeunload', askBeforeLeaving);
-    this.#statement = new Statement(this.#session, this.#text.value, () => this.#changed());
+    this.#statement = new Statement(this.#session, this.#text.value, () => this.#changed(), place);
     this.#draw();
   }
 
   #changed() {
+    keepOpenWrite(this.#statement.place, this.#token);
     if (this.#statement.ended) {
       removeEventListener('beforeunload', askBeforeLeaving);
       if (hasRows(this.#statement)) this.#rows.replaceChildren(grid(this.#statement));
@@ -213,6 +246,11 @@ class Editor {
     fill(this.#status, [badge(state(statement, job)), ` ${outcome(statement)}`]);
     fill(this.#figures, statement.job ? figures(statement, job) : []);
     fill(this.#notices, [
+      this.#asksToRepeat &&
+        notice(
+          'You have just run this statement, and it changes what is stored. ',
+          action('run-again', 'Run it again', true, () => this.#follow()),
+        ),
       ...notices(statement, job, (place) => this.#goTo(place)),
       ...(hasRows(statement) ? this.#downloads() : []),
     ]);

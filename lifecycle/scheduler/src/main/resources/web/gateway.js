@@ -21,6 +21,22 @@ function exact(_key, value, context) {
   return String(value) === context.source ? value : JSON.rawJSON(context.source);
 }
 
+/** JavaScript puts an object's keys in order if they are whole numbers, so those get a mark. */
+const NUMBER_KEY = /([{,]")(#*\d+":)/g;
+const MARKED = /^#+\d+$/;
+
+function withoutMarks(value) {
+  if (!value || typeof value !== 'object' || Array.isArray(value)) return value;
+  if (!Object.keys(value).some((key) => MARKED.test(key))) return value;
+  const entries = Object.entries(value).map(([key, each]) => [MARKED.test(key) ? key.slice(1) : key, each]);
+  return new Proxy(Object.fromEntries(entries), { ownKeys: () => entries.map(([key]) => key) });
+}
+
+const rowsIn = (text) =>
+  JSON.parse(text.replace(NUMBER_KEY, '$1#$2'), (key, value, context) =>
+    exact(key, withoutMarks(value), context),
+  ).data;
+
 async function sendOnce(url, method, headers, body) {
   const silence = new AbortController();
   const timer = setTimeout(() => silence.abort(), FIRST_BYTE_MS);
@@ -28,7 +44,11 @@ async function sendOnce(url, method, headers, body) {
   try {
     const response = await fetch(url, { method, headers, body, signal, credentials: 'omit' });
     clearTimeout(timer);
-    return { status: response.status, headers: response.headers, text: await response.text() };
+    const text = await response.text();
+    // A reply that was cut inside its headers can look whole.
+    return response.status === 200 && !text
+      ? null
+      : { status: response.status, headers: response.headers, text };
   } catch {
     return null;
   }
@@ -65,13 +85,13 @@ export class Session {
     return this.#read(await this.#send('POST', '/v1/statement', { headers, body: sql, patienceMs: 0 }));
   }
 
-  /** `waiting` hears why there is no answer yet. */
-  async follow(uri, waiting) {
-    return this.#read(await this.#send('GET', new URL(uri).pathname, { waiting }));
+  /** In `options`, `waiting` hears why there is no answer yet, for up to `patienceMs`. */
+  async follow(uri, options = {}) {
+    return this.#read(await this.#send('GET', new URL(uri).pathname, options));
   }
 
-  cancel(uri) {
-    return this.#send('DELETE', new URL(uri).pathname, {});
+  cancel(uri, options = {}) {
+    return this.#send('DELETE', new URL(uri).pathname, options);
   }
 
   #read({ headers, text }) {
@@ -82,7 +102,8 @@ export class Session {
       this.#lists.get(header).delete(headers.get(remove));
     }
     const answer = JSON.parse(text);
-    return { ...answer, data: answer.data ? JSON.parse(text, exact).data : [] };
+    const mayWrite = headers.get('X-Mayfly-May-Write') !== 'false';
+    return { ...answer, mayWrite, data: answer.data ? rowsIn(text) : [] };
   }
 
   async #send(method, path, { headers, body, waiting, patienceMs = PATIENCE_MS }) {

@@ -1,6 +1,6 @@
 // What the editor and the browser of tables both show of a statement.
 
-import { count, el } from './dom.js';
+import { count, el, startOf } from './dom.js';
 import { notice } from './parts.js';
 import { SHOWN_ROWS } from './statement.js';
 
@@ -27,9 +27,10 @@ function cell(value, column) {
   const className = isNumeric(column) ? 'number' : '';
   if (value === null) return el('td', { className }, el('i', { className: 'quiet' }, 'NULL'));
   const text = asText(value);
-  const more = text.length - SHOWN_CHARACTERS;
+  const shown = startOf(text, SHOWN_CHARACTERS);
+  const more = text.length - shown.length;
   const rest = more > 0 && el('i', { className: 'quiet' }, `… and ${count(more)} more`);
-  return el('td', { className }, el('div', {}, text.slice(0, SHOWN_CHARACTERS), rest));
+  return el('td', { className }, el('div', {}, shown, rest));
 }
 
 /** It scrolls by itself, so it takes the keyboard's focus. */

@@ -1,5 +1,7 @@
 // One statement, from its text to its first rows. The rest stay at the gateway until a download.
 
+import { cancel as cancelJob } from './cancels.js';
+
 export const SHOWN_ROWS = 1000;
 
 export class Statement {
@@ -18,16 +20,28 @@ export class Statement {
   trouble = null;
   cancelling = false;
   ended = false;
+  mayWrite = false;
 
   #session;
   #changed;
   #next = null;
 
-  constructor(session, sql, changed) {
+  /** With a `place`, it follows a write that was sent before a reload. */
+  constructor(session, sql, changed, place) {
     this.sql = sql;
     this.#session = session;
     this.#changed = changed;
+    if (place) {
+      ({ next: this.#next, job: this.job, stats: this.stats, cancelling: this.cancelling } = place);
+      this.mayWrite = true;
+    }
     this.#run();
+  }
+
+  /** All that it takes to follow it, if it is a write that has not ended. */
+  get place() {
+    const { job, stats, cancelling } = this;
+    return this.mayWrite && !this.ended && this.#next ? { next: this.#next, job, stats, cancelling } : null;
   }
 
   /** Whether `rows` has them all. */
@@ -41,11 +55,18 @@ export class Statement {
       this.#changed();
     };
     try {
-      this.#take(await this.#session.start(this.sql));
+      if (!this.#next) {
+        const first = await this.#session.start(this.sql);
+        this.mayWrite = first.mayWrite;
+        this.#take(first);
+        this.#changed();
+      }
+      // Only a gateway can tell what became of a write, so the page never stops asking.
+      const options = this.mayWrite ? { waiting, patienceMs: Infinity } : { waiting };
       while (this.#next && this.rows.length <= SHOWN_ROWS) {
         // It is followed even then, since only the next answer tells whether the cancel was in time.
-        if (this.cancelling) await this.#session.cancel(this.#next);
-        this.#take(await this.#session.follow(this.#next, waiting));
+        if (this.cancelling) await this.#session.cancel(this.#next, options);
+        this.#take(await this.#session.follow(this.#next, options));
         this.#changed();
       }
     } catch (error) {
@@ -75,6 +96,8 @@ export class Statement {
     this.cancelling = true;
     // This one only saves a second. The loop sends it again, and reports a failure.
     if (this.#next) this.#session.cancel(this.#next).catch(() => {});
+    // The schedulers need no gateway to stop a job.
+    if (this.job && (this.mayWrite || this.trouble)) cancelJob(this.job, 'the statement');
     this.#changed();
   }
 

@@ -3,7 +3,7 @@
 // follows the number of workers rather than of tasks.
 
 import { now as clock } from './api.js';
-import { count, el, plural, span, words } from './dom.js';
+import { count, el, plural, span, startOf, words } from './dom.js';
 import { describeOutage, drawOutage, outageLegend, within } from './outages.js';
 
 const AXIS = 22;
@@ -287,7 +287,7 @@ export class Timeline {
       `worker ${attempt.worker} on ${attempt.host}`,
       `${span(end - attempt.startedAt)} from position ${count(attempt.startPosition)}, ` +
         `${count(saves)} ${plural(saves, 'checkpoint')}`,
-      attempt.detail ? `${ending}: ${attempt.detail.slice(0, 300)}` : ending,
+      attempt.detail ? `${ending}: ${startOf(attempt.detail, 300)}` : ending,
       attempt.fencedAt && `came back ${span(attempt.fencedAt - end)} after its lease, and was refused`,
       ...within(this.#outages, attempt.startedAt, end).slice(0, 5).map(describeOutage),
     ]

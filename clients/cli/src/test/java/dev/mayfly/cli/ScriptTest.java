@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,12 +48,22 @@ class ScriptTest {
     assertThat(run()).as("with the cache of 0.4.0").doesNotContain("AOTCache");
 
     Path cache = write(jar("cli").resolveSibling("cache-" + Installation.VERSION + "-f.aot"), "");
+    List<String> trainedOn = new ArrayList<>();
+    for (Path file : List.of(library, jar("cli"))) {
+      Files.setLastModifiedTime(file, FileTime.from(Instant.ofEpochSecond(100)));
+      trainedOn.add(cache.resolveSibling("").relativize(file) + " 0 100");
+    }
+    Files.write(Path.of(cache + ".jars"), trainedOn);
     for (Path rebuilt : List.of(library, jar("cli"))) {
       assertThat(run()).contains("-XX:AOTCache=" + cache);
       FileTime before = Files.getLastModifiedTime(rebuilt);
       Files.setLastModifiedTime(rebuilt, FileTime.from(Instant.now().plusSeconds(60)));
       assertThat(run()).as("after a build of %s", rebuilt).doesNotContain("AOTCache");
-      Files.setLastModifiedTime(rebuilt, before);
+      Files.setLastModifiedTime(rebuilt, FileTime.from(Instant.ofEpochSecond(10)));
+      assertThat(run()).as("with an older build of %s", rebuilt).doesNotContain("AOTCache");
+      Files.setLastModifiedTime(Files.writeString(rebuilt, "other"), before);
+      assertThat(run()).as("with another %s of one time", rebuilt).doesNotContain("AOTCache");
+      Files.setLastModifiedTime(Files.writeString(rebuilt, ""), before);
     }
   }
 

@@ -77,11 +77,12 @@ public final class AotCache {
         return;
       }
       try (DirectoryStream<Path> stale =
-          Files.newDirectoryStream(jar.resolveSibling(""), name + "-*.aot")) {
+          Files.newDirectoryStream(jar.resolveSibling(""), name + "-*.aot*")) {
         for (Path old : stale) {
           Files.delete(old);
         }
       }
+      describeJars(jar, cache.resolveSibling(cache.getFileName() + ".jars"));
       Path draft = jar.resolveSibling(name + ".draft");
       Path recording = jar.resolveSibling(name + ".recording");
       List<String> program =
@@ -108,14 +109,26 @@ public final class AotCache {
     Tools.run(Stream.of(jvm, mode, program).flatMap(List::stream).toList(), Map.of());
   }
 
-  private static String fingerprint(List<String> jvm, Path jar) throws IOException {
-    List<Path> files = new ArrayList<>(List.of(jar));
-    try (Stream<Path> libraries = Files.list(jar.resolveSibling("lib"))) {
-      libraries.sorted().forEach(files::add);
+  /** The script can't afford the fingerprint, so it compares these lines with those of stat. */
+  private static void describeJars(Path jar, Path description) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path file : withLibraries(jar)) {
+      long second = Files.getLastModifiedTime(file).toInstant().getEpochSecond();
+      lines.add(jar.resolveSibling("").relativize(file) + " " + Files.size(file) + " " + second);
     }
+    Files.write(description, lines);
+  }
+
+  private static List<Path> withLibraries(Path jar) throws IOException {
+    try (Stream<Path> libraries = Files.list(jar.resolveSibling("lib"))) {
+      return Stream.concat(Stream.of(jar), libraries.sorted()).toList();
+    }
+  }
+
+  private static String fingerprint(List<String> jvm, Path jar) throws IOException {
     MessageDigest digest = Hashes.sha256();
     digest.update((jvm + " " + Runtime.version()).getBytes(UTF_8));
-    for (Path file : files) {
+    for (Path file : withLibraries(jar)) {
       digest.update(
           (file + " " + Files.size(file) + " " + Files.getLastModifiedTime(file)).getBytes(UTF_8));
     }

@@ -9,6 +9,7 @@ import dev.mayfly.cluster.Topology.Node;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.http.WholeReplies;
 import dev.mayfly.storage.minio.StorageNodes;
 import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
@@ -173,7 +174,9 @@ public final class LocalCluster implements AutoCloseable {
     headers.forEach(request::header);
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return JsonMapper.shared()
-          .readTree(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+          .readTree(
+              WholeReplies.await(http, request.build(), HttpResponse.BodyHandlers.ofString())
+                  .body());
     }
   }
 

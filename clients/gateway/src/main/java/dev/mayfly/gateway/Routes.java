@@ -88,8 +88,11 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
       if (body == null) {
         throw ClientStatement.tooLarge();
       }
-      results.next(
-          uri(user, exchange, cursors.first(id, ClientStatement.of(body, exchange::headers))));
+      var statement = ClientStatement.of(body, exchange::headers);
+      results.next(uri(user, exchange, cursors.first(id, statement)));
+      return results
+          .toResponse()
+          .withHeader("X-Mayfly-May-Write", String.valueOf(statement.mayWrite()));
     } catch (StatementException e) {
       results.error(e.error());
     }

@@ -3,6 +3,7 @@ package dev.mayfly.statements;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
@@ -76,6 +77,24 @@ public final class Statements {
   /** Makes {@linkplain PreparedSql#start one try} of a statement. */
   public Outcome start(String sql, Session session, Launch launch) throws IOException {
     return prepare(sql, session).start(launch);
+  }
+
+  /**
+   * How many bad records a change left out. It gives 0 if its job has left the history, or is one
+   * that this user may not see.
+   */
+  public long badRecordsOf(Outcome.Finished change) throws IOException {
+    String job = change.job();
+    try {
+      return job == null || change.rows() == null
+          ? 0
+          : client.api().status(job).counts().badRecords();
+    } catch (RefusedException e) {
+      return switch (e.refusal().reason()) {
+        case NOT_FOUND, EXPIRED, FORBIDDEN -> 0;
+        default -> throw e;
+      };
+    }
   }
 
   /** The columns of a statement's answer. A change has none. */

@@ -2,17 +2,13 @@ package dev.mayfly.cli.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.Terminal;
 import dev.mayfly.client.http.GatewayClient;
 import dev.mayfly.scheduler.api.JobLimits;
-import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.Session;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -48,29 +43,8 @@ final class GatewaySql {
                   : ""));
       return;
     }
-    var columns =
-        new Schema(
-            last.path("columns")
-                .valueStream()
-                .map(
-                    column ->
-                        new Schema.Column(
-                            column.get("name").asString(),
-                            printedType(column.get("type").asString())))
-                .toList());
-    PrintedResult.print(
-        new Outcome.Rows(
-            columns,
-            rows.stream()
-                .map(
-                    row ->
-                        Row.of(
-                            IntStream.range(0, columns.size())
-                                .mapToObj(at -> value(row.get(at), columns.type(at)))
-                                .toArray()))
-                .toList()),
-        style,
-        terminal);
+    Schema columns = ProtocolRows.schemaOf(last.path("columns"));
+    PrintedResult.print(columns, ProtocolRows.read(columns, rows), style, terminal);
   }
 
   private void take(JsonNode response) {
@@ -96,6 +70,7 @@ final class GatewaySql {
     return Map.of(
         "X-Trino-Schema", Objects.requireNonNullElse(session.sql().schema(), ""),
         "X-Trino-Time-Zone", session.sql().timeZone().getId(),
+        "X-Mayfly-Zones", "offsets",
         "X-Trino-Session",
             properties.entrySet().stream()
                 .filter(each -> each.getValue() != null)
@@ -106,27 +81,5 @@ final class GatewaySql {
                             + "="
                             + URLEncoder.encode(String.valueOf(each.getValue()), UTF_8))
                 .collect(Collectors.joining(",")));
-  }
-
-  /** All else is printed as its text. */
-  private static Type printedType(String type) {
-    return type.matches("boolean|integer|bigint|double|decimal.*")
-        ? Type.parse(type)
-        : Type.VARCHAR;
-  }
-
-  private static @Nullable Object value(JsonNode value, Type type) {
-    if (value.isNull()) {
-      return null;
-    }
-    String text = value.isContainer() ? value.toString() : value.asString();
-    return switch (type.kind()) {
-      case BOOLEAN -> Boolean.valueOf(text);
-      case INTEGER -> Integer.valueOf(text);
-      case BIGINT -> Long.valueOf(text);
-      case DOUBLE -> Double.valueOf(text);
-      case DECIMAL -> new BigDecimal(text);
-      default -> text;
-    };
   }
 }

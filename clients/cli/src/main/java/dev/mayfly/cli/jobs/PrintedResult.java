@@ -90,14 +90,17 @@ public final class PrintedResult {
 
   /** Prints an answer that needed no job. */
   static void print(Outcome.Rows answer, Style style, Terminal terminal) throws IOException {
-    Schema columns = answer.columns();
+    Batch rows = new Batch(answer.columns().types());
+    answer.rows().forEach(rows::append);
+    print(answer.columns(), rows, style, terminal);
+  }
+
+  static void print(Schema columns, Batch rows, Style style, Terminal terminal) throws IOException {
     var text = new ByteArrayOutputStream();
     BatchWriter writer =
         style.format().equals("csv")
             ? CsvWriter.open(columns, style == Style.CSV, text)
             : JsonLinesWriter.open(columns, text);
-    Batch rows = new Batch(columns.types());
-    answer.rows().forEach(rows::append);
     writer.write(rows);
     writer.finish();
     show(text, columns, style, terminal);
@@ -120,6 +123,10 @@ public final class PrintedResult {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         if (token.isScalarValue()) {
           cells.add(token == JsonToken.VALUE_NULL ? "NULL" : parser.getString());
+        } else if (token.isStructStart() && parser.streamReadContext().getNestingDepth() > 1) {
+          int start = (int) parser.currentTokenLocation().getByteOffset();
+          int last = (int) parser.skipChildren().currentTokenLocation().getByteOffset();
+          cells.add(new String(jsonLines, start, last + 1 - start, UTF_8));
         } else if (token == JsonToken.END_OBJECT) {
           table.row(cells.toArray());
           cells.clear();

@@ -146,7 +146,12 @@ public final class SqlCommand extends SubmittingCommand {
       Thread cancel =
           atExit(
               () -> {
-                gateway.cancel();
+                if (gateway.leave()) {
+                  terminal()
+                      .note(
+                          "the statement is not cancelled, and may still commit; see 'mayfly"
+                              + " jobs'");
+                }
                 return true;
               },
               "the statement may still run");

@@ -14,9 +14,12 @@ import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedChange;
 import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.statements.StatementFailedException;
+import dev.mayfly.statements.Statements;
 import dev.mayfly.statements.TryPlanner;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,9 @@ import picocli.CommandLine.Option;
 
 /** The options and the behaviour that all ways to start a job share. */
 public abstract class SubmittingCommand extends FollowingCommand {
+  /** The counts of the changes so far, by job. */
+  private final Map<String, Long> badRecords = new HashMap<>();
+
   @Option(names = "--output", paramLabel = "PATH", description = "Where to publish the result.")
   private @Nullable String output;
 
@@ -89,6 +95,18 @@ public abstract class SubmittingCommand extends FollowingCommand {
       throw new IllegalArgumentException(
           "--output, --replace, --detach, --retry, --name and --json need the bucket's keys, which"
               + " this profile lacks");
+    }
+  }
+
+  /** The report of a change, with the count of bad records that its file left out, if any. */
+  record Committed(
+      String type,
+      @Nullable Long rows,
+      @Nullable String job,
+      boolean repeat,
+      @Nullable Long badRecords) {
+    Committed(Outcome.Finished done, @Nullable Long badRecords) {
+      this(done.type(), done.rows(), done.job(), done.repeat(), badRecords);
     }
   }
 
@@ -205,8 +223,16 @@ public abstract class SubmittingCommand extends FollowingCommand {
               : change.commit(shown(plainName), job -> follow(client, job));
       if (outcome instanceof Outcome.Change started) {
         report(started.job(), List.of(started.job().id()));
-      } else {
-        report(outcome, List.of(CommitText.of((Outcome.Finished) outcome)));
+      } else if (outcome instanceof Outcome.Finished done) {
+        noteEarlierBadRecords(client, done);
+        String text = CommitText.of(done);
+        if (detach && done.job() != null) {
+          terminal().note(text);
+          text = done.job();
+        }
+        report(
+            new Committed(done, badRecords.values().stream().reduce(Long::sum).orElse(null)),
+            List.of(text));
       }
       return true;
     } catch (StatementFailedException e) {
@@ -219,6 +245,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
       throws IOException {
     try {
       Outcome.Finished done = change.commit(shown(plainName), job -> follow(client, job));
+      noteEarlierBadRecords(client, done);
       terminal().note(CommitText.of(done));
       if (done.repeat() && onChange() == OnChange.RERUN) {
         throw new IllegalArgumentException(
@@ -254,11 +281,25 @@ public abstract class SubmittingCommand extends FollowingCommand {
       noteAccepted(job);
     }
     JobStatus ended = await(client, job.id());
-    long bad = ended.counts().badRecords();
-    if (ended.state() == JobState.SUCCEEDED && bad > 0) {
-      terminal().note("job " + job.id() + " set aside " + Amounts.count(bad, "bad record"));
+    if (ended.state() == JobState.SUCCEEDED) {
+      noteBadRecords(job.id(), ended.counts().badRecords());
     }
     return ended;
+  }
+
+  /** The answer to the first send of a repeat may have been lost. */
+  private void noteEarlierBadRecords(MayflyClient client, Outcome.Finished done)
+      throws IOException {
+    String job = done.job();
+    if (done.repeat() && job != null) {
+      noteBadRecords(job, new Statements(client).badRecordsOf(done));
+    }
+  }
+
+  private void noteBadRecords(String job, long count) {
+    if (count > 0 && badRecords.put(job, count) == null) {
+      terminal().note("job " + job + " set aside " + Amounts.count(count, "bad record"));
+    }
   }
 
   private StatementDriver driverOf(MayflyClient client) {

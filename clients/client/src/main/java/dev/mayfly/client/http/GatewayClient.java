@@ -4,30 +4,42 @@ import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.storage.http.Tls;
+import dev.mayfly.storage.http.WholeReplies;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs one statement through a profile's gateways, and turns to the next if one fails. */
 public final class GatewayClient implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  /** For a whole reply, which may be a page of several megabytes. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final Profile profile;
   private final WaitLimits limits;
+  private final Duration timeout;
   private final HttpClient http;
   private volatile @Nullable String next;
   private volatile int current;
+  private volatile boolean mayWrite;
 
   public GatewayClient(Profile profile, WaitLimits limits) throws IOException {
+    this(profile, limits, TIMEOUT);
+  }
+
+  GatewayClient(Profile profile, WaitLimits limits, Duration timeout) throws IOException {
     if (profile.gateways().isEmpty()) {
       throw new IOException(
           "this profile has no keys to the bucket, so it needs a gateway's URL, as "
@@ -37,6 +49,7 @@ public final class GatewayClient implements AutoCloseable {
     }
     this.profile = profile;
     this.limits = limits;
+    this.timeout = timeout;
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -51,9 +64,10 @@ public final class GatewayClient implements AutoCloseable {
     HttpRequest.Builder first =
         HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofString(sql));
     session.forEach(first::header);
-    String body = send(first, "/v1/statement", WaitLimits.BRIEF.outage());
+    Reply reply = send(first, "/v1/statement", WaitLimits.BRIEF.outage());
+    mayWrite = !reply.headers().allValues("X-Mayfly-May-Write").contains("false");
     while (true) {
-      JsonNode response = JsonMapper.shared().readTree(body);
+      JsonNode response = reply.body();
       String path =
           response.has("nextUri")
               ? URI.create(response.get("nextUri").asString()).getRawPath()
@@ -64,30 +78,36 @@ public final class GatewayClient implements AutoCloseable {
         return;
       }
       try {
-        body = send(HttpRequest.newBuilder(), path, limits.outage());
+        reply = send(HttpRequest.newBuilder(), path, limits.outage());
       } catch (UnavailableException e) {
         throw new UnavailableException(e.getMessage() + "; the statement may still take effect");
       }
     }
   }
 
-  /** Cancels the statement, unless it has ended. Any thread may call this. */
-  public void cancel() throws IOException {
+  /**
+   * Cancels a query, whose rows nobody would read. Returns whether it leaves a write under way. Any
+   * thread may call this.
+   */
+  public boolean leave() throws IOException {
     String path = next;
-    if (path != null) {
+    if (path != null && !mayWrite) {
       var _ = send(HttpRequest.newBuilder().DELETE(), path, WaitLimits.BRIEF.outage());
     }
+    return path != null && mayWrite;
   }
 
-  private String send(HttpRequest.Builder request, String path, Duration patience)
+  private record Reply(HttpHeaders headers, JsonNode body) {}
+
+  private Reply send(HttpRequest.Builder request, String path, Duration patience)
       throws IOException {
     long deadline = System.nanoTime() + patience.toNanos();
-    request.header("Authorization", "Bearer " + profile.token()).timeout(TIMEOUT);
+    request.header("Authorization", "Bearer " + profile.token()).timeout(timeout);
     try {
       for (int turn = current; ; turn++) {
         URI gateway = profile.gateways().get(turn % profile.gateways().size());
         try {
-          String answer = sendOnce(request.uri(gateway.resolve(path)).build());
+          Reply answer = sendOnce(request.uri(gateway.resolve(path)).build());
           current = turn;
           return answer;
         } catch (UnavailableException e) {
@@ -102,16 +122,18 @@ public final class GatewayClient implements AutoCloseable {
     }
   }
 
-  private String sendOnce(HttpRequest request) throws IOException, InterruptedException {
+  private Reply sendOnce(HttpRequest request) throws IOException, InterruptedException {
     String gateway = "the gateway at " + request.uri().getAuthority();
     HttpResponse<String> response;
     try {
-      response = http.send(request, HttpResponse.BodyHandlers.ofString());
-    } catch (IOException e) {
+      response = WholeReplies.await(http, request, HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() / 100 == 2) {
+        // A reply that was cut inside its headers can look whole, with no body.
+        String body = response.statusCode() == 204 ? "{}" : response.body();
+        return new Reply(response.headers(), JsonMapper.shared().readValue(body, JsonNode.class));
+      }
+    } catch (IOException | MismatchedInputException | UnexpectedEndOfInputException e) {
       throw new UnavailableException(gateway + " does not answer: " + e);
-    }
-    if (response.statusCode() / 100 == 2) {
-      return response.body();
     }
     String problem = gateway + " answered HTTP " + response.statusCode() + ": " + response.body();
     throw response.statusCode() >= 500

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A statement with the session that its client sent. The client keeps that session, not the server.
  *
+ * @param zones how it wants the zones of instants in its rows
  * @param prepared those of its prepared statements that the text may name
  */
 public record ClientStatement(
@@ -29,6 +30,7 @@ public record ClientStatement(
     @Nullable String catalog,
     @Nullable String schema,
     @Nullable String timeZone,
+    @Nullable String zones,
     Map<String, String> properties,
     Map<String, String> prepared) {
   /** As Trino's default. */
@@ -65,6 +67,7 @@ public record ClientStatement(
         first.apply("X-Trino-Catalog"),
         first.apply("X-Trino-Schema"),
         first.apply("X-Trino-Time-Zone"),
+        first.apply("X-Mayfly-Zones"),
         pairs(headers.apply("X-Trino-Session"), _ -> true),
         pairs(
             headers.apply("X-Trino-Prepared-Statement"), name -> start.containsAll(wordsOf(name))));
@@ -89,6 +92,14 @@ public record ClientStatement(
   public String firstWord() {
     Matcher word = FIRST_WORD.matcher(sql);
     return word.lookingAt() ? word.group(1).toUpperCase(Locale.ROOT) : "";
+  }
+
+  /**
+   * Whether an instant ends in its zone's name, as Trino's do. That leaves the instant open in an
+   * hour that clocks repeat, or if the client has other rules, so Mayfly's clients ask for offsets.
+   */
+  public boolean namesZones() {
+    return !"offsets".equals(zones);
   }
 
   /** False only if it certainly changes nothing that is stored. */

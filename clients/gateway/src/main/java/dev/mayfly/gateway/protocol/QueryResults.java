@@ -90,6 +90,8 @@ public final class QueryResults {
       body.put("updateCount", content.updateCount());
     }
     for (String warning : content.warnings()) {
+      // Trino's Python client keeps only the first response's warnings, but the last one's stats.
+      stats.withArrayProperty("warnings").add(warning);
       warnings
           .addObject()
           .put("message", warning)

@@ -55,7 +55,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
   private static final int NAME_CHARACTERS = 60;
 
   /** A query's rows as JSON Lines, under names from which any gateway can tell their columns. */
-  private record StoredRows(String path) implements QueryOutput {
+  private record StoredRows(String path, boolean namesZones) implements QueryOutput {
     @Override
     public Output write(Plan rows) {
       Schema columns = rows.schema();
@@ -68,7 +68,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
       return new Output(
           new Plan.Project(rows, Plans.identity(columns.types()), names),
           "jsonl",
-          Map.of(OutputFormat.ZONE_NAMES, "true"),
+          Map.of(OutputFormat.ZONE_NAMES, String.valueOf(namesZones)),
           Tuning.AUTOMATIC);
     }
 
@@ -108,10 +108,11 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
       return new PlanAnswer.Done(answered.get());
     }
     PreparedSql prepared = runner.prepare(sql, session(), Instant.ofEpochMilli(request.clock()));
+    var output = new StoredRows(request.output(), statement.namesZones());
     if (request.after() != null) {
       StatementStatus due = client.api().catalog().statement(request.after());
       if (due.next() != null) {
-        new StatementDriver(client).start(due, prepared.planner(new StoredRows(request.output())));
+        new StatementDriver(client).start(due, prepared.planner(output));
       }
       return new PlanAnswer.Started(request.after(), prepared.changeType().orElse(null), false);
     }
@@ -120,22 +121,22 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
             jobName(sql, own.tokensOf(sql)),
             request.submitKey(),
             request.receivedAt(),
-            new StoredRows(request.output()),
+            output,
             _ -> {});
 
     if (prepared.changeType().equals(Optional.of("COMMIT"))) {
       throw SessionStatements.noTransactions();
     }
     return switch (prepared.start(launch)) {
-      case Outcome.Rows rows ->
-          new PlanAnswer.Done(SessionStatements.contentOf(rows.columns(), rows.rows()));
+      case Outcome.Rows rows -> new PlanAnswer.Done(own.contentOf(rows.columns(), rows.rows()));
       case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), null, false);
       case Outcome.Change change ->
           new PlanAnswer.Started(change.job().id(), change.type(), change.job().repeat());
       case Outcome.Finished done when done.job() == null -> new PlanAnswer.NothingToDo(done.type());
       case Outcome.Finished done ->
           new PlanAnswer.Done(
-              Content.ofChange(done.type(), done.rows(), done.job(), done.repeat()));
+              Content.ofChange(done.type(), done.rows(), done.job(), done.repeat())
+                  .withBadRecords(runner.badRecordsOf(done)));
     };
   }
 

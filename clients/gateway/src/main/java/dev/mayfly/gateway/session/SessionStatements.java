@@ -242,9 +242,9 @@ record SessionStatements(
   }
 
   /** Spells rows as a worker would, so that values have one way to a client. */
-  static Content contentOf(Schema schema, List<Row> rows) throws IOException {
+  Content contentOf(Schema schema, List<Row> rows) throws IOException {
     var lines = new ByteArrayOutputStream();
-    BatchWriter writer = JsonLinesWriter.open(schema, lines, true);
+    BatchWriter writer = JsonLinesWriter.open(schema, lines, statement.namesZones());
     var batch = new Batch(schema.types());
     for (Row row : rows) {
       batch.clear();

@@ -195,6 +195,106 @@ class AnalystsPageTest extends InBrowser {
     assertThat(ana.query("SELECT count(*) FROM s.numbers")).containsExactly("1000");
   }
 
+  /** Returns once its job runs, which it does until it is cancelled. */
+  private static void startEndlessWrite(String table) throws Exception {
+    openEditor();
+    run(
+        "CREATE TABLE s.%s AS SELECT max(a * b %% (c + d + 1)) AS n FROM %s w(a), %<s x(b), %<s y(c), %<s z(d)"
+            .formatted(table, THOUSAND),
+        "cost $");
+  }
+
+  private static AutoCloseable noGateway() throws Exception {
+    cluster.nodes().kill("gateway-1");
+    cluster.nodes().kill("gateway-2");
+    return () -> {
+      cluster.nodes().start("gateway-1");
+      cluster.nodes().start("gateway-2");
+    };
+  }
+
+  @Test
+  void withNoGatewayAWriteIsUnknownForAnyTimeAndTheSchedulersCancelIt() throws Exception {
+    startEndlessWrite("unreached");
+    String job = job();
+    try (var _ = noGateway()) {
+      browser.awaitText("Still trying");
+      browser.evaluate("window.hours = 0; performance.now = () => ++hours * 3600000; 0");
+      browser.awaitTrue("hours > 3 || outcome.innerText.includes('failed')");
+      assertThat(browser.text()).contains("unknown").doesNotContain("failed");
+
+      activate("#cancel-statement");
+      browser.awaitText("cancelled");
+      assertThat(cluster.client().api().status(job).state()).isEqualTo(JobState.CANCELLED);
+    } finally {
+      var _ = cluster.client().api().cancel(job);
+    }
+    browser.awaitTrue("run.ariaDisabled === 'false'");
+    assertThat(browser.text()).contains("cancelled");
+  }
+
+  @Test
+  void aWriteIsFollowedAfterAReload() throws Exception {
+    startEndlessWrite("reloaded");
+    String job = job();
+    try {
+      browser.reloadDespiteItsQuestion();
+      browser.awaitText("Ctrl+Enter");
+      assertThat(browser.text()).contains("Its job");
+      assertThat(job()).isEqualTo(job);
+    } finally {
+      var _ = cluster.client().api().cancel(job);
+    }
+    browser.awaitTrue("run.ariaDisabled === 'false'");
+    assertThat(browser.text()).contains("cancelled");
+  }
+
+  @Test
+  void aSecondPressAsksBeforeItRepeatsAWrite() throws Exception {
+    ana.run("CREATE TABLE s.pressed (n bigint)");
+    openEditor();
+    run("INSERT INTO s.pressed VALUES 1", "INSERT: 1 row.");
+
+    browser.press("Enter", true);
+    assertThat(browser.text()).contains("Run it again");
+    assertThat(ana.query("SELECT n FROM s.pressed")).hasSize(1);
+    activate("#run-again");
+    browser.awaitText("INSERT: 1 row.");
+    assertThat(ana.query("SELECT n FROM s.pressed")).hasSize(2);
+  }
+
+  @Test
+  void aDownloadReadsBackAsItsRows() throws Exception {
+    openEditor();
+    run("VALUES 1, NULL, -infinity()", "3 rows.");
+    assertThat(download("csv").lines().skip(1)).containsExactly("1.0", "\"\"", "-Infinity");
+
+    run("SELECT MAP(ARRAY['10', '#2', '2', 'a'], ARRAY['', '', '', ',\"1\":'])", "1 row.");
+    assertThat(download("jsonl"))
+        .endsWith("[{\"10\":\"\",\"#2\":\"\",\"2\":\"\",\"a\":\",\\\"1\\\":\"}]\n");
+  }
+
+  @Test
+  void aLongTextIsCutBetweenCharacters() throws Exception {
+    openEditor();
+    run("SELECT lpad('', 499, 'x') || chr(128512)", "1 row.");
+
+    assertThat(browser.text()).contains("xx… and");
+  }
+
+  @Test
+  void theListOfTablesIsReadAgainOnReturn() throws Exception {
+    open(ana.token(), "view=tables");
+    browser.awaitText("pay.staff");
+    activate("#to-sql");
+    browser.awaitText("will appear here");
+    run("CREATE TABLE s.newest (n bigint)", "CREATE TABLE is done");
+
+    activate("#to-tables");
+    browser.awaitText("pay.staff");
+    assertThat(browser.text()).contains("s.newest");
+  }
+
   @Test
   void theSessionLastsErrorsHaveAPlaceAndSigningOutLeavesNothing() throws Exception {
     openEditor();

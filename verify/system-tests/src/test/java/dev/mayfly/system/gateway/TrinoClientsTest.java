@@ -184,18 +184,6 @@ class TrinoClientsTest {
   }
 
   @Test
-  void aConnectionMayKeepOverAThousandPreparedStatements() throws Exception {
-    try (Connection connection = ana.connect()) {
-      PreparedStatement first = connection.prepareStatement("SELECT 7");
-      for (int more = 0; more < 1001; more++) {
-        var _ = connection.prepareStatement("SELECT 1");
-      }
-
-      assertThat(Analyst.rows(first.executeQuery())).containsExactly("7");
-    }
-  }
-
-  @Test
   void aWriteWarnsOfTheRecordsThatItLeftOut() throws Exception {
     cluster.store().put("dirty/a.csv", "n\n1\nx\ny\n".getBytes(UTF_8));
     admin.run(

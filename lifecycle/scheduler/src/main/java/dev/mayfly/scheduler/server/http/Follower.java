@@ -56,7 +56,12 @@ final class Follower {
       if (answer.statusCode() == 307) {
         throw RefusedException.unavailable("the leader is changing");
       }
-      return Response.json(answer.statusCode(), answer.body());
+      Response relayed = Response.json(answer.statusCode(), answer.body());
+      return answer
+          .headers()
+          .firstValue("Retry-After")
+          .map(wait -> relayed.withHeader("Retry-After", wait))
+          .orElse(relayed);
     } catch (IllegalArgumentException e) {
       throw Json.invalid("the request cannot be relayed: its URL or token is malformed");
     } catch (IOException e) {

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server.members;
 
 import dev.mayfly.protocol.Release;
 import dev.mayfly.storage.http.Tls;
+import dev.mayfly.storage.http.WholeReplies;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -32,7 +33,7 @@ public final class Peers implements AutoCloseable {
   }
 
   public HttpResponse<byte[]> send(HttpRequest request) throws IOException, InterruptedException {
-    return client().send(request, HttpResponse.BodyHandlers.ofByteArray());
+    return WholeReplies.await(client(), request, HttpResponse.BodyHandlers.ofByteArray());
   }
 
   /** Empty if the member does not answer, or not as one. */
