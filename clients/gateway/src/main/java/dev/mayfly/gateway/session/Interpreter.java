@@ -68,7 +68,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
       return new Output(
           new Plan.Project(rows, Plans.identity(columns.types()), names),
           "jsonl",
-          Map.of(OutputFormat.ZONE_NAMES, String.valueOf(namesZones)),
+          namesZones ? Map.of(OutputFormat.ZONE_NAMES, "true") : Map.of(),
           Tuning.AUTOMATIC);
     }
 
