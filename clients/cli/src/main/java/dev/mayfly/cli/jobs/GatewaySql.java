@@ -44,7 +44,7 @@ final class GatewaySql {
       return;
     }
     Schema columns = ProtocolRows.schemaOf(last.path("columns"));
-    PrintedResult.print(columns, ProtocolRows.read(columns, rows), style, terminal);
+    PrintedResult.print(columns, ProtocolRows.read(last.path("columns"), rows), style, terminal);
   }
 
   private void take(JsonNode response) {

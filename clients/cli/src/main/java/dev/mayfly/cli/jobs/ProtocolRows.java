@@ -9,12 +9,16 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.value.ValueParser;
 import java.util.List;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a gateway's rows back into typed values, so that they are printed as any others are. */
 final class ProtocolRows {
+  private static final String INSTANT = "timestamp with time zone";
+  private static final Pattern FRACTION = Pattern.compile("\\.(\\d+)");
+
   private ProtocolRows() {}
 
   static Schema schemaOf(JsonNode columns) {
@@ -29,14 +33,15 @@ final class ProtocolRows {
   }
 
   private static Type typeOf(JsonNode signature) {
-    List<JsonNode> arguments =
-        signature.get("arguments").valueStream().map(each -> each.get("value")).toList();
+    List<JsonNode> arguments = argumentsOf(signature);
     String name = signature.get("rawType").asString();
     return switch (name) {
       case "array" -> Type.array(typeOf(arguments.getFirst()));
       case "map" -> Type.map(typeOf(arguments.getFirst()), typeOf(arguments.getLast()));
       case "row" -> Type.row(arguments.stream().map(ProtocolRows::fieldOf).toList());
       case "decimal" -> Type.decimal(arguments.getFirst().asInt(), arguments.getLast().asInt());
+      // A parser would move it to UTC.
+      case INSTANT -> Type.VARCHAR;
       default -> Type.parse(name);
     };
   }
@@ -46,14 +51,15 @@ final class ProtocolRows {
         field.at("/fieldName/name").asString(""), typeOf(field.get("typeSignature")));
   }
 
-  static Batch read(Schema columns, List<JsonNode> rows) {
+  static Batch read(JsonNode described, List<JsonNode> rows) {
+    Schema columns = schemaOf(described);
     var values = new Vector[columns.size()];
     for (int at = 0; at < values.length; at++) {
       values[at] = new Vector(columns.type(at));
       ValueParser parser =
           ValueParser.of(columns.columns().get(at), TableOptions.DEFAULT.forTypedValues(), true);
       for (JsonNode row : rows) {
-        JsonNode value = withNames(row.get(at), columns.type(at));
+        JsonNode value = asInFiles(row.get(at), described.get(at).get("typeSignature"));
         if (value.isNull()) {
           values[at].appendNull();
         } else {
@@ -65,23 +71,45 @@ final class ProtocolRows {
     return new Batch(values, rows.size());
   }
 
-  /** The protocol sends a row as a list of its fields. */
-  private static JsonNode withNames(JsonNode value, Type type) {
-    if (!value.isContainer()) {
-      return value;
-    } else if (type.kind() == Type.Kind.ARRAY) {
-      return JsonNodeFactory.instance
-          .arrayNode()
-          .addAll(value.valueStream().map(each -> withNames(each, type.field(0))).toList());
-    }
-    ObjectNode named = JsonNodeFactory.instance.objectNode();
-    if (type.kind() == Type.Kind.MAP) {
-      value.forEachEntry((key, each) -> named.set(key, withNames(each, type.field(1))));
-    } else {
-      for (int at = 0; at < value.size(); at++) {
-        named.set(type.storedName(at), withNames(value.get(at), type.field(at)));
+  private static List<JsonNode> argumentsOf(JsonNode signature) {
+    return signature.get("arguments").valueStream().map(each -> each.get("value")).toList();
+  }
+
+  /** Files name a row's fields, and give a second six digits or none. */
+  private static JsonNode asInFiles(JsonNode value, JsonNode signature) {
+    JsonNodeFactory nodes = JsonNodeFactory.instance;
+    List<JsonNode> arguments = argumentsOf(signature);
+    return switch (value.isNull() ? "null" : signature.get("rawType").asString()) {
+      case INSTANT ->
+          nodes.stringNode(
+              FRACTION
+                  .matcher(value.asString())
+                  .replaceFirst(
+                      found ->
+                          found.group(1).matches("0+")
+                              ? ""
+                              : (found.group() + "00000").substring(0, 7)));
+      case "array" ->
+          nodes
+              .arrayNode()
+              .addAll(
+                  value.valueStream().map(each -> asInFiles(each, arguments.getFirst())).toList());
+      case "map" -> {
+        ObjectNode map = nodes.objectNode();
+        value.forEachEntry((key, each) -> map.set(key, asInFiles(each, arguments.getLast())));
+        yield map;
       }
-    }
-    return named;
+      case "row" -> {
+        Type type = typeOf(signature);
+        ObjectNode row = nodes.objectNode();
+        for (int at = 0; at < value.size(); at++) {
+          row.set(
+              type.storedName(at),
+              asInFiles(value.get(at), arguments.get(at).get("typeSignature")));
+        }
+        yield row;
+      }
+      default -> value;
+    };
   }
 }

@@ -35,7 +35,7 @@ final class KeyPlaces {
         depthsThatListKeys.set(depth, tokens.peek(-1).is("ORDER") || tokens.peek(-1).is("GROUP"));
       }
       startsKey =
-          token.is("BY") || token.is(",")
+          (token.is("BY") || token.is(","))
               ? depthsThatListKeys.get(depth)
               : startsKey && BEFORE_KEY.matcher(token.text()).matches();
     }
