@@ -20,6 +20,7 @@ import java.util.TreeMap;
 public final class PrivateFiles {
   private static final String VERSION = "format";
   private static final String CURRENT = "1";
+  private static final List<String> TLS_FILES = List.of(Tls.KEYSTORE, Tls.TRUSTSTORE);
 
   private PrivateFiles() {}
 
@@ -45,6 +46,13 @@ public final class PrivateFiles {
   public static void writeSettings(Path file, Map<String, String> settings) throws IOException {
     Properties properties = new Properties();
     properties.putAll(settings);
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    for (String store : TLS_FILES) {
+      Path path = Path.of(settings.getOrDefault(store, ""));
+      if (path.startsWith(folder)) {
+        properties.put(store, folder.relativize(path).toString());
+      }
+    }
     properties.put(VERSION, CURRENT);
     StringWriter text = new StringWriter();
     properties.store(text, null);
@@ -69,7 +77,7 @@ public final class PrivateFiles {
       throw new IOException(
           "%s has format %s, and this build reads format %s".formatted(file, version, CURRENT));
     }
-    for (String store : List.of(Tls.KEYSTORE, Tls.TRUSTSTORE)) {
+    for (String store : TLS_FILES) {
       settings.computeIfPresent(
           store, (_, path) -> file.toAbsolutePath().resolveSibling(path).toString());
     }

@@ -59,21 +59,31 @@ final class Certificates {
       // An operator may have put a store of their own under the same file name.
       if (!(shared.getCertificate(ALIAS) instanceof X509Certificate certificate)
           || !certificate.getIssuerX500Principal().getName().equals(SUBJECT)
-          || certificate.getSubjectAlternativeNames().stream()
-              .anyMatch(covered -> covered.get(1).equals(host))) {
+          || covers(shared, host)) {
         return Optional.empty();
+      }
+      Path file = folder.resolve(FOLDER).resolve("member-" + name + ".p12");
+      // A repeat must not make a key that the members who have since restarted do not trust.
+      if (Files.exists(file)
+          && covers(KeyStore.getInstance(file.toFile(), password.toCharArray()), host)) {
+        return Optional.of(file);
       }
       KeyStore keys = newKey(List.of(host), password);
       KeyStore trust =
           KeyStore.getInstance(folder.resolve(TRUSTSTORE).toFile(), password.toCharArray());
       trust.setCertificateEntry("member-" + trust.size(), keys.getCertificate(ALIAS));
-      Path file = folder.resolve(FOLDER).resolve("member-" + name + ".p12");
-      write(keys, file, password);
       write(trust, folder.resolve(TRUSTSTORE), null);
+      write(keys, file, password);
       return Optional.of(file);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot make a certificate for " + host + ": " + e.getMessage(), e);
     }
+  }
+
+  private static boolean covers(KeyStore keys, String host) throws GeneralSecurityException {
+    return keys.getCertificate(ALIAS) instanceof X509Certificate certificate
+        && certificate.getSubjectAlternativeNames().stream()
+            .anyMatch(covered -> covered.get(1).equals(host));
   }
 
   /** The JDK has no public API that signs a certificate. */

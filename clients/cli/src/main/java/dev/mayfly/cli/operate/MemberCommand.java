@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -44,20 +45,29 @@ public final class MemberCommand {
       SchedulerApi api = api();
       URI survivor = find(api, folder(), "other than " + name, member -> !member.equals(name));
       String host = address.substring(0, colon).replaceAll("^\\[(.*)]$", "$1");
+      // The new member may start though some were not told, and that is reported as a failure.
+      certify(folder(), name, host)
+          .ifPresent(keystore -> terminal().printLines(steps(name, host, keystore)));
       api.replaceMember(survivor, name, host, port);
       terminal().print(name + " is now expected at " + address + "; start it there");
-      Secrets.certify(folder(), name, host)
-          .ifPresent(keystore -> terminal().printLines(steps(name, host, keystore)));
       return true;
     }
+  }
+
+  private static Optional<Path> certify(Path folder, String name, String host) throws IOException {
+    if (!name.matches("\\w[\\w.-]*") || !host.matches("[\\w.:-]+")) {
+      throw new IllegalArgumentException(
+          "'" + name + " " + host + "' is not a member's name and host");
+    }
+    return Secrets.certify(folder, name, host);
   }
 
   private static String steps(String name, String host, Path keystore) {
     return """
     The cluster's certificate does not cover %s, so %s has one of its own:
-      1. Copy %s to each scheduler and host, and its trust.p12 to each analyst.
+      1. Copy %s to each scheduler, gateway and host, and its trust.p12 to each analyst.
       2. Start %2$s with %s=%s
-      3. Restart the other schedulers, one at a time, and the hosts.
+      3. Restart the other schedulers, one at a time, the gateways and the hosts.
     """
         .formatted(host, name, keystore.getParent(), Tls.KEYSTORE, keystore);
   }
@@ -72,13 +82,9 @@ public final class MemberCommand {
 
     @Override
     protected boolean run() throws IOException {
-      if (!name.matches("\\w[\\w.-]*") || !host.matches("[\\w.:-]+")) {
-        throw new IllegalArgumentException(
-            "'" + name + " " + host + "' is not a member's name and host");
-      }
       terminal()
           .printLines(
-              Secrets.certify(folder(), name, host)
+              certify(folder(), name, host)
                   .map(keystore -> steps(name, host, keystore))
                   .orElse(
                       "nothing to do: the cluster's certificate covers "

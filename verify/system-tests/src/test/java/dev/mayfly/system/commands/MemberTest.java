@@ -10,8 +10,10 @@ import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.SchedulerPorts;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +91,56 @@ class MemberTest {
         cluster.nodes().kill("scheduler-1");
 
         cluster.runExactly(Counting.of(folder, 2));
+      } finally {
+        replacement.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
+  void aReplacementThatNotAllHaveHeardOfGetsItsCertificateAndEveryStep() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3).tls(true))) {
+      cluster.nodes().kill(LOST);
+      cluster.nodes().kill("scheduler-2");
+
+      Command replace =
+          Command.run(
+              cluster.folder(),
+              "member",
+              "replace",
+              LOST,
+              NEW_HOST + ":" + (cluster.nodes().url("storage-1").getPort() + 1));
+
+      replace.assertFailedWith("scheduler-2 has not");
+      Path keystore = cluster.folder().resolve("tls/member-" + LOST + ".p12");
+      assertThat(keystore).exists();
+      assertThat(replace.out()).contains("the gateways");
+
+      byte[] first = Files.readAllBytes(keystore);
+      Command.run(cluster.folder(), "member", "certify", LOST, NEW_HOST).assertSucceeded();
+      assertThat(keystore).hasBinaryContent(first);
+    }
+  }
+
+  @Test
+  void aReplacementWithItsOwnCertificateFollowsBeforeTheOthersRestart() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3).tls(true))) {
+      SchedulerPorts moved = loseAndReplace(cluster);
+      Path keystore = cluster.folder().resolve("tls/member-" + LOST + ".p12");
+      URI url = URI.create("https://" + NEW_HOST + ":" + moved.api());
+
+      Process replacement =
+          startReplacement(cluster, moved, Map.of(Tls.KEYSTORE, keystore.toString()));
+      try {
+        Eventually.until(
+            "it has its floor",
+            () -> !String.valueOf(cluster.member(url).waitingFor()).startsWith("waiting"));
+        Thread.sleep(TestCluster.LEASE);
+
+        KnownBug.shows(
+            "tls-replacement-of-two-of-five-stops-the-cluster",
+            "catching up",
+            () -> assertThat(cluster.member(url).waitingFor()).isNull());
       } finally {
         replacement.destroyForcibly().waitFor();
       }
