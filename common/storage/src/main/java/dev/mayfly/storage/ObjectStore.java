@@ -69,6 +69,12 @@ public interface ObjectStore {
     return head(key).isPresent();
   }
 
+  /** As {@link #has(String)}, for a request that must first pass the gate. */
+  default boolean has(String key, Gate gate) throws IOException {
+    gate.pass();
+    return has(key);
+  }
+
   /**
    * The unsigned CRC32C of what the store's disks hold, or {@link #UNREADABLE}. The bundled store
    * works it out itself, and from MinIO the object is read. It is empty for stores such as S3,
@@ -143,6 +149,14 @@ public interface ObjectStore {
     Gate OPEN = () -> {};
 
     void pass() throws IOException;
+
+    /**
+     * An object without which the bundled store refuses the request. Unlike {@link #pass}, that
+     * also holds behind a proxy that delays the request, or sends it to another disk.
+     */
+    default Optional<String> witness() {
+      return Optional.empty();
+    }
   }
 
   /** As {@link #delete} with fewer requests, for objects that do no harm if a few of them stay. */

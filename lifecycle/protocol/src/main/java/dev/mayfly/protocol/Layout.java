@@ -32,6 +32,9 @@ public final class Layout {
   /** The last object in here lists the jobs that accepted losses have given up on this disk. */
   public static final String GIVEN_UP = ROOT + "given-up/";
 
+  /** The last object in here holds the spending caps, for a log that has lost them. */
+  public static final String CAPS = ROOT + "caps/";
+
   /** Under here, a folder's own name marks it as a table of files, whatever outputs it holds. */
   public static final String FILE_FOLDERS = ROOT + "file-folders/";
 

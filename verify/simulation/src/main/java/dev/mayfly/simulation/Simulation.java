@@ -9,6 +9,7 @@ import dev.mayfly.simulation.client.Submission;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.scheduler.Cluster;
 import dev.mayfly.simulation.scheduler.ManyDisks;
+import dev.mayfly.simulation.scheduler.Restores;
 import dev.mayfly.simulation.scheduler.Rewind;
 import dev.mayfly.simulation.scheduler.Surroundings;
 import dev.mayfly.simulation.scheduler.TableLosses;
@@ -134,6 +135,7 @@ public final class Simulation {
       for (int losses = 0; losses < 3; losses++) {
         TableLosses.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());
       }
+      Restores.run(around);
       return;
     }
     Rewind.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());

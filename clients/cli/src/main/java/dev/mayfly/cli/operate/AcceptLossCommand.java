@@ -3,7 +3,14 @@ package dev.mayfly.cli.operate;
 import dev.mayfly.cli.Subcommand;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
+import dev.mayfly.scheduler.api.AcceptedLoss;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.sql.script.Tokens;
+import dev.mayfly.statements.Launch;
+import dev.mayfly.statements.QueryOutput;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,9 +41,32 @@ public final class AcceptLossCommand extends Subcommand {
           throw e;
         }
       }
-      client.api().acceptLoss(giveUpCommits);
+      AcceptedLoss accepted = client.api().acceptLoss(giveUpCommits);
+      accepted.givenUp().forEach(line -> terminal().note("given up: " + line));
       terminal().print("the loss is accepted; the cluster goes on with what it has now");
+      accepted.toExpire().forEach(table -> renewDeletions(client, table));
+      accepted
+          .toRefresh()
+          .forEach(
+              view ->
+                  terminal()
+                      .note("the next refresh that changes " + view + " deletes its old rows"));
       return true;
+    }
+  }
+
+  /** An expiry of no snapshot renews them. It is not awaited, since there may be no workers yet. */
+  private void renewDeletions(MayflyClient client, EntryName table) {
+    String expiry =
+        "ALTER TABLE %s.%s EXECUTE expire_snapshots(retain_last => 999999999)"
+            .formatted(Tokens.quoteName(table.schema()), Tokens.quoteName(table.name()));
+    var launch = new Launch("renew deletions", null, null, new QueryOutput.Parquet(""), _ -> {});
+    try {
+      var _ = new Statements(client).start(expiry, Session.DEFAULT, launch);
+      terminal().note("started, to go on deleting expired and dropped files: " + expiry);
+    } catch (IOException | RuntimeException e) {
+      terminal().note("expired and dropped files stay until this succeeds: " + expiry);
+      terminal().note(String.valueOf(e.getMessage()));
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.http.Transport.Reply;
 import dev.mayfly.client.http.Transport.Request;
+import dev.mayfly.scheduler.api.AcceptedLoss;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.Drain;
@@ -282,19 +283,18 @@ public final class SchedulerApi implements LeaderChecks {
    * administrators.
    */
   public void acceptLoss() throws IOException {
-    acceptLoss(false);
+    var _ = acceptLoss(false);
   }
 
   /**
    * The same. Unless told to give them up, it is refused if commits that the bucket has would be
    * lost.
    */
-  public void acceptLoss(boolean giveUpCommits) throws IOException {
+  public AcceptedLoss acceptLoss(boolean giveUpCommits) throws IOException {
     String route = "/v1/accept-loss" + (giveUpCommits ? "?giveUpCommits=true" : "");
     while (true) {
       try {
-        var _ = leader.call(Request.write("POST", route, Map.of()));
-        return;
+        return leader.call(Request.write("POST", route, Map.of())).as(AcceptedLoss.class);
       } catch (RefusedException e) {
         // With a pause, it could miss that this acceptance has failed, and begin one on another
         // disk.

@@ -62,8 +62,7 @@ public final class S3Delete {
   }
 
   private String send(S3Request request, List<String> keys) throws IOException {
-    request.gate = gate;
-    return transport.call(request.checkedBy(checks.apply(keys))).text();
+    return transport.call(request.guardedBy(gate).checkedBy(checks.apply(keys))).text();
   }
 
   /** A store that is not trusted may refuse a request while its other nodes still work on it. */

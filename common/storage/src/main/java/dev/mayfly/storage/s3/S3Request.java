@@ -106,6 +106,12 @@ public final class S3Request {
     return this;
   }
 
+  S3Request guardedBy(ObjectStore.Gate guard) {
+    gate = guard;
+    guard.witness().ifPresent(witness -> headers.put(S3Store.BESIDE, witness));
+    return this;
+  }
+
   /** Forbids copies. */
   public S3Request sentOnce() {
     isSentOnce = true;

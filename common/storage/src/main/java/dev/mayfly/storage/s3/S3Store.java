@@ -28,6 +28,9 @@ public final class S3Store implements RemoteStore {
   /** On a HEAD, it asks the bundled store to read the object. The reply has the CRC32C in it. */
   public static final String DISK_CHECKSUM = "x-mayfly-disk-crc32c";
 
+  /** Has the bundled store refuse a request, unless it holds the object that this names. */
+  public static final String BESIDE = "x-mayfly-beside";
+
   /** Many objects are read from one disk at once, so each is allowed 2 MB/s. */
   private static final long DISK_BYTES_PER_MILLI = 2_000;
 
@@ -198,6 +201,20 @@ public final class S3Store implements RemoteStore {
       return false;
     } catch (ObjectChangedException empty) {
       return true;
+    }
+  }
+
+  @Override
+  public boolean has(String key, Gate gate) throws IOException {
+    try {
+      var _ = transport.call(new S3Request("HEAD", Keys.check(key)).guardedBy(gate));
+      return true;
+    } catch (S3Exception e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+      // Only a read has the safeguards against one node's wrong word.
+      return has(key);
     }
   }
 

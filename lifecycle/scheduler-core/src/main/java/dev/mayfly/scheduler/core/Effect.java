@@ -41,8 +41,12 @@ public sealed interface Effect {
   /** A request is durable. */
   record Answer(long request, JobStatus status) implements Effect {}
 
-  /** The log and the bucket agree, in answer to an {@link Event.Vouch}. */
-  record Vouched(long request) implements Effect {}
+  /**
+   * The log and the bucket agree, in answer to an {@link Event.Vouch}.
+   *
+   * @param givenUp for a request to accept a loss, what that has cost, in lines for the operator
+   */
+  record Vouched(long request, List<String> givenUp) implements Effect {}
 
   /** A step of a put is durable. */
   record PutAnswer(long request, PutStatus status) implements Effect {}

@@ -15,16 +15,20 @@ import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bounds of rebuilding the catalog, and what it makes of missing objects. */
 class RebuildsTest {
@@ -118,18 +122,24 @@ class RebuildsTest {
     assertThat(rig.objects).filteredOn(key -> key.startsWith(CatalogObjects.SUMMARIES)).hasSize(3);
   }
 
-  @Test
-  void aJobThatCommittedBeforeThoseCopiesKeepsItsFilesUnderALogThatSawItRun() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatCommittedBeforeThoseCopiesKeepsItsFilesUnderALogThatSawItRun(boolean copyIsLost) {
     String job = tables.define(ANA, tables.write(Action.COMMIT, "t"));
     byte[] oldLog = rig.core.snapshot();
     List<String> files = tables.commit(job, 1, List.of());
+    if (copyIsLost) {
+      rig.lose(CatalogObjects.copyKey(tables.entry("t").getHeadFrom()));
+    }
     IntStream.range(0, 20).forEach(number -> tables.define(ANA, creation("t" + number)));
     rig.restartFrom(oldLog);
-    tables.vouch(Kind.ACCEPT_LOSS);
+    assertThat(tables.vouch(copyIsLost ? Kind.GIVE_UP_COMMITS : Kind.ACCEPT_LOSS))
+        .isInstanceOf(Effect.Vouched.class);
     rig.passSeconds(10);
 
     assertThat(rig.objects).containsAll(files);
-    assertThat(rig.core.job(job)).isEmpty();
+    assertThat(rig.core.job(job).map(JobStatus::state))
+        .isEqualTo(copyIsLost ? Optional.empty() : Optional.of(JobState.SUCCEEDED));
   }
 
   @Test

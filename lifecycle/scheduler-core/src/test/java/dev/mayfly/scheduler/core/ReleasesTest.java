@@ -11,7 +11,9 @@ import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,12 +87,28 @@ class ReleasesTest {
     assertThat(tables.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
     rig.passSeconds(60);
     assertThat(rig.objects).containsAll(dropped).containsAll(expired);
+    assertThat(CancelledDeletions.in(rig.core.state().catalog()).tables())
+        .containsExactly(new EntryName("s", "t"));
 
     tables.expire("t", List.of());
     rig.passSeconds(10);
     assertThat(rig.objects)
         .doesNotContainAnyElementsOf(dropped)
         .doesNotContainAnyElementsOf(expired);
+  }
+
+  @Test
+  void anExpiryDeletesFilesOnBothSidesOfAMissingCopy() {
+    List<String> before = tables.insert("t", 2);
+    List<String> within = tables.insert("t", 2);
+    rig.lose(CatalogObjects.copyKey(tables.entry("t").getHeadFrom()));
+
+    tables.expire("t", List.of(before.getFirst(), within.getFirst()));
+    rig.passSeconds(10);
+
+    assertThat(rig.objects)
+        .doesNotContain(before.getFirst(), within.getFirst())
+        .contains(before.getLast(), within.getLast());
   }
 
   @Test

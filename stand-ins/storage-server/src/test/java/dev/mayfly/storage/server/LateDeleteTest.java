@@ -2,10 +2,12 @@ package dev.mayfly.storage.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.signing.SigV4;
 import java.io.BufferedReader;
@@ -22,10 +24,13 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A put relies on a delete having no effect once its signature has expired. */
 class LateDeleteTest {
@@ -52,6 +57,34 @@ class LateDeleteTest {
       var reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       assertThat(reply.readLine()).contains("403");
       assertThat(store.head("a.csv")).isPresent();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(StoreKind.class)
+  void aRequestThatPassedItsGateIsRefusedByADiskWithoutItsWitness(
+      StoreKind kind, @TempDir Path folder) throws Exception {
+    var passed =
+        new ObjectStore.Gate() {
+          @Override
+          public void pass() {}
+
+          @Override
+          public Optional<String> witness() {
+            return Optional.of("witness");
+          }
+        };
+    try (StorageServer server = Fixtures.server(folder, "{}");
+        var store = Stores.open(Fixtures.settings(server.uri()).withKind(kind))) {
+      store.put("a.csv", new byte[1]);
+
+      assertThatIOException().isThrownBy(() -> store.deleteCleanly(List.of("a.csv"), passed));
+      assertThatIOException().isThrownBy(() -> store.has("b.csv", passed));
+
+      store.put("witness", new byte[0]);
+      assertThat(store.has("a.csv", passed)).isTrue();
+      assertThat(store.deleteCleanly(List.of("a.csv"), passed)).isTrue();
+      assertThat(store.has("a.csv", passed)).isFalse();
     }
   }
 

@@ -117,7 +117,9 @@ public final class OutputChecks implements Bucket.Watcher {
 
   @Override
   public void putting(String key, ByteString bytes) {
-    if (key.startsWith(MarkerKey.PREFIX) || key.startsWith(CatalogObjects.SUMMARIES)) {
+    if (key.startsWith(MarkerKey.PREFIX)
+        || key.startsWith(CatalogObjects.SUMMARIES)
+        || key.startsWith(Layout.CAPS)) {
       return;
     }
     if (key.startsWith(KeyMarks.PREFIX)) {
@@ -207,6 +209,11 @@ public final class OutputChecks implements Bucket.Watcher {
     }
     if (key.startsWith(CatalogObjects.SUMMARIES)) {
       world.reach(Branch.SUMMARY_DELETED);
+      return;
+    }
+    if (key.startsWith(Layout.CAPS)) {
+      Invariant.NOTHING_NEEDED_IS_DELETED.require(
+          !bucket.list(Layout.CAPS).getLast().equals(key), () -> key + " held the newest caps");
       return;
     }
     JobAccount job = accounts.ownerOf(key).orElse(null);

@@ -167,7 +167,7 @@ public final class Statement {
     return action == Action.COMMIT ? write.setStaged(true).addPrivileges(Right.INSERT) : write;
   }
 
-  private static UploadSpec emptyHead() {
+  public static UploadSpec emptyHead() {
     ObjectRef head = Blobs.object(Layout.uploadName("head"), TableHead.EMPTY.encode());
     return UploadSpec.newBuilder()
         .setName(head.getKey())

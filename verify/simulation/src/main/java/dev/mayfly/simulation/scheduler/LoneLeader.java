@@ -57,7 +57,9 @@ final class LoneLeader {
   }
 
   boolean isVouchedFor(Event.Vouch.Kind kind) {
-    return answerTo(number -> new Event.Vouch(number, kind)) instanceof Effect.Vouched;
+    Effect reply = answerTo(number -> new Event.Vouch(number, kind));
+    world.note(() -> kind + " is answered with " + reply);
+    return reply instanceof Effect.Vouched;
   }
 
   Effect answerTo(LongFunction<Event> question) {
@@ -106,7 +108,8 @@ final class LoneLeader {
           chores.start(work, result -> core.handle(new Event.ChoreEnded(chore, result), now()));
       case Effect.Applied applied ->
           world.reachIf(applied.record().hasAdopt(), Branch.MANIFEST_ADOPTED);
-      case Effect.Vouched(long number) when number == request -> answer = effect;
+      case Effect.Vouched(long number, _) when number == request -> answer = effect;
+      case Effect.Answer(long number, _) when number == request -> answer = effect;
       case Effect.KeyAnswer(long number, _) when number == request -> answer = effect;
       case Effect.Refuse(long number, _) when number == request -> answer = effect;
       default -> {}

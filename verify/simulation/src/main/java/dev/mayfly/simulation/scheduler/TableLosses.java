@@ -123,7 +123,9 @@ public final class TableLosses implements Bucket.Watcher {
     boolean summarized = !bucket.list(CatalogObjects.SUMMARIES).isEmpty();
     restart(log);
     Catalog logged = new Catalog(leader.core.state().catalog().save());
-    int jobs = leader.core.state().jobs().size();
+    long shown = Math.max(highest, lastShownWithoutCopies(logged));
+    List<String> unended =
+        leader.core.state().activeJobs().stream().filter(Job::changesCatalog).map(Job::id).toList();
     if (leader.isVouchedFor(Kind.LOOK)) {
       goesOn = true;
       Invariant.LOSS_IS_NOTICED.require(
@@ -170,19 +172,23 @@ public final class TableLosses implements Bucket.Watcher {
     }
     world.reachIf(!damaged.isEmpty(), Branch.TABLE_LEFT_DAMAGED);
     world.reachIf(
-        leader.core.state().jobs().size() < jobs
+        leader.core.state().jobs().stream()
+                .anyMatch(job -> unended.contains(job.id()) && job.state() == JobState.SUCCEEDED)
             && bucket.list(CatalogObjects.SUMMARIES).size() > 1,
-        Branch.JOB_OF_UNKNOWN_FATE_FORGOTTEN);
+        Branch.SUCCESS_LEARNT_BESIDE_SUMMARIES);
     world.reachIf(
         named.stream().anyMatch(key -> isReleased(key, kept) && bucket.get(key).isPresent()),
         Branch.DELETION_CANCELLED);
     Invariant.DURABLE_JOBS.require(
-        asked == (kept < highest || !damaged.isEmpty()),
+        asked == (kept < shown || !damaged.isEmpty()),
         () -> "of %s copies, %s were kept".formatted(copies, kept));
     world.reachIf(kept > logged.lastSealed().getSequence(), Branch.CATALOG_REBUILT);
     world.reachIf(kept < logged.lastServed().getSequence(), Branch.COMMITS_GIVEN_UP);
     for (CatalogRecord entry : catalog.served().all()) {
-      CatalogRecord known = logged.sealed().byId(entry.getId());
+      // A replacement has a new id, and keeps the grants.
+      CatalogRecord known =
+          Optional.ofNullable(logged.sealed().byId(entry.getId()))
+              .orElseGet(() -> logged.sealed().byName(entry.getName()));
       boolean revoked =
           kept < logged.lastSealed().getSequence()
               && (known == null || known.getGrantsCount() == 0);
@@ -196,6 +202,21 @@ public final class TableLosses implements Bucket.Watcher {
     }
     require(history.get(kept));
     return Optional.of(history.get(kept));
+  }
+
+  /**
+   * The last commit that a mark names, or that a log has served which is no newer than the disk.
+   */
+  private long lastShownWithoutCopies(Catalog logged) {
+    MarkerKey confirmed = leader.core.state().markers().confirmed();
+    boolean isCurrent =
+        confirmed != null
+            && bucket.list(MarkerKey.PREFIX).stream()
+                .anyMatch(key -> key.compareTo(confirmed.toString()) >= 0);
+    return bucket.list(CatalogObjects.MARKS).stream()
+        .flatMap(key -> bucket.get(key).flatMap(CatalogObjects::anyMark).stream())
+        .mapToLong(mark -> mark.getId().getSequence())
+        .reduce(isCurrent ? logged.lastServed().getSequence() : 0, Math::max);
   }
 
   private void restart(byte[] log) {

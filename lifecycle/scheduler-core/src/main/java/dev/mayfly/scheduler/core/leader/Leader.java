@@ -22,6 +22,7 @@ import dev.mayfly.scheduler.core.leader.failures.Budgets;
 import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.failures.Setbacks;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
+import dev.mayfly.scheduler.core.leader.history.CapCopies;
 import dev.mayfly.scheduler.core.leader.history.Inquiries;
 import dev.mayfly.scheduler.core.leader.history.KeyMarkWriter;
 import dev.mayfly.scheduler.core.leader.history.LostManifests;
@@ -73,6 +74,7 @@ public final class Leader {
   private final Transactions transactions;
   private final KeyInquiries keyInquiries;
   private final KeyMarkWriter keyMarks;
+  private final CapCopies caps;
   private final Janitor janitor;
   private final Requests requests;
   private final PutRequests puts;
@@ -148,10 +150,12 @@ public final class Leader {
     inquiries = new Inquiries(context, vouching, adoption);
     publisher = new Publisher(context, chores, recovery, vouching, adoption, transactions);
     keyMarks = new KeyMarkWriter(context, chores, vouching);
+    caps = new CapCopies(context, chores, vouching);
     janitor = new Janitor(context, chores, vouching, memory);
     requests = new Requests(context, vouching, memory, room, this::report, this::expect);
     puts = new PutRequests(context);
     vouching.start();
+    vouching.whenTrusted(caps::tick);
     for (Job job : state.activeJobs()) {
       if (job.state() != JobState.RESERVED) {
         context.serve(job, () -> begin(job));
@@ -220,6 +224,7 @@ public final class Leader {
     queue.tick();
     attempts.tick();
     keyMarks.tick();
+    caps.tick();
     janitor.tick();
     transactions.tick();
     billing.tick();
@@ -257,6 +262,7 @@ public final class Leader {
         transactions.decided(record.getCatalog());
         vouching.decided(record);
       }
+      case SET_CAP -> caps.changed();
       case PUT -> puts.decided(record, verdict);
       case VOUCH, RAISE_LEVEL -> vouching.decided(record);
       case COMMIT,
@@ -269,7 +275,6 @@ public final class Leader {
           FAIL,
           PLAN_MERGE,
           DROP_MERGE,
-          SET_CAP,
           DROP_WORK,
           CHANGE_NOT_SET -> {}
     }

@@ -5,6 +5,7 @@ import dev.mayfly.proto.SavedSpending;
 import dev.mayfly.proto.SpendingCap;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -30,6 +31,11 @@ public final class Spending {
 
   public Optional<Double> capOf(String analyst) {
     return Optional.ofNullable(caps.getOrDefault(analyst, caps.get(EVERYONE)));
+  }
+
+  /** By analyst, in dollars. */
+  public Map<String, Double> caps() {
+    return Collections.unmodifiableMap(caps);
   }
 
   public LocalDate dateAt(long nowMs) {
@@ -99,7 +105,7 @@ public final class Spending {
     return Verdict.DONE;
   }
 
-  SavedSpending save() {
+  public SavedSpending save() {
     SavedSpending.Builder saved = SavedSpending.newBuilder().setDay(day);
     caps.forEach(
         (analyst, dollars) ->

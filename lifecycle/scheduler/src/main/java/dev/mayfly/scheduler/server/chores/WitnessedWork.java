@@ -6,6 +6,9 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 
 /** Works only on the disk that holds a witness, though requests outlast restarts. */
 record WitnessedWork(ObjectStore store, String witness, Reader reader) {
@@ -26,8 +29,10 @@ record WitnessedWork(ObjectStore store, String witness, Reader reader) {
         put(again.key().toString(), again.toBytes());
       }
       case Effect.Delete(var keys) -> {
-        var _ = store.deleteCleanly(keys, this::requireWitness);
+        var _ = store.deleteCleanly(keys, gate());
       }
+      case Effect.FindKey(var key) ->
+          result = new Event.Listed(store.has(key, gate()) ? List.of(key) : List.of());
       default -> result = reader.read(work);
     }
     // Another disk may have answered a read, or have had the object already.
@@ -37,7 +42,8 @@ record WitnessedWork(ObjectStore store, String witness, Reader reader) {
 
   /** Only the disk that began an upload can complete it. */
   private void put(String key, byte[] bytes) throws IOException {
-    if (store.has(key)) {
+    if (store.has(key)
+        && Arrays.equals(ChoreRunner.small(store, key, bytes.length).toByteArray(), bytes)) {
       return;
     }
     try (ObjectStore.Upload upload = store.upload(key)) {
@@ -46,6 +52,20 @@ record WitnessedWork(ObjectStore store, String witness, Reader reader) {
       requireWitness();
       var _ = upload.commit();
     }
+  }
+
+  private ObjectStore.Gate gate() {
+    return new ObjectStore.Gate() {
+      @Override
+      public void pass() throws IOException {
+        requireWitness();
+      }
+
+      @Override
+      public Optional<String> witness() {
+        return Optional.of(witness);
+      }
+    };
   }
 
   private void requireWitness() throws IOException {

@@ -4,10 +4,13 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.api.AcceptedLoss;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Vouched;
+import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
@@ -115,7 +118,8 @@ final class VouchRoutes {
         "true".equals(call.exchange().query("giveUpCommits"))
             ? Kind.GIVE_UP_COMMITS
             : Kind.ACCEPT_LOSS;
-    if (await(driver.vouch(kind), ACCEPTANCE_WAIT).isEmpty()) {
+    Optional<Effect.Vouched> accepted = await(driver.vouch(kind), ACCEPTANCE_WAIT);
+    if (accepted.isEmpty()) {
       String problem = await(driver.query(SchedulerCore::cluster)).storageProblem();
       throw problem == null
           ? new RefusedException(
@@ -124,7 +128,14 @@ final class VouchRoutes {
           : RefusedException.unavailable(
               "the loss can't be accepted while storage fails: " + problem);
     }
-    return stamped();
+    accepted
+        .get()
+        .givenUp()
+        .forEach(line -> LOG.warn("Given up: {}", line.replaceAll("\\p{Cntrl}", " ")));
+    CancelledDeletions cancelled =
+        await(driver.query(core -> CancelledDeletions.in(core.state().catalog())));
+    return new AcceptedLoss(
+        true, stamped().stamp(), accepted.get().givenUp(), cancelled.tables(), cancelled.views());
   }
 
   /** A loss may have been found since the look, and its stamp must not be given out. */

@@ -209,8 +209,8 @@ public final class Driver implements AutoCloseable {
   }
 
   /** Has the leader compare the log with the bucket. Fails with a {@link RefusedException}. */
-  public CompletableFuture<Boolean> vouch(Event.Vouch.Kind kind) {
-    return send(number -> new Event.Vouch(number, kind), Boolean.class);
+  public CompletableFuture<Effect.Vouched> vouch(Event.Vouch.Kind kind) {
+    return send(number -> new Event.Vouch(number, kind), Effect.Vouched.class);
   }
 
   /** Logs a step of a put. Fails with a {@link RefusedException}. */
@@ -399,7 +399,7 @@ public final class Driver implements AutoCloseable {
       case Effect.Close(var connection) -> leading().links().close(connection);
       case Effect.Answer(var request, var status) -> leading().waiters().answer(request, status);
       case Effect.PutAnswer(var request, var status) -> leading().waiters().answer(request, status);
-      case Effect.Vouched(var request) -> leading().waiters().answer(request, true);
+      case Effect.Vouched vouched -> leading().waiters().answer(vouched.request(), vouched);
       case Effect.KeyAnswer(var request, var status) -> leading().waiters().answer(request, status);
       case Effect.Refuse(var request, var refusal) -> leading().waiters().refuse(request, refusal);
       case Effect.Invoke invoke -> outside.invoker().accept(invoke, handlerFor(leading().term()));

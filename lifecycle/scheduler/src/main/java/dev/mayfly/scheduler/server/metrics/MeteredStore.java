@@ -66,6 +66,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public boolean has(String key, Gate gate) throws IOException {
+    return call("head", () -> store.has(key, gate));
+  }
+
+  @Override
   public OptionalLong checksumOnDisk(String key, long size) throws IOException {
     return call("head", () -> store.checksumOnDisk(key, size));
   }

@@ -20,9 +20,14 @@ final class Reserve {
   private static final long WIDEST_MARGIN = 256 << 20;
   private static final int MARGINS_SHARE = 8;
 
-  /** Markers, notes of puts and prunes, manifests and tombstones. */
+  /**
+   * Markers, notes of puts and prunes, manifests, tombstones, and the metadata that an expiry
+   * writes.
+   */
   private static final Pattern BOOKKEEPING =
-      Pattern.compile("^_mayfly/(?!jobs/|logs/)|/manifest-\\d{10}-[\\w-]+\\.json$");
+      Pattern.compile(
+          "^_mayfly/(?!jobs/|logs/)|/manifest-\\d{10}-[\\w-]+\\.json$"
+              + "|^_mayfly/jobs/t_.*\\.(json|avro|released)$");
 
   interface FreeSpace {
     long bytes() throws IOException;

@@ -56,6 +56,10 @@ record Router(DataFolder data, Imitation imitation) {
     if (bucket == null) {
       throw new S3Error(404, "NoSuchBucket", "The bucket does not exist.");
     }
+    String witness = exchange.header(S3Store.BESIDE);
+    if (witness != null && !(bucket.index().containsKey(witness) && bucket.isOnDisk(witness))) {
+      throw new S3Error(409, "OtherDisk", "This disk lacks the object that the request names.");
+    }
     BucketCall call = new BucketCall(exchange, name, bucket, key, imitation);
     return key.isEmpty() ? onBucket(action, call) : onObject(action, call);
   }

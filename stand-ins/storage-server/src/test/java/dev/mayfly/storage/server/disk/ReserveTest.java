@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,11 @@ final class ReserveTest {
     assertThat(free()).isPositive();
     reserve.requireRoomFor("_mayfly/markers/1");
     reserve.requireRoomFor("old/manifest-0000000002-removed-job.json");
+    for (String name : List.of("0.metadata.json", "1.9.0a.avro", "2.released")) {
+      reserve.requireRoomFor("_mayfly/jobs/t_expiry/1-w/" + name);
+    }
+    assertThatThrownBy(() -> reserve.requireRoomFor("_mayfly/jobs/t_insert/1-w/0.parquet"))
+        .hasMessageContaining("No space left");
     assertThatThrownBy(() -> reserve.requireRoomFor(OF_A_JOB))
         .hasMessageContaining("No space left");
 

@@ -1,26 +1,27 @@
 package dev.mayfly.scheduler.core.leader.history;
 
-import com.google.protobuf.MessageLite;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CatalogStep;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
+import dev.mayfly.proto.ExpireReservation;
+import dev.mayfly.proto.ForgetJob;
 import dev.mayfly.proto.LogRecord;
-import dev.mayfly.proto.NameSpec;
+import dev.mayfly.proto.MarkSwept;
+import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.RestoreCatalog;
 import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
-import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
-import dev.mayfly.scheduler.core.state.catalog.Entries;
-import dev.mayfly.scheduler.core.state.catalog.GrantLists;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,15 +60,26 @@ final class CatalogRecovery {
   private final LeaderContext context;
   private final Vouching vouching;
   private final DiskWitness witness;
+  private final Fence fence;
+  private final Catalog logged;
   private final CopyChain chain;
 
   /** It serves the commits that are kept. */
   private Catalog rebuilt = new Catalog(SavedCatalog.getDefaultInstance());
 
-  /** The entries after the whole chain. */
-  private Entries newest = new Entries(List.of());
+  private SharedHistory shared;
+  private SurvivingRights rights;
+  private MarkSurvey marks;
 
-  private final List<CommitId> keyed = new ArrayList<>();
+  /** The founders of the folders about whose jobs the log wants to know. */
+  private final Set<String> jobs;
+
+  private final Set<CommitSummary> keptOfJobs = new LinkedHashSet<>();
+  private final Set<CommitSummary> givenUpOfJobs = new LinkedHashSet<>();
+
+  /** The commits whose copies lie above the rebuilt catalog. */
+  private final Set<CommitSummary> above = new LinkedHashSet<>();
+
   private final Map<String, LostObjects.Lost> damagedEntries = new LinkedHashMap<>();
   private final Set<CommitId> damagedCommits = new LinkedHashSet<>();
   private @Nullable String firstLost;
@@ -75,27 +87,51 @@ final class CatalogRecovery {
   /** A copy from before the start that can't be read, and whose loss was never accepted. */
   private @Nullable String unread;
 
-  CatalogRecovery(LeaderContext context, Vouching vouching, DiskWitness witness) {
+  /** The number of the newest commit that is kept without a sound copy. */
+  private long newestGap;
+
+  /** A commit after the rebuilt catalog that a key's mark names. */
+  private @Nullable CommitId marked;
+
+  CatalogRecovery(LeaderContext context, Vouching vouching, DiskWitness witness, Fence fence) {
     this.context = context;
     this.vouching = vouching;
     this.witness = witness;
-    chain =
-        new CopyChain(
-            witness,
-            context.state.jobs().stream()
-                .filter(Job::changesCatalog)
-                .flatMap(job -> Stream.of(job.id(), CatalogObjects.jobOf(job.commit())))
-                .map(Layout::founderOf)
-                .collect(Collectors.toSet()));
+    this.fence = fence;
+    logged = context.state.catalog();
+    chain = new CopyChain(witness, logged.lastServed());
+    jobs =
+        context.state.jobs().stream()
+            .filter(Job::changesCatalog)
+            .flatMap(job -> Stream.of(job.id(), CatalogObjects.jobOf(job.commit())))
+            .map(Layout::founderOf)
+            .collect(Collectors.toSet());
+    beginComparing();
+  }
+
+  private void beginComparing() {
+    shared = new SharedHistory(context.state, rebuilt);
+    rights = new SurvivingRights(logged, rebuilt, shared, fence);
+    marks = new MarkSurvey(witness, rebuilt);
   }
 
   /** Reads the copies and checks their objects. It changes nothing. */
   void survey(Runnable then) {
-    chain.find(
-        () -> {
-          LostObjects lost = new LostObjects(witness, chain);
-          lost.find(() -> replay(lost, () -> checkEarlier(() -> checkHeads(then))));
-        });
+    List<Consumer<Runnable>> steps =
+        List.of(
+            chain::find,
+            this::replay,
+            this::traceAncestry,
+            this::readGivenUp,
+            this::findLaterMark,
+            this::checkEarlier,
+            this::checkHeads);
+    Steps.inTurn(steps, Consumer::accept, then);
+  }
+
+  private void replay(Runnable then) {
+    LostObjects lost = new LostObjects(witness, chain);
+    lost.find(() -> replay(lost, then));
   }
 
   private void replay(LostObjects lost, Runnable then) {
@@ -107,18 +143,13 @@ final class CatalogRecovery {
     } else if (!lost.oldest().isEmpty()) {
       firstLost = lost.oldest().getFirst().key();
     }
-    Set<CommitId> kept = Set.copyOf(commits.subList(0, sound.orElse(commits.size())));
     rebuilt = new Catalog(chain.start());
-    newest = new Entries(chain.start().getEntriesList());
     Steps.<CommitId, CatalogCommit>inOrder(
-        commits,
+        commits.subList(0, sound.orElse(commits.size())),
         CopyChain.READ_AT_ONCE,
         chain::read,
         (commit, next) -> {
-          newest.apply(commit);
-          if (kept.contains(commit.getSummary().getId())) {
-            keep(commit);
-          }
+          keep(commit);
           next.run();
         },
         then);
@@ -129,15 +160,63 @@ final class CatalogRecovery {
     rebuilt.seal(commit);
     var _ = rebuilt.serve(id.getJob());
     rebuilt.releases().forgetDroppedBeyond(MOST_DROPPED);
-    if (!keyedIn(commit).isEmpty()) {
-      keyed.add(id);
+  }
+
+  private void traceAncestry(Runnable then) {
+    beginComparing();
+    new Ancestry(
+            witness::run,
+            rebuilt.eras(),
+            rebuilt.lastServed(),
+            (commits, next) -> {
+              commits.forEach(this::trace);
+              Steps.forAll(commits, marks::check, next);
+            })
+        .walk(then);
+  }
+
+  private void trace(Ancestry.Commit commit) {
+    boolean kept = commit.standing() == Ancestry.Standing.ANCESTOR;
+    if (kept) {
+      shared.see(commit);
+    }
+    if (kept && commit.copy().isEmpty()) {
+      newestGap = Math.max(newestGap, commit.id().getSequence());
+      if (commit.id().getSequence() > rebuilt.era()) {
+        unread = CatalogObjects.copyKey(commit.id());
+      }
+    } else {
+      summariesOf(commit.id(), commit.copy()).stream()
+          .filter(summary -> jobs.contains(Layout.founderOf(CatalogObjects.jobOf(summary))))
+          .forEach((kept ? keptOfJobs : givenUpOfJobs)::add);
     }
   }
 
-  private static List<CommitSummary> keyedIn(CatalogCommit commit) {
-    return CatalogObjects.summariesOf(commit).stream()
-        .filter(summary -> !summary.getKey().isEmpty())
-        .toList();
+  private static List<CommitSummary> summariesOf(CommitId id, Optional<CatalogCommit> copy) {
+    return copy.map(CatalogObjects::summariesOf)
+        .orElseGet(() -> List.of(CommitSummary.newBuilder().setId(id).build()));
+  }
+
+  private void readGivenUp(Runnable then) {
+    Steps.inTurn(
+        chain.copiesAbove(rebuilt.lastServed()),
+        (id, next) ->
+            chain.readIfThere(
+                id,
+                copy -> {
+                  above.addAll(summariesOf(id, copy));
+                  copy.ifPresent(rights::giveUp);
+                  next.run();
+                }),
+        then);
+  }
+
+  private void findLaterMark(Runnable then) {
+    marks.findLater(
+        later -> {
+          marked = later.orElse(null);
+          then.run();
+        });
   }
 
   /** No commit from before the start is given up, so what they lack leaves a table damaged. */
@@ -147,15 +226,11 @@ final class CatalogRecovery {
             .flatMap(entry -> Stream.ofNullable(rebuilt.served().byId(entry.getId())))
             .filter(CatalogRecord::hasHead)
             .toList();
-    chain.findEarlierGap(
-        gap -> {
-          unread = gap.orElse(null);
-          Steps.inBatches(
-              entries,
-              CopyChain.READ_AT_ONCE,
-              (batch, next) -> Steps.forAll(batch, this::checkEarlierOf, next),
-              then);
-        });
+    Steps.inBatches(
+        entries,
+        CopyChain.READ_AT_ONCE,
+        (batch, next) -> Steps.forAll(batch, this::checkEarlierOf, next),
+        then);
   }
 
   private void checkEarlierOf(CatalogRecord entry, Runnable then) {
@@ -210,7 +285,7 @@ final class CatalogRecovery {
 
   private Optional<String> cost() {
     List<String> costs = new ArrayList<>();
-    long later = chain.copiesAbove(rebuilt.lastServed());
+    long later = chain.copiesAbove(rebuilt.lastServed()).size();
     if (later > 0) {
       costs.add(
           "%s is missing or damaged, so the catalog would lose its last %s commits, though the bucket has them"
@@ -219,6 +294,23 @@ final class CatalogRecovery {
                       .or(chain::missingCopy)
                       .orElse("a copy of a commit"),
                   later));
+    } else {
+      laterCommit()
+          .ifPresent(
+              commit ->
+                  costs.add(
+                      CatalogObjects.copyKey(commit)
+                          + " is missing, so the catalog would lose every commit after number "
+                          + rebuilt.lastServed().getSequence()));
+      chain
+          .rival()
+          .ifPresent(
+              rival ->
+                  costs.add(
+                      "%s and %s are of two histories, and the second would be lost, unless you delete the one that is not to count"
+                          .formatted(
+                              CatalogObjects.copyKey(rebuilt.lastServed()),
+                              CatalogObjects.copyKey(rival))));
     }
     if (unread != null) {
       costs.add(
@@ -230,12 +322,12 @@ final class CatalogRecovery {
         .findFirst()
         .ifPresent(
             lost -> {
-              NameSpec name = Objects.requireNonNull(rebuilt.served().byId(lost.entry())).getName();
               costs.add(
                   "%s is missing or damaged, so %s would stay damaged%s"
                       .formatted(
                           lost.key(),
-                          new EntryName(name.getSchema(), name.getName()),
+                          LossReport.spell(
+                              Objects.requireNonNull(rebuilt.served().byId(lost.entry()))),
                           damagedEntries.size() == 1
                               ? ""
                               : ", like " + (damagedEntries.size() - 1) + " more"));
@@ -248,9 +340,32 @@ final class CatalogRecovery {
                 + " --give-up-commits'");
   }
 
+  /**
+   * A commit that has no copy, though this disk should have one. A disk that is just older than the
+   * log lacks its last marker, and to accept that is to give up the commits since.
+   */
+  private Optional<CommitId> laterCommit() {
+    long last = rebuilt.lastServed().getSequence();
+    if (shared.last() == last
+        && servedSinceShared() > 0
+        && fence.foundDiskCurrent(logged.era() == rebuilt.era())) {
+      return Optional.of(logged.lastServed());
+    }
+    if (marked == null && chain.highest() > last) {
+      return Optional.of(
+          CommitId.newBuilder().setSequence(chain.highest()).setJob(Ancestry.ANY_JOB).build());
+    }
+    return Optional.ofNullable(marked);
+  }
+
   /** The bucket is told first, so that no later try can keep a commit that the log has given up. */
-  void close(Fence fence, Runnable then) {
-    SavedCatalog after = afterLoss(fence);
+  void close(LossReport report, Runnable then) {
+    SavedCatalog after = afterLoss(report);
+    shared.ofJobs().forEach(keptOfJobs::add);
+    nameLostCommits(report);
+    if (shared.last() < rebuilt.lastServed().getSequence()) {
+      restartHistory();
+    }
     CatalogCommit closing =
         CatalogCommit.newBuilder()
             .setSummary(CommitSummary.newBuilder().setId(after.getLast()).setAtMs(context.wallMs()))
@@ -259,34 +374,89 @@ final class CatalogRecovery {
             .build();
     LogRecord.Builder record =
         LogRecord.newBuilder()
-            .setCatalog(CatalogStep.newBuilder().setRestore(fateOfJobs().setCatalog(after)));
-    Runnable finish =
+            .setCatalog(
+                CatalogStep.newBuilder()
+                    .setRestore(
+                        RestoreCatalog.newBuilder()
+                            .setCatalog(after)
+                            .addAllKept(keptOfJobs)
+                            .addAllGivenUp(givenUpOfJobs)
+                            .addAllDamaged(damagedCommits)
+                            .setOthersUnknown(newestGap > shared.last())));
+    marks.mend(
         () ->
-            put(CatalogObjects.copyKey(after.getLast()), closing, () -> vouching.log(record, then));
-    Steps.inBatches(
-        keyed,
-        CopyChain.READ_AT_ONCE,
-        (batch, next) -> Steps.forAll(batch, this::markKeys, next),
-        () -> chain.forEachEarlier(this::markKeysIn, finish));
+            witness.run(
+                new Effect.Put(
+                    CatalogObjects.copyKey(after.getLast()), CatalogObjects.encode(closing)),
+                _ -> vouching.log(record, then)));
   }
 
-  private SavedCatalog afterLoss(Fence fence) {
-    Catalog logged = context.state.catalog();
+  /**
+   * A copy does not name its submit key, so a late repeat of that submit would run again. The log
+   * refuses every submit that was first tried before a job that it has forgotten. So it is given
+   * one to forget, by records that every level has.
+   */
+  private void restartHistory() {
+    String job = Layout.CATALOG_JOB + LOSS + Long.toHexString(context.uniqueNumber());
+    ReserveJob.Builder reservation =
+        ReserveJob.newBuilder()
+            .setJob(job)
+            .setKey(job)
+            .setAnalyst("accept-loss")
+            .setPlanFormat(context.state.level())
+            .setFirstTriedAtMs(context.wallMs() - 1)
+            .setMaxJobs(Integer.MAX_VALUE)
+            .setMaxJobsPerAnalyst(Integer.MAX_VALUE);
+    context.propose(LogRecord.newBuilder().setReserve(reservation));
+    context.propose(LogRecord.newBuilder().setExpire(ExpireReservation.newBuilder().setJob(job)));
+    context.propose(LogRecord.newBuilder().setSwept(MarkSwept.newBuilder().setJob(job)));
+    context.propose(LogRecord.newBuilder().setForget(ForgetJob.newBuilder().setJob(job)));
+  }
+
+  private void nameLostCommits(LossReport report) {
+    Set<CommitSummary> lost = new LinkedHashSet<>(above);
+    context.state.jobs().stream()
+        .filter(job -> job.state() == JobState.SUCCEEDED && job.hasOwnCommit())
+        .map(Job::commit)
+        .filter(commit -> !keptOfJobs.contains(commit))
+        .forEach(lost::add);
+    lost.stream()
+        .sorted(Comparator.comparingLong(commit -> commit.getId().getSequence()))
+        .forEach(commit -> report.commit(commit, context.state.job(CatalogObjects.jobOf(commit))));
+    long named =
+        lost.stream()
+            .mapToLong(commit -> commit.getId().getSequence())
+            .filter(number -> logged.eraOf(number).isPresent())
+            .distinct()
+            .count();
+    report.unnamedCommits(servedSinceShared() - named);
+  }
+
+  /** How many commits only the log has, apart from those that accepted losses. */
+  private long servedSinceShared() {
+    return logged.eras().stream()
+        .mapToLong(era -> Math.max(0, era.getLast() - Math.max(era.getFirst(), shared.last())))
+        .sum();
+  }
+
+  private SavedCatalog afterLoss(LossReport report) {
     // Two disks that were mended apart should not have eras of one number. And the closing copy
     // of an earlier try, whose fence was lower, may yet arrive, and must not be the newest.
     long era =
         Math.max(logged.lastSealed().getSequence(), chain.highest())
             + fence.sequence() * (GAP / Fence.GAP)
             + context.random.nextLong(GAP, 2 * GAP);
-    boolean logKnowsMore = !isKept(logged.lastSealed());
     rebuilt.releases().forgetDroppedBeyond(MOST_DROPPED);
     SavedCatalog.Builder after = SavedCatalog.newBuilder();
     for (CatalogRecord kept : rebuilt.served().all()) {
-      CatalogRecord found = GrantLists.narrowed(kept, newest.byId(kept.getId()));
-      CatalogRecord.Builder entry =
-          (logKnowsMore ? GrantLists.narrowed(found, logged.sealed().byId(found.getId())) : found)
-              .toBuilder();
+      CatalogRecord surviving = rights.of(kept);
+      report.rights(kept, surviving);
+      CatalogRecord.Builder entry = surviving.toBuilder();
       LostObjects.Lost lost = damagedEntries.get(kept.getId());
+      if (lost != null) {
+        report.other(
+            "the object %s, so that %s is damaged".formatted(lost.key(), LossReport.spell(kept)));
+      }
       // A plan that was made from a lost version must never meet that number again.
       Spans.undo(entry, lost == null ? entry.getVersion() : lost.version() - 1, era);
       after.addEntries(entry);
@@ -299,54 +469,7 @@ final class CatalogRecovery {
         .addAllEarlierEras(rebuilt.eras())
         .addAllReleases(rebuilt.releases().cancelled())
         .setEra(era)
-        .setRightsChanged(era)
+        .setRightsChanged(rights.changedBy(era))
         .build();
-  }
-
-  private RestoreCatalog.Builder fateOfJobs() {
-    Set<CommitSummary> commits = new LinkedHashSet<>(chain.ofJobs());
-    context.state.jobs().stream()
-        .map(Job::commit)
-        .filter(
-            commit ->
-                commit.hasId()
-                    && commit.getId().getSequence() <= chain.start().getLast().getSequence())
-        .filter(commit -> hasServed(context.state.catalog(), commit.getId().getSequence()))
-        .forEach(commits::add);
-    RestoreCatalog.Builder restore = RestoreCatalog.newBuilder();
-    for (CommitSummary commit : commits) {
-      if (isKept(commit.getId())) {
-        restore.addKept(commit);
-      } else {
-        restore.addGivenUp(commit);
-      }
-    }
-    return restore
-        .addAllDamaged(damagedCommits)
-        .setOthersUnknown(!hasServed(context.state.catalog(), chain.unreadUpTo()));
-  }
-
-  private boolean isKept(CommitId commit) {
-    return hasServed(rebuilt, commit.getSequence()) && chain.leadsTo(commit);
-  }
-
-  private static boolean hasServed(Catalog catalog, long sequence) {
-    return catalog.eras().stream().anyMatch(era -> Spans.holds(era, sequence));
-  }
-
-  private void markKeys(CommitId id, Runnable then) {
-    chain.read(id, commit -> markKeysIn(commit, then));
-  }
-
-  private void markKeysIn(CatalogCommit commit, Runnable then) {
-    Steps.forAll(
-        keyedIn(commit),
-        (summary, done) ->
-            put(CatalogObjects.markKey(summary.getKey(), rebuilt.era()), summary, done),
-        then);
-  }
-
-  private void put(String key, MessageLite content, Runnable then) {
-    witness.run(new Effect.Put(key, CatalogObjects.encode(content)), _ -> then.run());
   }
 }

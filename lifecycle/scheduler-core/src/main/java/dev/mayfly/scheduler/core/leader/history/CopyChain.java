@@ -3,29 +3,19 @@ package dev.mayfly.scheduler.core.leader.history;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CommitId;
-import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.protocol.CatalogObjects;
-import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import dev.mayfly.scheduler.core.state.catalog.Releases;
-import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,17 +32,17 @@ final class CopyChain {
 
   private record Read(CommitId id, Optional<CatalogCommit> copy) {}
 
-  private record Link(CommitId previous, boolean releases) {}
+  private record Link(CommitId previous, boolean releases, long atMs) {}
 
   private final DiskWitness witness;
-  private final Set<String> jobs;
-  private final Set<CommitSummary> ofJobs = new LinkedHashSet<>();
+  private final CommitId logged;
 
   /** For each copy from which a chain leads back to the start. */
   private final Map<CommitId, Link> links = new HashMap<>();
 
   private SavedCatalog start = SavedCatalog.getDefaultInstance();
   private long unreadUpTo;
+  private long summarized;
   private List<CommitId> copies = List.of();
   private CommitId tip = CommitId.getDefaultInstance();
   private @Nullable CommitId lastRead;
@@ -63,11 +53,11 @@ final class CopyChain {
   private @Nullable String tooNew;
 
   /**
-   * @param jobs the founders of the folders about whose jobs the log wants to know
+   * @param logged the log's last commit, which wins over another of its number
    */
-  CopyChain(DiskWitness witness, Set<String> jobs) {
+  CopyChain(DiskWitness witness, CommitId logged) {
     this.witness = witness;
-    this.jobs = jobs;
+    this.logged = logged;
   }
 
   void find(Runnable then) {
@@ -77,6 +67,7 @@ final class CopyChain {
           NavigableMap<Long, String> summaries =
               CatalogObjects.summariesAmong(((Event.Listed) listed).keys());
           Map.Entry<Long, String> newest = summaries.pollLastEntry();
+          summarized = newest == null ? 0 : newest.getKey();
           startFromAny(summaries, () -> bridge(newest, then));
         });
   }
@@ -90,9 +81,9 @@ final class CopyChain {
     }
   }
 
-  /** A copy that is missing below the newest summary costs nothing. */
+  /** A copy that is missing up to the newest summary costs nothing. */
   private void bridge(Map.@Nullable Entry<Long, String> newest, Runnable then) {
-    if (newest != null && tip.getSequence() < newest.getKey() && highest() >= newest.getKey()) {
+    if (newest != null && tip.getSequence() < newest.getKey()) {
       startFrom(newest, then, then);
     } else {
       then.run();
@@ -109,7 +100,6 @@ final class CopyChain {
 
   private void follow(SavedCatalog summary, Runnable then) {
     startAt(summary);
-    ofJobs.clear();
     unreadUpTo = tip.getSequence();
     List<String> keys = new ArrayList<>();
     Steps.forAll(
@@ -156,77 +146,9 @@ final class CopyChain {
     return prefixes;
   }
 
-  private static String thousandOf(long sequence) {
+  static String thousandOf(long sequence) {
     return CatalogObjects.copyKey(CommitId.newBuilder().setSequence(sequence).build())
         .substring(0, CatalogObjects.COPIES.length() + LISTED_DIGITS);
-  }
-
-  /** Visits each sound copy that the start has served, and holds a thousand names at a time. */
-  void forEachEarlier(BiConsumer<CatalogCommit, Runnable> visit, Runnable then) {
-    var eras = new Catalog(start).eras();
-    List<String> prefixes =
-        eras.stream()
-            .flatMapToLong(
-                era -> LongStream.rangeClosed(era.getFirst() / 1000, era.getLast() / 1000))
-            .distinct()
-            .mapToObj(thousands -> thousandOf(1000 * thousands))
-            .toList();
-    Predicate<CommitId> served =
-        id -> eras.stream().anyMatch(era -> Spans.holds(era, id.getSequence()));
-    Steps.inBatches(
-        prefixes, 1, (one, next) -> forEachUnder(one.getFirst(), served, visit, next), then);
-  }
-
-  /** Calls back with the name of the first copy that the disk lacks in the era before the start. */
-  void findEarlierGap(Consumer<Optional<String>> then) {
-    findGapFrom(start.getEra() + 1, then);
-  }
-
-  private void findGapFrom(long first, Consumer<Optional<String>> then) {
-    long last = Math.min(first / 1000 * 1000 + 999, start.getLast().getSequence());
-    if (first > last) {
-      then.accept(Optional.empty());
-      return;
-    }
-    witness.run(
-        new Effect.ListKeys(thousandOf(first)),
-        listed -> {
-          Set<Long> there =
-              ((Event.Listed) listed)
-                  .keys().stream()
-                      .flatMap(key -> CatalogObjects.commitAt(key).stream())
-                      .map(CommitId::getSequence)
-                      .collect(Collectors.toSet());
-          LongStream.rangeClosed(first, last)
-              .filter(sequence -> !there.contains(sequence))
-              .mapToObj(sequence -> CommitId.newBuilder().setSequence(sequence).setJob("*").build())
-              .findFirst()
-              .ifPresentOrElse(
-                  gap -> then.accept(Optional.of(CatalogObjects.copyKey(gap))),
-                  () -> findGapFrom(last + 1, then));
-        });
-  }
-
-  private void forEachUnder(
-      String prefix,
-      Predicate<CommitId> wanted,
-      BiConsumer<CatalogCommit, Runnable> visit,
-      Runnable then) {
-    BiConsumer<CommitId, Runnable> reading =
-        (id, done) ->
-            readIfThere(id, copy -> copy.ifPresentOrElse(sound -> visit.accept(sound, done), done));
-    witness.run(
-        new Effect.ListKeys(prefix),
-        listed ->
-            Steps.inBatches(
-                ((Event.Listed) listed)
-                    .keys().stream()
-                        .flatMap(key -> CatalogObjects.commitAt(key).stream())
-                        .filter(wanted)
-                        .toList(),
-                READ_AT_ONCE,
-                (batch, next) -> Steps.forAll(batch, reading, next),
-                then));
   }
 
   private void startAt(SavedCatalog catalog) {
@@ -237,19 +159,21 @@ final class CopyChain {
   }
 
   private void link(CommitId id, Optional<CatalogCommit> copy) {
-    copy
-        .map(CatalogObjects::summariesOf)
-        .orElseGet(() -> List.of(CommitSummary.newBuilder().setId(id).build()))
-        .stream()
-        .filter(summary -> jobs.contains(Layout.founderOf(CatalogObjects.jobOf(summary))))
-        .forEach(ofJobs::add);
     CommitId needed = copy.map(CatalogCommit::getPrevious).orElse(id);
     if (copy.isPresent() && copy.get().hasAfterLoss()) {
       startAt(copy.get().getAfterLoss());
     } else if (needed.getSequence() < id.getSequence()
         && (needed.equals(start.getLast()) || links.containsKey(needed))) {
-      links.put(id, new Link(needed, Releases.areMadeBy(copy.orElseThrow())));
-      tip = id;
+      Link link =
+          new Link(
+              needed, Releases.areMadeBy(copy.orElseThrow()), copy.get().getSummary().getAtMs());
+      links.put(id, link);
+      // Of two histories, the one that went on after a restore has the later commit.
+      if (id.getSequence() > tip.getSequence()
+          || id.equals(logged)
+          || (!tip.equals(logged) && link.atMs() > links.getOrDefault(tip, link).atMs())) {
+        tip = id;
+      }
     } else if (!needed.equals(lastRead)) {
       missing = needed;
     }
@@ -261,7 +185,7 @@ final class CopyChain {
     readIfThere(id, copy -> copy.ifPresentOrElse(then, witness::giveUp));
   }
 
-  private void readIfThere(CommitId id, Consumer<Optional<CatalogCommit>> then) {
+  void readIfThere(CommitId id, Consumer<Optional<CatalogCommit>> then) {
     get(CatalogObjects.copyKey(id), bytes -> then.accept(CatalogObjects.copy(id, bytes)));
   }
 
@@ -288,9 +212,12 @@ final class CopyChain {
             .reversed());
   }
 
-  /** Whether a commit is no later than the start, or some chain leads from there to it. */
-  boolean leadsTo(CommitId id) {
-    return id.getSequence() <= start.getLast().getSequence() || links.containsKey(id);
+  /** Another commit with which the chain could end just as well. */
+  Optional<CommitId> rival() {
+    return copies.stream()
+        .filter(copy -> copy.getSequence() == tip.getSequence() && links.containsKey(copy))
+        .filter(copy -> !copy.equals(tip) && !tip.equals(logged))
+        .findFirst();
   }
 
   /** Whether objects may have been deleted on account of a commit of the chain. */
@@ -298,23 +225,14 @@ final class CopyChain {
     return Objects.requireNonNull(links.get(id)).releases();
   }
 
-  /** No copy up to this sequence was read. */
-  long unreadUpTo() {
-    return unreadUpTo;
+  /** The copies that the disk has above a commit, on any chain or on none, oldest first. */
+  List<CommitId> copiesAbove(CommitId commit) {
+    return copies.stream().filter(copy -> copy.getSequence() > commit.getSequence()).toList();
   }
 
-  /** What the copies that were read say of the jobs that the log has asked about. */
-  Set<CommitSummary> ofJobs() {
-    return ofJobs;
-  }
-
-  /** How many copies the disk has above a commit, on any chain or on none. */
-  long copiesAbove(CommitId commit) {
-    return copies.stream().filter(copy -> copy.getSequence() > commit.getSequence()).count();
-  }
-
+  /** The highest number that a copy or a summary has. */
   long highest() {
-    return copies.isEmpty() ? unreadUpTo : copies.getLast().getSequence();
+    return Math.max(summarized, copies.isEmpty() ? unreadUpTo : copies.getLast().getSequence());
   }
 
   Optional<String> missingCopy() {

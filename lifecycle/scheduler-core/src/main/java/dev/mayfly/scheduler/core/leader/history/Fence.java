@@ -6,8 +6,10 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Stops any other cluster on a bucket, before a loss is accepted there. It is a marker above all
@@ -24,6 +26,8 @@ final class Fence {
 
   /** The last is the fence. The others were outrun. */
   private final List<MarkerKey> written = new ArrayList<>();
+
+  private Set<MarkerKey> listed = Set.of();
 
   Fence(LeaderContext context, String cluster, DiskWitness witness) {
     this.context = context;
@@ -56,6 +60,28 @@ final class Fence {
     highestOther(highest -> then.accept(highest <= sequence()));
   }
 
+  /**
+   * Whether the disk's markers say that it is no older than the log. After an accepted loss that it
+   * lacks, a higher marker says nothing.
+   */
+  boolean foundDiskCurrent(boolean sameEra) {
+    MarkerKey last = context.state.markers().confirmed();
+    return last != null
+        && !context.state.markers().accepting()
+        && ownMarkers()
+            .anyMatch(
+                marker -> marker.equals(last) || (sameEra && marker.sequence() > last.sequence()));
+  }
+
+  /** Whether the disk has no marker of this cluster. */
+  boolean foundDiskForeign() {
+    return ownMarkers().findAny().isEmpty();
+  }
+
+  private Stream<MarkerKey> ownMarkers() {
+    return listed.stream().filter(marker -> !marker.isFence() && marker.cluster().equals(cluster));
+  }
+
   /** Lets the other cluster go on. Nothing else in the bucket may have been changed. */
   void lift(Runnable then) {
     witness.run(
@@ -65,12 +91,14 @@ final class Fence {
   private void highestOther(LongConsumer then) {
     witness.run(
         new Effect.ListMarkers(null),
-        listing ->
-            then.accept(
-                MarkerListing.markersIn(listing).keySet().stream()
-                    .filter(marker -> !written.contains(marker))
-                    .mapToLong(MarkerKey::sequence)
-                    .max()
-                    .orElse(0)));
+        listing -> {
+          listed = MarkerListing.markersIn(listing).keySet();
+          then.accept(
+              listed.stream()
+                  .filter(marker -> !written.contains(marker))
+                  .mapToLong(MarkerKey::sequence)
+                  .max()
+                  .orElse(0));
+        });
   }
 }

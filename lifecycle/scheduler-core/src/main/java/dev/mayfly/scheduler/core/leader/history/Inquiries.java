@@ -34,6 +34,9 @@ public final class Inquiries {
   /** Why the acceptance that is being answered changed nothing, if it says. */
   private @Nullable String declined;
 
+  /** That of the last acceptance, which may end between two tries of its request. */
+  private LossReport report = new LossReport();
+
   public Inquiries(LeaderContext context, Vouching vouching, LostManifests adoption) {
     this.context = context;
     this.vouching = vouching;
@@ -53,7 +56,7 @@ public final class Inquiries {
       givesUpCommits = request.kind() == Event.Vouch.Kind.GIVE_UP_COMMITS;
       acceptanceAskedAtMs = context.nowMs();
     }
-    vouching.look(() -> looked(request.kind(), () -> answer(number)));
+    vouching.look(() -> looked(request.kind(), () -> answer(number, request.kind())));
   }
 
   private void looked(Event.Vouch.Kind kind, Runnable answer) {
@@ -106,12 +109,14 @@ public final class Inquiries {
 
   /** One missing object can cost every later commit, so an operator must ask for that by name. */
   private void restore(DiskWitness witness, Fence fence, Runnable ended) {
-    CatalogRecovery catalog = new CatalogRecovery(context, vouching, witness);
+    CatalogRecovery catalog = new CatalogRecovery(context, vouching, witness, fence);
     catalog.survey(
         () -> {
           Optional<String> cost = catalog.objection(givesUpCommits);
           if (cost.isEmpty()) {
-            new Restoration(context, vouching, adoption, witness, fence, catalog, ended).start();
+            report =
+                new Restoration(context, vouching, adoption, witness, fence, catalog, ended)
+                    .start();
           } else {
             declined = cost.get();
             fence.lift(witness::giveUp);
@@ -126,12 +131,12 @@ public final class Inquiries {
     declined = null;
   }
 
-  private void answer(long request) {
+  private void answer(long request, Event.Vouch.Kind kind) {
     waiting--;
     String loss = vouching.loss();
     context.emit(
         loss == null
-            ? new Effect.Vouched(request)
+            ? new Effect.Vouched(request, kind.accepts() ? report.lines() : List.of())
             : new Effect.Refuse(
                 request,
                 new Refusal(Refusal.Reason.STALE, Objects.requireNonNullElse(declined, loss))));

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param expectedAtMs when the store had taken that marker, or zero
  * @param storedAtMs the listed markers, each with the time that the store now gives it, or zero
  * @param hasReceipts whether receipts were looked for, and some were found
+ * @param hasUnknownCopies whether the bucket was found to have commits, and the log none
  */
 record MarkerListing(
     long number,
@@ -28,7 +29,8 @@ record MarkerListing(
     @Nullable MarkerKey expected,
     long expectedAtMs,
     Map<MarkerKey, Long> storedAtMs,
-    boolean hasReceipts) {
+    boolean hasReceipts,
+    boolean hasUnknownCopies) {
   static final String UNFINISHED =
       "an 'accept-loss' has begun and has not finished. If it has failed, run 'mayfly accept-loss'"
           + " again, with the disk that is to stay";
@@ -43,6 +45,11 @@ record MarkerListing(
         .storedAtMs()
         .forEach((key, at) -> MarkerKey.parse(key).ifPresent(marker -> listed.put(marker, at)));
     return listed;
+  }
+
+  MarkerListing withUnknownCopies() {
+    return new MarkerListing(
+        number, beganAtMs, era, expected, expectedAtMs, storedAtMs, hasReceipts, true);
   }
 
   /** Oldest first. */
@@ -94,7 +101,9 @@ record MarkerListing(
     // This version confirms a marker before its first receipt. An earlier one may have accepted
     // the loss of that history, but has recalled none of its keys.
     boolean logIsStale =
-        listed.stream().anyMatch(log::isUnknown) || (hasReceipts && log.inherited());
+        listed.stream().anyMatch(log::isUnknown)
+            || (hasReceipts && log.inherited())
+            || hasUnknownCopies;
     boolean bucketIsStale = expected != null && !listed.contains(expected) && !isOutdated(log);
     if (!logIsStale && !bucketIsStale) {
       return isCopy()

@@ -49,6 +49,7 @@ final class Restoration {
   private final Fence fence;
   private final CatalogRecovery catalog;
   private final Runnable ended;
+  private final LossReport report = new LossReport();
   private final Map<String, PathAtLoss> sites = new LinkedHashMap<>();
 
   /** {@code ended} runs once the log and the bucket agree again, unless the disk has changed. */
@@ -69,8 +70,10 @@ final class Restoration {
     this.ended = ended;
   }
 
-  void start() {
+  /** The report is complete when the acceptance has ended. */
+  LossReport start() {
     new ReceiptShelf(context, adoption.chores(), vouching).findLost(witness, this::listOutputs);
+    return report;
   }
 
   private void listOutputs(Contents shelved) {
@@ -129,8 +132,9 @@ final class Restoration {
       // An acceptance that was cut short may have left a late manifest as the newest.
       site.newestWhole().ifPresent(key -> givenUp.remove(key.job()));
     }
+    Runnable restart = () -> vouching.acceptLoss(fence, () -> mend(givenUp));
     Runnable accept =
-        () -> catalog.close(fence, () -> vouching.acceptLoss(fence, () -> mend(givenUp)));
+        () -> catalog.close(report, () -> CapCopies.restore(context, witness, report, restart));
     // A result that is gone may be the only link between two that stand.
     recall(
         shelved.lost().stream()

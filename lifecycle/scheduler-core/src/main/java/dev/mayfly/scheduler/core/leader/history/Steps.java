@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.core.leader.history;
 
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -66,5 +68,25 @@ public final class Steps {
     step.accept(
         subjects.subList(0, now),
         () -> inBatches(subjects.subList(now, subjects.size()), size, step, then));
+  }
+
+  /** Gives a step each page of a listing. */
+  static void inPages(
+      EntryCopies.Storage storage,
+      Effect.ListPage page,
+      BiConsumer<List<String>, Runnable> step,
+      Runnable then) {
+    storage.run(
+        page,
+        listed -> {
+          List<String> keys = ((Event.Listed) listed).keys();
+          step.accept(
+              keys,
+              keys.size() < Effect.ListPage.KEYS
+                  ? then
+                  : () ->
+                      inPages(
+                          storage, new Effect.ListPage(page.prefix(), keys.getLast()), step, then));
+        });
   }
 }

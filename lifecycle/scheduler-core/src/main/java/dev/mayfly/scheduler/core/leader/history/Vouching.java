@@ -5,6 +5,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Marker;
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.proto.Vouch;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
@@ -369,17 +370,41 @@ public final class Vouching {
                   expected,
                   expectedAtMs,
                   MarkerListing.markersIn(result),
-                  hasReceipts);
-          boolean isNewCluster = markers.isBlank() && !evidence.hasMarkerOf(cluster);
-          Runnable verdict =
-              () -> raiseLevel(isNewCluster ? Integer.MAX_VALUE : 0, () -> judge(evidence, then));
-          if (evidence.loss(markers, cluster).isEmpty()) {
-            verdict.run();
-          } else {
-            // A deposed leader would take its successor's markers for a loss. It can log nothing.
-            log(Vouch.newBuilder().setSuspect(true), verdict);
-          }
+                  hasReceipts,
+                  false);
+          lookForCopies(evidence, whole -> weigh(whole, then));
         });
+  }
+
+  /**
+   * A release that knows no tables may have accepted a loss, and so renewed the markers of a log
+   * that has lost its catalog.
+   */
+  private void lookForCopies(MarkerListing evidence, Consumer<MarkerListing> then) {
+    BooleanSupplier hasCatalog = () -> context.state.catalog().lastSealed().getSequence() > 0;
+    if (trusted() || hasCatalog.getAsBoolean() || evidence.loss(markers, cluster).isPresent()) {
+      then.accept(evidence);
+      return;
+    }
+    chores.runForAll(
+        new Effect.ListPage(CatalogObjects.COPIES, ""),
+        listed ->
+            then.accept(
+                ((Event.Listed) listed).keys().isEmpty() || hasCatalog.getAsBoolean()
+                    ? evidence
+                    : evidence.withUnknownCopies()));
+  }
+
+  private void weigh(MarkerListing evidence, Consumer<MarkerListing> then) {
+    boolean isNewCluster = markers.isBlank() && !evidence.hasMarkerOf(cluster);
+    Runnable verdict =
+        () -> raiseLevel(isNewCluster ? Integer.MAX_VALUE : 0, () -> judge(evidence, then));
+    if (evidence.loss(markers, cluster).isEmpty()) {
+      verdict.run();
+    } else {
+      // A deposed leader would take its successor's markers for a loss. It can log nothing.
+      log(Vouch.newBuilder().setSuspect(true), verdict);
+    }
   }
 
   private void judge(MarkerListing evidence, Consumer<MarkerListing> then) {

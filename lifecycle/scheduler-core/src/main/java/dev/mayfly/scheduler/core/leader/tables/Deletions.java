@@ -108,7 +108,7 @@ final class Deletions {
       if (catalog.releases().of(step.getId()).getClosed() < step.getVersion()) {
         end(false);
       } else {
-        new ReleasedObjects(release, step.getVersion(), this)
+        new ReleasedObjects(release, step.getVersion(), catalog.eras(), this)
             .delete(all -> vouching.look(() -> conclude(all)));
       }
     }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -87,6 +88,14 @@ public final class Catalog {
   public List<Span> eras() {
     return Stream.concat(earlierEras.stream(), Stream.of(Spans.of(era, lastServed.getSequence())))
         .toList();
+  }
+
+  /** The era in which a commit of this number was served, unless none that still counts was. */
+  public OptionalLong eraOf(long sequence) {
+    return eras().stream()
+        .filter(each -> Spans.holds(each, sequence))
+        .mapToLong(Span::getFirst)
+        .findAny();
   }
 
   public void seal(CatalogCommit commit) {

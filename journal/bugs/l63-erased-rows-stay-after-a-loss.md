@@ -1,0 +1,20 @@
+# Erased rows stayed in the bucket after an accepted loss or a lost copy
+
+**Found by.** The tester of recorded bugs, a model that wrote none of the code.
+
+**How it showed.** A row was deleted and its snapshots expired. Its file stayed if the log was lost just then, or if the
+copy of the commit that added it was missing.
+
+**Cause.** An accepted loss cancels pending deletions until the next expiry, and nothing said so. A deletion followed
+the table's copies only as far as the first missing one.
+
+**Fix.** The `accept-loss` command starts an expiry of no snapshot on each table that needs one. A deletion steps over a
+missing copy along the catalog's chain, and takes a released file in that commit's own folder for the table's.
+
+**Still open.** Files stay if the missing copy is the expiry's own, if their insert rode in that commit, or if their
+table was dropped.
+
+**Test.** `ReleasesTest.anExpiryDeletesFilesOnBothSidesOfAMissingCopy` and
+`anAcceptedLossCancelsDeletionsUntilTheNextExpiry`.
+
+**Cost.** One small job for each such table.

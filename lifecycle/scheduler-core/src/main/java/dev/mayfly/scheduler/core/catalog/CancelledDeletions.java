@@ -1,0 +1,43 @@
+package dev.mayfly.scheduler.core.catalog;
+
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.EntryRelease;
+import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Who can renew the deletions that an accepted loss has cancelled. A dropped entry's are renewed
+ * with any other's.
+ *
+ * @param tables by their next expiry
+ * @param views by their next refresh
+ */
+public record CancelledDeletions(List<EntryName> tables, List<EntryName> views) {
+  public static CancelledDeletions in(Catalog catalog) {
+    List<EntryRelease> cancelled =
+        catalog.save().getReleasesList().stream()
+            .filter(
+                release -> release.getCancelled() && release.getDeleted() < release.getReleased())
+            .toList();
+    List<CatalogRecord> standing =
+        cancelled.stream()
+            .flatMap(release -> Stream.ofNullable(catalog.served().byId(release.getId())))
+            .toList();
+    List<EntryName> tables = namesOf(standing, WriteSpec.Kind.TABLE).toList();
+    if (tables.isEmpty() && standing.size() < cancelled.size()) {
+      tables = namesOf(catalog.served().all(), WriteSpec.Kind.TABLE).limit(1).toList();
+    }
+    return new CancelledDeletions(
+        tables, namesOf(standing, WriteSpec.Kind.MATERIALIZED_VIEW).toList());
+  }
+
+  private static Stream<EntryName> namesOf(Collection<CatalogRecord> entries, WriteSpec.Kind kind) {
+    return entries.stream()
+        .filter(entry -> entry.getKind() == kind)
+        .map(entry -> new EntryName(entry.getName().getSchema(), entry.getName().getName()));
+  }
+}
