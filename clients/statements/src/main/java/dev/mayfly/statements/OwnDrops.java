@@ -8,6 +8,7 @@ import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Statement.IfExists;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -38,9 +39,14 @@ record OwnDrops(SqlFile file, int place) {
     return refusal.refusal().message().endsWith(CommitKeyStatus.tablesGone(gone));
   }
 
+  List<EntryName> targets() {
+    return file.targetsAt(place);
+  }
+
   private boolean hasCommitted(SchedulerApi api) throws IOException {
     try {
-      return api.catalog().key(Objects.requireNonNull(file.keyAt(place, api))).repeat() != null;
+      return api.catalog().key(Objects.requireNonNull(file.keyAt(place, api)), targets()).repeat()
+          != null;
     } catch (RefusedException e) {
       return explain(e, api);
     }

@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -125,7 +126,7 @@ public final class PreparedChange implements TryPlanner {
     }
     CommitKeyStatus known;
     try {
-      known = client.api().catalog().key(key);
+      known = client.api().catalog().key(key, drops == null ? List.of() : drops.targets());
     } catch (RefusedException e) {
       if (drops != null && drops.explain(e, client.api())) {
         return Optional.of(new Outcome.Finished(type, null, null, true));

@@ -104,15 +104,15 @@ final class SqlFile {
     var withAll = new CommitKey(key, StatementHash.of(script));
     return script.words().equals(script.ownWords())
             || api.level().level() < OWN_WORDS_LEVEL
-            || isKnown(withAll, api)
+            || isKnown(withAll, place, api)
         ? withAll
         : new CommitKey(key, StatementHash.of(script.settings(), script.ownWords()));
   }
 
   /** Whether the key has been sent with this hash, as it was before that level. */
-  private static boolean isKnown(CommitKey key, SchedulerApi api) throws IOException {
+  private boolean isKnown(CommitKey key, int place, SchedulerApi api) throws IOException {
     try {
-      CommitKeyStatus known = api.catalog().key(key);
+      CommitKeyStatus known = api.catalog().key(key, targetsAt(place));
       return known.repeat() != null || known.running() != null;
     } catch (RefusedException e) {
       if (e.refusal().reason() != Refusal.Reason.CONFLICT) {
@@ -130,6 +130,10 @@ final class SqlFile {
       case Statement.Change change -> List.of(change);
       default -> List.of();
     };
+  }
+
+  List<EntryName> targetsAt(int place) {
+    return changesAt(place).stream().map(change -> nameOf(change.target())).distinct().toList();
   }
 
   static EntryName nameOf(Target target) {

@@ -7,7 +7,10 @@ import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.KeyQuestion;
 import java.io.IOException;
+import java.util.List;
 
 /** The scheduler's routes for tables and statements. They fail as {@link SchedulerApi}'s do. */
 public final class CatalogApi {
@@ -40,7 +43,10 @@ public final class CatalogApi {
    * Says whether a statement is a repeat. It is refused as {@code CONFLICT} if the key was spent on
    * another statement, or on rows that have since gone.
    */
-  public CommitKeyStatus key(CommitKey key) throws IOException {
-    return leader.call(Request.write("POST", "/v1/catalog/key", key)).as(CommitKeyStatus.class);
+  public CommitKeyStatus key(CommitKey key, List<EntryName> targets) throws IOException {
+    var question = new KeyQuestion(key.key(), key.statementHash(), targets);
+    return leader
+        .call(Request.write("POST", "/v1/catalog/key", question))
+        .as(CommitKeyStatus.class);
   }
 }

@@ -122,8 +122,16 @@ public sealed interface Event {
   /** A step of a put. Answered with {@link Effect.PutAnswer} or a refusal. */
   record Put(long request, PutStep step) implements Event {}
 
-  /** Asks about a key of the catalog. Answered with {@link Effect.KeyAnswer} or a refusal. */
-  record AskKey(long request, Caller caller, CommitKey key) implements Event {}
+  /**
+   * Asks about a key of the catalog. Answered with {@link Effect.KeyAnswer} or a refusal.
+   *
+   * @param colleague whether the caller may learn what statement another user has spent it on
+   */
+  record AskKey(long request, Caller caller, CommitKey key, boolean colleague) implements Event {
+    public AskKey(long request, Caller caller, CommitKey key) {
+      this(request, caller, key, false);
+    }
+  }
 
   /** Compares the log with the bucket. Answered with {@link Effect.Vouched} or a refusal. */
   record Vouch(long request, Kind kind) implements Event {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.scheduler.api.Loop;
 import dev.mayfly.scheduler.core.leader.retries.Loops;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,17 @@ class RetriedAppendTest {
         .contains("another key has replaced");
     assertThat(flow.with(KEEP, () -> flow.run("direct", "total", "total", 1, 2))).isEqualTo(DONE);
     assertThat(flow.days("total")).containsExactly(0, 1);
+  }
+
+  @Test
+  void aRetryNoticesThatItsInputWasCorrectedFromItsResult() {
+    flow.run("report", "total", "report");
+    flow.run("correction", "report", "total", 1);
+
+    KnownBug.shows(
+        "l3-retry-ignores-a-corrected-input",
+        "the retry",
+        () -> assertThat(flow.run("report", "total", "report")).as("the retry").isNotEqualTo(DONE));
   }
 
   @Test

@@ -124,6 +124,17 @@ class GatewayOutcomeTest {
   }
 
   @Test
+  void onlyAColleagueIsToldOfAnothersCommit() throws Exception {
+    RawClient bo = raw.as(Analyst.untrusted(cluster, "bo").token());
+    String create = "CREATE TABLE s.shared (n integer)";
+    assertThat(errorOf(raw.finish(raw.post(1, create, "shared"), 1))).isEmpty();
+    assertThat(errorOf(bo.finish(bo.post(1, create, "shared"), 1))).isEqualTo("PERMISSION_DENIED");
+
+    ana.run("GRANT ALL PRIVILEGES ON SCHEMA s TO bo");
+    assertThat(bo.finish(bo.post(1, create, "shared"), 1).getLast().get("warnings").size()).isOne();
+  }
+
+  @Test
   void aWriteThatIsCancelledBeforeItIsPlannedSaysSo() {
     JsonNode first = raw.post(1, "CREATE TABLE s.early (n integer)");
     raw.send(1, "DELETE", nextPath(first), "");

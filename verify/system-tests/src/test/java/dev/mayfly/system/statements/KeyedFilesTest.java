@@ -3,7 +3,10 @@ package dev.mayfly.system.statements;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Profile;
 import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
@@ -185,6 +188,33 @@ class KeyedFilesTest {
     on(sql, 4).run(file.formatted("", option));
     on(sql, 4).assertRefused(file.formatted(option, option), "another statement");
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "24");
+  }
+
+  @Test
+  void aColleagueGoesOnWithAFileAndAStrangerLearnsNoCount() throws IOException {
+    Profile profile = cluster.nodes().profile();
+    try (MayflyClient colleague =
+            MayflyClient.connect(profile.withToken(cluster.nodes().addUser("bo", false)));
+        MayflyClient stranger =
+            MayflyClient.connect(profile.withToken(cluster.nodes().addUser("eve", false)))) {
+      Analyst sql = on(withATotal(), 4);
+      Analyst unkeyed = new Analyst(sql.statements(), sql.session().withKey(null));
+      unkeyed.run("GRANT ALL PRIVILEGES ON SCHEMA " + sql.session().sql().schema() + " TO bo");
+      String first = "CREATE TABLE kept AS SELECT 1 AS n";
+      String file =
+          first
+              + """
+              ; ALTER TABLE kept ADD COLUMN note VARCHAR;
+              CREATE TABLE scratch AS SELECT 4 AS day; INSERT INTO total SELECT * FROM scratch; DROP TABLE scratch;
+              INSERT INTO total SELECT count(*) FROM gate
+              """;
+      sql.assertRefused(file, "gate");
+      unkeyed.run(OPEN);
+
+      new Analyst(new Statements(colleague), sql.session()).run(file);
+      new Analyst(new Statements(stranger), sql.session()).assertRefused(first, "eve");
+      assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "0");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.mayfly.system.statements;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
@@ -14,11 +15,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A statement's tries are one statement to {@code status}, {@code wait} and {@code cancel}. */
 class OneOutcomeTest {
@@ -134,12 +137,40 @@ class OneOutcomeTest {
     assertThat(cluster.keys("unwanted/")).isEmpty();
   }
 
+  private static String refusal(Refusal.Reason reason, String message, int retryAfterSeconds) {
+    String body =
+        JsonMapper.shared().writeValueAsString(new Refusal(reason, message, retryAfterSeconds));
+    return "HTTP/1.1 %d No\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(reason.httpStatus(), body.length(), body);
+  }
+
+  @Test
+  void aSubmitGoesOnIfTheHistoryPassesItWhileItWaitsForRoom() throws Exception {
+    Analyst sql = withARow("waiting");
+    var answers =
+        new ConcurrentLinkedQueue<>(
+            List.of(
+                refusal(Refusal.Reason.OVERLOADED, "too many jobs", 2),
+                refusal(
+                    Refusal.Reason.EXPIRED, "first tried before the start of the job history", 0)));
+    try (Proxied sender = Proxied.to(cluster)) {
+      sender
+          .proxy()
+          .answerItself(
+              head ->
+                  head.startsWith("POST /v1/jobs ")
+                      ? Optional.ofNullable(answers.poll())
+                      : Optional.empty());
+      sender.as(sql).run(ADD);
+    }
+    assertThat(answers).isEmpty();
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("2");
+  }
+
   @Test
   void aWriteThatCannotBeFollowedSaysThatItMayStillCommit() throws Exception {
     Analyst sql = withARow("doubted");
-    String body =
-        "{\"reason\":\"STALE\",\"message\":\"the bucket is older\",\"retryAfterSeconds\":0}";
-    String stale = "HTTP/1.1 409 Conflict\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    String stale = refusal(Refusal.Reason.STALE, "the bucket is older", 0);
     try (Proxied sender = Proxied.to(cluster)) {
       sender
           .proxy()

@@ -2,17 +2,23 @@ package dev.mayfly.scheduler.server.http;
 
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.KeyQuestion;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.catalog.OpenCommits;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -82,9 +88,40 @@ record CatalogRoutes(Driver driver, ReplicatedLog log) {
   }
 
   CommitKeyStatus key(Call call) {
-    CommitKey key = call.json(CommitKey.class);
+    KeyQuestion question = call.json(KeyQuestion.class);
+    var key = new CommitKey(question.key(), question.statementHash());
+    List<EntryName> targets =
+        SubmittedTransactions.list(question.targets(), "targets", Transaction.MOST_READS);
+    targets.forEach(SubmittedTransactions::checkName);
     SubmittedTransactions.checkKey(key);
     Call.confirmLead(log);
-    return Call.await(driver.askKey(call.caller(), key));
+    boolean colleague =
+        call.access().trusted()
+            || (!targets.isEmpty()
+                && Call.await(
+                    driver.query(
+                        core ->
+                            mayChange(
+                                new CatalogView(core.state().catalog().served()), call, targets))));
+    return Call.await(driver.askKey(call.caller(), key, colleague));
+  }
+
+  /** Whether a user has every right to these tables, or to create those that are not there. */
+  private static boolean mayChange(CatalogView catalog, Call call, List<EntryName> names) {
+    List<Write> writes = new ArrayList<>();
+    for (EntryName name : names) {
+      CatalogEntry entry = catalog.byName(name);
+      if (entry == null && catalog.byName(EntryName.ofSchema(name.schema())) == null) {
+        return false;
+      }
+      writes.add(
+          entry == null
+              ? Write.create(name, EntryKind.TABLE, null, null)
+              : Write.commit(entry, List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)));
+    }
+    return catalog
+        .rightsOf(call.caller())
+        .denial(new Transaction(List.of(), writes, null))
+        .isEmpty();
   }
 }

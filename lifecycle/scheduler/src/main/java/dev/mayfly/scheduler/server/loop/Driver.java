@@ -219,8 +219,9 @@ public final class Driver implements AutoCloseable {
   }
 
   /** Asks about a key of the catalog. Fails with a {@link RefusedException}. */
-  public CompletableFuture<CommitKeyStatus> askKey(Event.Caller caller, CommitKey key) {
-    return send(number -> new Event.AskKey(number, caller, key), CommitKeyStatus.class);
+  public CompletableFuture<CommitKeyStatus> askKey(
+      Event.Caller caller, CommitKey key, boolean colleague) {
+    return send(number -> new Event.AskKey(number, caller, key, colleague), CommitKeyStatus.class);
   }
 
   private <T> CompletableFuture<T> send(LongFunction<Event> request, Class<T> type) {

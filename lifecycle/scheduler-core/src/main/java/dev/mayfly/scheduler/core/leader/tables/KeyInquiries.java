@@ -7,16 +7,21 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
+import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,13 +99,14 @@ public final class KeyInquiries {
     context.emit(
         switch (standing) {
           case SpentKeys.Repeat(CommitSummary commit)
-              when maySee(request.caller(), commit.getAnalyst()) ->
+              when maySee(request.caller(), commit.getAnalyst())
+                  || (request.colleague() && mayRead(request.caller(), commit)) ->
               new Effect.KeyAnswer(
                   number,
                   new CommitKeyStatus(
                       ApiForms.of(commit, CommitStatus.Outcome.REPEAT), null, null, null));
           case SpentKeys.Refused(String reason, String analyst)
-              when analyst.isEmpty() || maySee(request.caller(), analyst) ->
+              when analyst.isEmpty() || request.colleague() || maySee(request.caller(), analyst) ->
               new Effect.Refuse(number, new Refusal(Refusal.Reason.CONFLICT, reason));
           case SpentKeys.Standing _ ->
               new Effect.KeyAnswer(
@@ -135,6 +141,17 @@ public final class KeyInquiries {
                     .equals(request.key().key()))
         .map(Job::id)
         .orElse(null);
+  }
+
+  /** A colleague's repeat could not be planned on a catalog that it has already changed. */
+  private boolean mayRead(Event.Caller caller, CommitSummary commit) {
+    var catalog = new CatalogView(context.state.catalog().served());
+    List<Read> tables =
+        commit.getWrittenList().stream()
+            .flatMap(table -> Stream.ofNullable(catalog.byId(table.getId())))
+            .map(Read::of)
+            .toList();
+    return catalog.rightsOf(caller).denial(Transaction.reading(tables)).isEmpty();
   }
 
   /** Anyone else submits a job, whose rights are judged before its key is looked at. */
