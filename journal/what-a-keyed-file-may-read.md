@@ -24,6 +24,7 @@ format and covers keys that 0.5.0 spent.
   that the statement reads. Two days' appends can share one snapshot, so added files are also told apart by their job's folder.
 - Otherwise others may add rows, but may not remove files from the partitions that the file wrote.
 - A materialized view that the file refreshed after filling a table must still have that refresh's rows.
+- A rename counts as a read of the whole table.
 - `UPDATE`, `DELETE` and `MERGE` may read their own table freely, since they take its rows nowhere else.
 
 A table that the file only renames into place is not checked, since no commit says which table a rename moved. Rows that were

@@ -33,6 +33,11 @@ record DetachedSql(int tries, List<String> options, int characters, long clockMs
     return source.text().startsWith(START) && !source.cut();
   }
 
+  /** A source's text, less any such line. */
+  static String without(String text) {
+    return text.startsWith(START) ? text.substring(text.indexOf('\n') + 1) : text;
+  }
+
   static Recipe recipe(JobSource source, String output) {
     String text = source.text();
     return JsonMapper.shared()

@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.Alteration;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.Statement;
@@ -83,7 +84,14 @@ final class EarlierSteps {
       return planned;
     }
     Set<Integer> needed = new HashSet<>();
-    for (Read read : planned.transaction().reads()) {
+    // A rename hands on every row of its table.
+    List<Read> renamed =
+        planned.transaction().writes().stream()
+            .filter(write -> write.action() == Write.Action.RENAME)
+            .map(write -> new Read(Objects.requireNonNull(write.id()), write.version(), false))
+            .toList();
+    for (Read read :
+        Stream.concat(renamed.stream(), planned.transaction().reads().stream()).toList()) {
       CatalogEntry entry = catalog.entry(read).orElseThrow();
       List<Step> steps =
           fills.getOrDefault(entry.name(), List.of()).stream()
@@ -96,7 +104,10 @@ final class EarlierSteps {
         require(isStillOf(step, entry, catalog), entry, "replaced");
         needed.add(step.place());
       }
-      require(hasItsRows(entry, steps, queries, catalog), entry, "changed");
+      require(
+          hasItsRows(entry, steps, renamed.contains(read) ? List.of() : queries, catalog),
+          entry,
+          "changed");
     }
     return planned.noting(file.notesOn(needed));
   }

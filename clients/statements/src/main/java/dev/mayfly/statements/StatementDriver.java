@@ -157,8 +157,15 @@ public record StatementDriver(MayflyClient client, PreparedChange.Follower follo
   /** Returns why the try needs no job of its own, or null. */
   private @Nullable Closing submit(StatementStatus due, TryPlanner planner) throws IOException {
     EarlierTry earlier = Replanning.earlierTry(client, due.job().id());
+    // A send that has joined may make the try, but that is still the first send's, comments and
+    // all.
+    String text = client.api().source(due.job().id()).text();
+    TryPlanner asSent =
+        earlier.origin().containsKey(RecipeInSource.SQL)
+            ? planner.with(plain -> plain.describedAs(DetachedSql.without(text)))
+            : planner;
     try {
-      return switch (planner.start(
+      return switch (asSent.start(
           earlier, plain -> earlier.passOn(asTry(due, plain)), _ -> requireDue(due, earlier))) {
         case Outcome.Change(_, JobStatus job) when job.repeat() -> Closing.joining(job.id());
         case Outcome.Finished done when done.repeat() -> Closing.repeating(done.job(), done.rows());

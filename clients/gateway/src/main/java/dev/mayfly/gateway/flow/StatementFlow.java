@@ -134,7 +134,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
             || (!statement.mayWrite() && error.name() != ErrorName.QUERY_REJECTED))) {
       throw new StatementException(error);
     }
-    Closing refused = Closing.refused(error.message());
+    Closing refused = closingFor(error);
     CloseRequest.Result result;
     if (cursor.after() == null) {
       result = close(user, cursor, refused);
@@ -171,8 +171,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     if (closing.success().isEmpty()) {
       throw closing.cause() == Closing.Cause.CANCELLED
           ? cancelledBy(closing.detail())
-          : ErrorName.QUERY_REJECTED.because(
-              "Another request has ended the statement: " + closing.detail());
+          : refusalIn(closing);
     }
     results.content(Content.ofChange(type, null, null, false));
     return Optional.empty();
@@ -195,6 +194,10 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     if (statement.next() != null) {
       results.progress(last);
       return Optional.of(origin.following(last.id()));
+    } else if (statement.closing() != null
+        && statement.closing().cause() == Closing.Cause.REFUSED) {
+      return fail(
+          user, origin.following(last.id()), refusalIn(statement.closing()), cursor.updateType());
     }
     return report(user, new Cursor.Running(origin, last.id(), cursor.updateType()), last, results);
   }
@@ -235,7 +238,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
       throws IOException {
     String failed = cursor.after();
     if (failed != null && updateType != null) {
-      String own = ownJob(user, cursor, Closing.refused(failure.error().message()));
+      String own = ownJob(user, cursor, closingFor(failure.error()));
       CatalogApi api = user.api().catalog();
       if (own != null && !own.equals(failed)) {
         JobStatus its = api.statement(own).asOneJob();
@@ -295,6 +298,22 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
           Manifest.parse("the seal", sealed.getBytes(StandardCharsets.UTF_8)));
     }
     return user.api().status(cursor.job(), POLL);
+  }
+
+  private static Closing closingFor(StatementError error) {
+    return Closing.refused(error.name() + ": " + error.message());
+  }
+
+  /**
+   * The error with which another request has ended the statement. Only a gateway gives it a name.
+   */
+  private static StatementException refusalIn(Closing closing) {
+    String[] parts = closing.detail().split(": ", 2);
+    ErrorName name = ErrorName.named(parts[0]);
+    return name.name().equals(parts[0]) && parts.length == 2
+        ? name.because(parts[1])
+        : ErrorName.QUERY_REJECTED.because(
+            "Another request has ended the statement: " + closing.detail());
   }
 
   private static StatementException cancelledBy(String user) {

@@ -1,7 +1,6 @@
 package dev.mayfly.scheduler.api;
 
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +41,7 @@ public record StatementStatus(JobStatus job, @Nullable NextTry next, @Nullable C
       return job.endedAs(JobState.SUCCEEDED, null, null, success.get());
     }
     String why =
-        Objects.requireNonNull(job.failure()).message()
-            + "; it could not be tried again"
+        "it needed a new plan, and could not be tried again"
             + (closing.detail().isEmpty() ? "" : ": " + closing.detail());
     return job.endedAs(
         JobState.FAILED, null, new JobStatus.Failure(why, null, null, null, null, null), null);

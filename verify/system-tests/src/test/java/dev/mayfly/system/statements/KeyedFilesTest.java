@@ -137,6 +137,22 @@ class KeyedFilesTest {
   }
 
   @Test
+  void aRetryDoesNotRenameAnotherDaysRowsIntoPlace() throws IOException {
+    Analyst sql = withATotal();
+    String file =
+        file(
+            "STAGE; INSERT OVERWRITE stage DAY; COMMENT ON TABLE gate IS 'passed'; ALTER TABLE"
+                + " stage RENAME TO done");
+    on(sql, 4).assertRefused(file, "gate");
+    on(sql, 5).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 4).assertRefused(file, "another run's rows");
+    on(sql, 5).run(file);
+    assertThat(sql.rows("SELECT * FROM done")).containsExactly("5");
+  }
+
+  @Test
   void aFilesOwnUpkeepDoesNotStopIt() throws IOException {
     Analyst sql = withATotal();
     sql.run(OPEN);
