@@ -54,6 +54,11 @@ QUERIES = [
         for values in ("1, 0", "NULL, 1, 0", "0, 1")
     ),
     over("CASE CAST(x AS REAL) WHEN 0.1e0 THEN 1 WHEN 0.5e0 THEN 2 ELSE 0 END", "0.1", "0.5"),
+    over(
+        "to_milliseconds(CAST('2027-01-04 00:00:00.' || x || ' UTC' AS TIMESTAMP(6) WITH TIME ZONE)"
+        " - TIMESTAMP '2027-01-04 00:00:00.000600 UTC')",
+        *("0000", "0001", "0004", "0009", "0011", "0016"),
+    ),
     over("CASE CAST(x AS REAL) WHEN 0.1 THEN 1 ELSE 0 END", "0.1", "0.5"),
     over("array_except(split(x, ','), ARRAY['z'])", "a,b,a", "c"),
     over(

@@ -11,7 +11,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
-import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -49,15 +48,15 @@ final class BoxedValues {
     } else if (value instanceof LocalDate date && kind == Type.Kind.DATE) {
       out.appendLong(date.toEpochDay());
     } else if (value instanceof LocalDateTime time && kind == Type.Kind.TIMESTAMP) {
-      out.appendLong(micros(time.atZone(ZoneOffset.UTC)));
+      out.appendLong(micros(time.atZone(ZoneOffset.UTC), type));
     } else if (value instanceof ZonedDateTime time && type.isZoned()) {
-      out.appendZoned(micros(time), ZoneKeys.of(time.getZone()));
+      out.appendZoned(micros(time, type), ZoneKeys.of(time.getZone()));
     } else if (value instanceof OffsetDateTime time && type.isZoned()) {
       append(time.toZonedDateTime(), out);
     } else if (value instanceof Instant time && type.isZoned()) {
       append(time.atZone(ZoneOffset.UTC), out);
     } else if (value instanceof LocalTime time && kind == Type.Kind.TIME) {
-      out.appendLong(wholeMicros(time.toNanoOfDay(), time));
+      out.appendLong(time.toSecondOfDay() * MICROS_PER_SECOND + fraction(time, type));
     } else if (value instanceof Float number && kind == Type.Kind.REAL) {
       out.appendDouble(number);
     } else if (value instanceof Binary binary && kind == Type.Kind.VARBINARY) {
@@ -90,18 +89,20 @@ final class BoxedValues {
     }
   }
 
-  private static long micros(ZonedDateTime time) {
+  private static long micros(ZonedDateTime time, Type type) {
     return Math.addExact(
         Math.multiplyExact(time.toEpochSecond(), MICROS_PER_SECOND),
-        wholeMicros(time.getNano(), time));
+        fraction(time.toLocalTime(), type));
   }
 
-  private static long wholeMicros(long nanos, Temporal time) {
-    if (nanos % 1000 != 0) {
+  /** The microseconds of a second, if the type has room for all of its digits. */
+  private static long fraction(LocalTime time, Type type) {
+    if (time.getNano() % Decimals.powerOfTen(9 - type.precision()) != 0) {
       throw new IllegalArgumentException(
-          time + " is finer than a microsecond. Use truncatedTo(ChronoUnit.MICROS)");
+          "The time %s has over %d digits of a second, and so does not fit in %s. Use truncatedTo"
+              .formatted(time, type.precision(), type));
     }
-    return nanos / 1000;
+    return time.getNano() / 1000;
   }
 
   private static ZonedDateTime timeIn(ZoneId zone, long micros) {

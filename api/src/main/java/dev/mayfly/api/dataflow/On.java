@@ -1,7 +1,6 @@
 package dev.mayfly.api.dataflow;
 
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
@@ -95,8 +94,8 @@ public final class On {
     for (int key = 0; key < left.size(); key++) {
       Expr leftKey = Term.column(left.get(key)).bind(leftSchema);
       Expr rightKey = Term.column(right.get(key)).bind(rightSchema);
-      Type type = Exprs.commonType(leftKey.type(), rightKey.type());
-      keys.add(new Plan.JoinKey(Exprs.cast(leftKey, type), Exprs.cast(rightKey, type), false));
+
+      keys.add(Exprs.joinKey(leftKey, rightKey, false));
       if (left.get(key).equalsIgnoreCase(right.get(key))) {
         repeated.set(leftSchema.size() + rightSchema.indexOf(right.get(key)));
       }

@@ -260,4 +260,18 @@ public final class Exprs {
   private static Type decimal(int wholeDigits, int scale) {
     return Type.decimal(Math.clamp((long) wholeDigits + scale, 1, Type.MAX_PRECISION), scale);
   }
+
+  /**
+   * The key on which two values are equal, in their common type. A decimal that is too large for
+   * that equals none that fits, so it becomes a null, unless nulls match.
+   */
+  public static Plan.JoinKey joinKey(Expr left, Expr right, boolean nullSafe) {
+    Type type = commonType(left.type(), right.type());
+    UnaryOperator<Expr> converted =
+        side ->
+            !nullSafe && type.isExact() && side.type().wholeDigits() > type.wholeDigits()
+                ? new Expr.Call("try_cast", List.of(side), type)
+                : cast(side, type);
+    return new Plan.JoinKey(converted.apply(left), converted.apply(right), nullSafe);
+  }
 }

@@ -5,12 +5,14 @@ import static dev.mayfly.api.dataflow.Term.column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.dataflow.Term;
+import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.testkit.JobTester;
@@ -114,7 +116,27 @@ class TermsTest {
         .forEach(
             (type, value) ->
                 assertThatThrownBy(() -> new Vector(Type.parse(type)).append(value))
-                    .hasMessageContaining("finer than a microsecond"));
+                    .hasMessageContaining("over 6 digits"));
+  }
+
+  @Test
+  void soIsOneWithMoreDigitsThanItsType() {
+    LocalDateTime time = LocalDateTime.of(2027, 1, 4, 10, 0, 0, 100_000_000);
+    new Vector(Type.TIMESTAMP.withPrecision(1)).append(time);
+    assertThatThrownBy(() -> new Vector(Type.TIMESTAMP.withPrecision(0)).append(time))
+        .hasMessageContaining("does not fit in TIMESTAMP(0)");
+  }
+
+  @Test
+  void aFunctionCannotPassBrokenTextOffAsJson() {
+    Dataflow rows = Dataflow.of(new Plan.Values(Schema.parse("a BIGINT"), List.of(Row.of(1L))));
+    Plan broken =
+        new Plan.FlatMap(
+            rows.plan(),
+            (_, out) -> out.accept(Row.of(List.of("1", "{\"a\":"))),
+            Schema.parse("j ARRAY(JSON)"));
+    assertThatThrownBy(() -> new JobTester().run(new Output(broken, "csv")))
+        .hasMessageContaining("is not JSON");
   }
 
   @Test

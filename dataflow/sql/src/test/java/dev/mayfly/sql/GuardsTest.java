@@ -313,4 +313,19 @@ final class GuardsTest {
   void aConditionThatCanFailStillGuardsAKeyOrAnArray(String source) throws Exception {
     assertThat(engines.lines("SELECT id FROM " + source)).containsExactlyInAnyOrder("1", "3");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a JOIN b ON x = y",
+        "b JOIN a ON x = y",
+        "a LEFT JOIN b ON x = y WHERE y > 0",
+        "a WHERE x IN (SELECT y FROM b)"
+      })
+  void aKeyThatIsTooLargeForTheOtherSidesTypeHasNoMatch(String source) throws Exception {
+    String with =
+        "WITH a AS (SELECT id, CAST(if(id = 1, repeat('9', 38), '' || id) AS DECIMAL(38,0)) AS x"
+            + " FROM shops), b AS (SELECT CAST(n AS DECIMAL(38,10)) AS y FROM shops) ";
+    assertThat(engines.lines(with + "SELECT id FROM " + source)).containsExactly("2");
+  }
 }

@@ -16,6 +16,7 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.reuse.Reuse;
 import dev.mayfly.operators.reuse.StoredParts;
 import dev.mayfly.operators.reuse.TableUse;
+import dev.mayfly.tables.commit.EngineBuild;
 import dev.mayfly.tables.commit.ViewCommit;
 import dev.mayfly.tables.commit.ViewProperties;
 import dev.mayfly.tables.metadata.Draft;
@@ -162,7 +163,7 @@ public final class MaterializedView {
     String index = properties.get(ViewProperties.INDEX);
     if (index == null) {
       return new Earlier(StoredParts.NONE, "the view is new");
-    } else if (!now.release().equals(properties.get(ViewProperties.RELEASE))) {
+    } else if (!EngineBuild.after(now.release()).equals(properties.get(ViewProperties.RELEASE))) {
       return new Earlier(StoredParts.NONE, "another build of Mayfly stored them");
     } else if (!now.timeZone().getId().equals(properties.get(ViewProperties.TIME_ZONE))) {
       return new Earlier(StoredParts.NONE, "they were computed in another time zone");

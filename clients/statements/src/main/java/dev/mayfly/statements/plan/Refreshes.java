@@ -9,6 +9,7 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.HeadUpload;
 import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.SqlException;
@@ -18,6 +19,7 @@ import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.Table;
+import dev.mayfly.tables.commit.EngineBuild;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -122,7 +124,9 @@ final class Refreshes {
       MaterializedView view, Stream<Plan> ways, List<MaterializedView.Damage> damage)
       throws IOException {
     Catalog storage = catalog.storage();
-    var now = new MaterializedView.Circumstances(EngineBuild.name(), settings.timeZone(), damage);
+    var now =
+        new MaterializedView.Circumstances(
+            Release.CURRENT + " " + EngineBuild.name(), settings.timeZone(), damage);
     return view.refresh(ways, now, Tuning.AUTOMATIC, storage, Costs.of(storage.speeds()));
   }
 }

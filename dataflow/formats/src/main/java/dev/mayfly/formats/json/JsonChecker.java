@@ -18,7 +18,7 @@ public final class JsonChecker {
     return isValid(text.bytes(), text.offsets()[row], text.offsets()[row + 1]);
   }
 
-  boolean isValid(byte[] bytes, int from, int to) {
+  public boolean isValid(byte[] bytes, int from, int to) {
     int length = to - from;
     if (line.length < length + SPARE) {
       line = new byte[2 * length + SPARE];

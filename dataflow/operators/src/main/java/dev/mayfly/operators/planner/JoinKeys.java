@@ -1,6 +1,5 @@
 package dev.mayfly.operators.planner;
 
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
@@ -36,11 +35,10 @@ public final class JoinKeys {
         Expr left = sides.getFirst();
         Expr right = sides.getLast();
         if (Plans.readsOnly(left, 0, width) && Plans.readsOnly(right, width, Integer.MAX_VALUE)) {
-          Type type = Exprs.commonType(left.type(), right.type());
           return Optional.of(
-              new Plan.JoinKey(
-                  Exprs.cast(left, type),
-                  Exprs.cast(Plans.renumber(right, index -> index - width), type),
+              Exprs.joinKey(
+                  left,
+                  Plans.renumber(right, index -> index - width),
                   compare.comparison() == Expr.Comparison.NOT_DISTINCT));
         }
       }

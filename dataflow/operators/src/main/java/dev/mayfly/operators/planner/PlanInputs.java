@@ -3,6 +3,7 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
 import java.util.List;
 import java.util.function.Predicate;
@@ -47,6 +48,14 @@ public final class PlanInputs {
 
   private static Predicate<InputFile> inFolders(Plan.Scan scan) {
     return FolderFilters.of(scan, TableOptions.parse(scan.options()));
+  }
+
+  /** Whether some files surely have every column that a scan uses. It may read their first rows. */
+  public boolean showEveryColumn(Plan.Scan scan, List<InputFile> files) {
+    TableOptions options = TableOptions.parse(scan.options());
+    return previews.showsEveryColumn(
+        new TableFormat(scan.location(), scan.table(), Plans.toArray(scan.columns()), options),
+        files);
   }
 
   /** Whether the text that a scan makes of a file's nested values may depend on its other files. */

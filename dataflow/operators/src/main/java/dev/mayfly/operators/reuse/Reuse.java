@@ -37,6 +37,13 @@ public final class Reuse {
 
   private static final String SMALL_SIDE = "it is the smaller side of a join";
 
+  private static final String RARE_KEY =
+      "a JSON key may be in none of the files that are left. Setting missing_columns = 'null' would"
+          + " allow that";
+
+  /** So many of a table's last parts are looked into for its columns. */
+  private static final int PREVIEWED_PARTS = 3;
+
   private final PlanInputs inputs;
   private final StoredParts earlier;
   private final String whyNone;
@@ -192,11 +199,13 @@ public final class Reuse {
         fingerprint(
             inner == null ? rows.plan() : List.of(rows.plan(), inner.keys(), inner.aggregations()),
             FilteredScan::reading);
-    StoredParts.Cut old = storedFor(steps, now);
+    StoredParts.Cut found = storedFor(steps, now);
+    boolean unsure = found != null && !hasEveryColumn(scan, now, found);
+    StoredParts.Cut old = unsure ? null : found;
     PartChanges changes = new PartChanges(now, old == null ? List.of() : old.parts());
     List<StoredSegment> stored = old == null || changes.reused() == 0 ? List.of() : old.segments();
     List<Integer> by = old == null || stored.isEmpty() ? bestKeys : old.by();
-    uses.add(changes.describe(scan.location(), old == null ? whyNone : null));
+    uses.add(changes.describe(scan.location(), unsure ? RARE_KEY : old == null ? whyNone : null));
 
     Plan numbered =
         Steps.addColumn(
@@ -211,6 +220,21 @@ public final class Reuse {
     cuts.add(new StoredParts.Cut(steps, by, changes.parts, List.of(), false));
     return new Plan.Internal(
         input, grouping == null ? input.schema() : Steps.schemaOf(grouping.stateTypes()), step);
+  }
+
+  /**
+   * A query fails on a column that no JSON object has, and only a job that reads all parts can
+   * tell. The last refresh has shown each column, if it had rows and all of its parts are still
+   * there.
+   */
+  private boolean hasEveryColumn(Plan.Scan scan, TableParts now, StoredParts.Cut old) {
+    int reused = new PartChanges(now, old.parts()).reused();
+    return reused == 0
+        || (reused == old.parts().size()
+            && old.segments().stream().anyMatch(segment -> segment.rows() > 0))
+        || now.parts().reversed().stream()
+            .limit(PREVIEWED_PARTS)
+            .anyMatch(part -> inputs.showEveryColumn(scan, part.files()));
   }
 
   /** Two cuts may differ only in their conditions, so it takes the one that spares the most. */

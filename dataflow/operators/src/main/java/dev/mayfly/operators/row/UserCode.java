@@ -24,6 +24,7 @@ abstract class UserCode implements Operator {
   private final Operator input;
   private final Schema inputSchema;
   private final Batch output;
+  private final SoundJson json;
   private final long outputLimit;
   private final Consumer<Row> emitter = this::emit;
 
@@ -45,6 +46,7 @@ abstract class UserCode implements Operator {
     this.input = input;
     this.inputSchema = inputSchema;
     this.output = new Batch(outputSchema.types());
+    this.json = new SoundJson(outputSchema.types());
     this.outputLimit = Math.max(LEAST_OUTPUT_LIMIT, setup.heap());
     this.pending = setup.rows(inputSchema.types());
     this.finished = setup.saved() != null && setup.saved().readBoolean();
@@ -117,6 +119,7 @@ abstract class UserCode implements Operator {
       causes = Arrays.copyOf(causes, 2 * causes.length);
     }
     causes[output.size()] = nextRow;
+    json.require(row);
     output.append(row);
   }
 

@@ -118,22 +118,23 @@ final class TrinoTimes {
     return Coercion.isUntyped(time) ? result : Exprs.cast(result, time.type());
   }
 
-  /**
-   * The interval between two times, which Trino rounds to milliseconds. Instants are rounded first.
-   */
+  /** The interval between two times, which Trino rounds to milliseconds. */
   private static Expr milliseconds(Expr end, Expr start) {
-    Expr since1970 =
-        TimeRules.add(
-            Exprs.literal(LocalDate.EPOCH),
-            Scalars.apply(
-                "microseconds between",
-                Coercion.unify(List.of(end, start)).stream().map(TrinoTimes::rounded).toList()),
-            "microsecond");
+    List<Expr> times = Coercion.unify(List.of(end, start));
+    Expr micros = Scalars.apply("microseconds between", times);
+    Expr last = times.getFirst();
+    if (last.type().isZoned()) {
+      // Between instants, exactly half a millisecond goes the way that the end is rounded.
+      Expr down = Scalars.apply("<=", rounded(last), last);
+      micros =
+          Scalars.apply("-", micros, new Expr.Case(down, Exprs.literal(1L), Exprs.literal(0L)));
+    }
+    Expr since1970 = TimeRules.add(Exprs.literal(LocalDate.EPOCH), micros, "microsecond");
     return Rule.call("epoch_ms", Exprs.cast(since1970, TIMESTAMP.withPrecision(3)));
   }
 
-  private static Expr rounded(Expr time) {
-    return time.type().isZoned() ? Exprs.cast(time, time.type().withPrecision(3)) : time;
+  private static Expr rounded(Expr instant) {
+    return Exprs.cast(instant, instant.type().withPrecision(3));
   }
 
   /** The zone is the session's, or a name, or hours and minutes. */

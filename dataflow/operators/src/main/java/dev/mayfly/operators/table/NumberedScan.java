@@ -54,7 +54,7 @@ public final class NumberedScan implements Operator {
   /** A job judges findings over all of a table's files, and this one may not see them all. */
   private Finding judge(Finding finding) {
     return switch (finding) {
-      // The refresh that stored the others has shown that the name is not misspelled.
+      // Parts are reused only if some file is known to have each column.
       case Finding.ColumnAbsent absent when parts.othersAreStored() ->
           new Finding.ColumnFound(absent.table(), absent.column());
       case Finding.ColumnUnit unit ->

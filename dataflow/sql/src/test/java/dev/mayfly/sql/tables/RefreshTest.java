@@ -11,6 +11,7 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.reuse.TableUse;
 import dev.mayfly.tables.MaterializedView;
+import dev.mayfly.tables.commit.EngineBuild;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -283,6 +284,45 @@ class RefreshTest {
       assertThat(notes(view.refresh()).getFirst()).contains("parts reused");
       assertThat(view.refresh().changesNothing()).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"amount\":5}\n", "\n"})
+  void aKeyThatNoFileHasFailsARefreshAsItDoesTheQuery(String first) throws IOException {
+    views.declare("logs", "id BIGINT, amount BIGINT, day INTEGER");
+    views.put("logs/day=1/a.jsonl", first);
+    ViewLake.View view = views.view("SELECT day, sum(amount) FROM logs GROUP BY day");
+    view.refresh();
+    views.put("logs/day=2/a.jsonl", "{\"id\":1,\"total\":7}\n");
+    if (!first.isBlank()) {
+      assertThat(view.refresh().uses().getFirst().reused()).isOne();
+      views.lake.store.delete(List.of("logs/day=1/a.jsonl"));
+    }
+    assertThatThrownBy(() -> view.run(view.plan())).hasMessageContaining("the column amount");
+  }
+
+  @Test
+  void aViewRecordsTheBuildOfItsWorkerBesideThatOfItsPlanner() throws IOException {
+    ViewLake.View view = views.view(TOTALS);
+    view.refresh();
+    String head =
+        views.keys("").stream()
+            .filter(key -> key.endsWith("metadata.json"))
+            .findAny()
+            .orElseThrow();
+    assertThat(new String(views.lake.store.get(head), UTF_8))
+        .contains("first run by " + EngineBuild.name());
+  }
+
+  @Test
+  void jsonPartsAreStillReusedOnceADayHasGone() throws IOException {
+    views.declare("logs", "id BIGINT, amount BIGINT, day INTEGER");
+    views.put("logs/day=1/a.jsonl", "{\"amount\":5}\n");
+    views.put("logs/day=2/a.jsonl", "{\"amount\":7}\n");
+    ViewLake.View view = views.view("SELECT day, sum(amount) FROM logs GROUP BY day");
+    view.refresh();
+    views.lake.store.delete(List.of("logs/day=1/a.jsonl"));
+    assertThat(view.refresh().uses().getFirst().reused()).isOne();
   }
 
   @Test

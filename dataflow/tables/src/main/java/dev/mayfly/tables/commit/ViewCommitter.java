@@ -73,6 +73,9 @@ final class ViewCommitter {
     List<String> cached =
         Stream.concat(Stream.of(index.key()), parts.stream().map(StoredSegment::key)).toList();
     Map<String, String> properties = new HashMap<>(commit.properties());
+    properties.put(
+        ViewProperties.RELEASE,
+        EngineBuild.after(Objects.requireNonNull(properties.get(ViewProperties.RELEASE))));
     properties.put(ViewProperties.INDEX, index.size() + " " + index.crc32c() + " " + index.key());
     properties.put(ViewProperties.OBJECTS, String.join("\n", cached));
 

@@ -1,8 +1,7 @@
-package dev.mayfly.statements.plan;
+package dev.mayfly.tables.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.protocol.Release;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -27,7 +26,7 @@ class EngineBuildTest {
     assertThat(EngineBuild.digestOf(List.of(jar)))
         .isEqualTo(EngineBuild.digestOf(List.of(compile(folder.resolve("same"), "sums"))))
         .isNotEqualTo(EngineBuild.digestOf(List.of(compile(folder.resolve("fixed"), "sumz"))));
-    assertThat(EngineBuild.name()).matches(Release.CURRENT + " \\p{XDigit}{16}");
+    assertThat(EngineBuild.name()).matches("\\p{XDigit}{16}");
   }
 
   private static Path compile(Path root, String code) throws IOException {

@@ -1,14 +1,10 @@
-package dev.mayfly.statements.plan;
+package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.formats.FileSource;
 import dev.mayfly.operators.planner.Costs;
-import dev.mayfly.protocol.Hashes;
-import dev.mayfly.protocol.Release;
-import dev.mayfly.tables.Table;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,29 +16,37 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipFile;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * Tells two builds of one release apart, by the classes that compute a materialized view's parts.
  */
-final class EngineBuild {
+public final class EngineBuild {
   private static final List<Class<?>> ONE_OF_EACH_MODULE =
-      List.of(Plan.class, FileSource.class, Costs.class, Table.class);
+      List.of(Plan.class, FileSource.class, Costs.class, EngineBuild.class);
 
   private static final String UNKNOWN = UUID.randomUUID().toString();
 
   private EngineBuild() {}
 
-  /** The release and its build. A process whose classes are in no file is a build of its own. */
-  static String name() throws IOException {
+  /** That of this process. One whose classes are in no file is a build of its own. */
+  public static String name() throws IOException {
     List<Path> places = new ArrayList<>();
     for (Class<?> each : ONE_OF_EACH_MODULE) {
       String location = String.valueOf(each.getProtectionDomain().getCodeSource().getLocation());
       if (!location.startsWith("file:")) {
-        return Release.CURRENT + " " + UNKNOWN;
+        return UNKNOWN;
       }
       places.add(Path.of(URI.create(location)));
     }
-    return Release.CURRENT + " " + digestOf(places);
+    return digestOf(places);
+  }
+
+  /**
+   * Names all the code behind some parts: a planner's, and that of this process as their worker.
+   */
+  public static String after(String planner) throws IOException {
+    return planner + " run by " + name();
   }
 
   /** A JAR lists its entries' checksums, so no class is read from it. */
@@ -60,7 +64,7 @@ final class EngineBuild {
     checksums
         .keySet()
         .removeIf(name -> !name.startsWith("dev/mayfly/") || !name.endsWith(".class"));
-    byte[] digest = Hashes.sha256().digest(checksums.toString().getBytes(StandardCharsets.UTF_8));
+    byte[] digest = DigestUtils.sha256(checksums.toString());
     return HexFormat.of().formatHex(digest, 0, 8);
   }
 
