@@ -12,4 +12,4 @@ A model found these by [comparing queries with a real Trino](../everyday-queries
 | `TRY_CAST('0x1p3' AS DOUBLE)` was null, and is 8 in Trino | The spelling was not known | Trino's dialect refuses it by name |
 
 Two differences are left. A group whose key is `-0.0` shows `0.0`, since keeping the sign would add a measure to every grouping by a double.
-Two constant maps that differ only in order may be taken for one, as in two calls of `arbitrary`. Trino's manual gives a map no order.
+Two constant maps that differ only in order may be taken for one, as in two calls of `arbitrary`. That one has [since been fixed](constant-maps-of-another-order-are-taken-for-one.md).

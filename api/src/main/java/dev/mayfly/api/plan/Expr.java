@@ -23,6 +23,20 @@ public sealed interface Expr extends Serializable {
       checked.append(value);
       value = checked.get(0);
     }
+
+    /** One constant may stand for another only if their maps also have the same order. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Literal that
+          && type.equals(that.type)
+          && Objects.equals(value, that.value)
+          && (!type.isNested() || String.valueOf(value).equals(String.valueOf(that.value)));
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(value, type);
+    }
   }
 
   /** The operators of {@link Arithmetic}. */

@@ -59,6 +59,8 @@ final class EqualValuesTest {
     SELECT hour(max(ROW(t, id))[1]), hour(min(ROW(t, id % 2))[1]) FROM e => 18,8
     SELECT hour(max(DISTINCT ARRAY[t])[1]) FROM e WHERE id = 2 => 8
     SELECT hour(m[1]) FROM (SELECT max(ROW(t, id)) OVER (ORDER BY id) AS m FROM e) => 18 23 8
+    SELECT map_keys(any_value(MAP(ARRAY[1, 2], ARRAY[0, 0])))[1], map_keys(any_value(MAP(ARRAY[2, 1], ARRAY[0, 0])))[1] FROM e => 1,2
+    SELECT map_keys(m)[1] FROM (SELECT MAP(ARRAY[1, 2], ARRAY[0, 0]) AS m FROM e WHERE id = 1 UNION ALL SELECT MAP(ARRAY[2, 1], ARRAY[0, 0]) FROM e WHERE id = 1) => 1 2
     SELECT count(*) FROM (SELECT t, count(*) AS n FROM e GROUP BY t) WHERE hour(t) = 8 AND n < 3 => 0
     SELECT n FROM (SELECT zero, count(*) AS n FROM e GROUP BY zero) WHERE CAST(zero AS VARCHAR) = '0.0' => 3
     """

@@ -328,4 +328,11 @@ final class GuardsTest {
             + " FROM shops), b AS (SELECT CAST(n AS DECIMAL(38,10)) AS y FROM shops) ";
     assertThat(engines.lines(with + "SELECT id FROM " + source)).containsExactly("2");
   }
+
+  @Test
+  void textsMayBeTooLongTogetherIfTheirResultsAreShort() throws Exception {
+    String padded = "length(rpad('' || n, 4000000, repeat('x', 100000)))";
+    assertThat(engines.lines("SELECT sum(" + padded + ") FROM UNNEST(sequence(1, 70)) AS t (n)"))
+        .containsExactly("280000000");
+  }
 }

@@ -14,6 +14,9 @@ import java.util.function.IntFunction;
 
 /** A compiled expression. It reuses its result, so one thread uses it. */
 public interface Evaluator {
+  /** The most text that an expression may make for one batch. */
+  int MOST_BYTES = 256 << 20;
+
   /**
    * Returns a vector with a value for each row, valid until the next call.
    *
@@ -21,23 +24,35 @@ public interface Evaluator {
    */
   Vector evaluate(Batch input);
 
-  /** Evaluates, and turns a failure into one that names the place of the row that caused it. */
+  /**
+   * Evaluates, and turns a failure into one that names the place of the row that caused it. Rows
+   * whose texts are too long only together are taken one by one.
+   */
   default Vector evaluate(Batch input, IntFunction<String> place) {
     try {
       return evaluate(input);
     } catch (ArithmeticException whole) {
       Batch single = input.emptyCopy();
+      Vector results = null;
       for (int row = 0; row < input.size(); row++) {
         single.clear();
         single.appendRange(input, row, row + 1);
         try {
-          evaluate(single);
+          Vector result = evaluate(single);
+          results = results == null ? new Vector(result.type()) : results;
+          results.appendFrom(result, 0);
         } catch (ArithmeticException e) {
           String where = e instanceof Attempts.NotedFailure ? "" : ", at " + place.apply(row);
           throw new BadInputException(e.getMessage() + where, e);
         }
+        if (results.usedBytes() > MOST_BYTES) {
+          throw whole;
+        }
       }
-      throw whole;
+      if (results == null) {
+        throw whole;
+      }
+      return results;
     }
   }
 

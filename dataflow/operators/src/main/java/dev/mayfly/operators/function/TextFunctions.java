@@ -9,6 +9,7 @@ import static dev.mayfly.operators.function.CodePoints.start;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.UnsupportedValueException;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.expression.Evaluator;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class TextFunctions {
   /** The most characters in a value that padding, repeating or replacing makes. */
   private static final int MAX_LENGTH = 16 << 20;
-
-  /** The most bytes that such a function makes of one batch. */
-  private static final int MAX_BATCH_BYTES = 256 << 20;
 
   private static final List<Type> TEXT = List.of(VARCHAR);
   private static final List<Type> TWO_TEXTS = List.of(VARCHAR, VARCHAR);
@@ -138,7 +136,7 @@ public final class TextFunctions {
   }
 
   static void requireRoom(Vector out, double length) {
-    if (length > MAX_LENGTH || out.usedBytes() > MAX_BATCH_BYTES) {
+    if (length > MAX_LENGTH || out.usedBytes() > Evaluator.MOST_BYTES) {
       throw new UnsupportedValueException("A function makes more text than fits in a worker");
     }
   }
