@@ -26,7 +26,7 @@ The mark could also have spared globs their new spelling. I kept the spelling, s
 That left the other direction: a folder of outputs to which another tool added a file became a table of files, with only a notice. Now a folder with both kinds and no mark is refused, and the next
 publish in it leaves no mark. That also refuses a folder of files whose outputs are from before 0.5.0, so its readers move to a glob while it still has files.
 
-**What is left.** If such an old folder has lost its last file before anyone reads it on 0.5.0, it is byte for byte a folder of outputs. And the scheduler looks at one page of a folder,
-so 1,000 stray files that sort before all of its outputs still get it marked.
+**What is left.** If such an old folder has lost its last file before anyone reads it on 0.5.0, it is byte for byte a folder of outputs. The scheduler also looked at only one page of a folder,
+which has [since been fixed](l50-stray-files-hide-a-folders-outputs.md).
 
 **Test.** `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput`, `soDoesAFolderWhoseFilesAnotherToolHasDeleted` and `StoredOutputsTest.onlyAFolderOfFilesIsMarkedAsOne`.

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

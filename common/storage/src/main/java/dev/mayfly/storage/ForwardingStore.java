@@ -85,8 +85,8 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
-  public void browse(Consumer<String> keys) throws IOException {
-    behind.browse(keys);
+  public void browse(String prefix, Consumer<String> keys) throws IOException {
+    behind.browse(prefix, keys);
   }
 
   @Override

@@ -98,11 +98,11 @@ public interface ObjectStore {
   }
 
   /**
-   * Shows the keys of a bucket that may be too large to hold. Unlike {@link #list}, it may miss
+   * Shows the keys under a prefix, which may be too many to hold. Unlike {@link #list}, it may miss
    * some on MinIO, and it ends where the store denies it.
    */
-  default void browse(Consumer<String> keys) throws IOException {
-    list("").forEach(object -> keys.accept(object.key()));
+  default void browse(String prefix, Consumer<String> keys) throws IOException {
+    list(prefix).forEach(object -> keys.accept(object.key()));
   }
 
   /** Whether an object leaves the folder of the same name out of all listings, as on MinIO. */

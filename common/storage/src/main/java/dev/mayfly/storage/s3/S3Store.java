@@ -249,8 +249,8 @@ public final class S3Store implements RemoteStore {
   }
 
   @Override
-  public void browse(Consumer<String> keys) throws IOException {
-    new Listing(transport, "").browse(keys);
+  public void browse(String prefix, Consumer<String> keys) throws IOException {
+    new Listing(transport, prefix).browse(keys);
   }
 
   @Override

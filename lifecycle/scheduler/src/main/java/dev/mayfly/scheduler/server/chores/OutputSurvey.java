@@ -24,6 +24,7 @@ record OutputSurvey(ObjectStore store) {
   List<String> paths() throws IOException {
     Set<String> paths = new LinkedHashSet<>();
     store.browse(
+        "",
         key -> {
           if (!key.startsWith(Layout.ROOT)) {
             ManifestKey.parse(key).ifPresent(manifest -> paths.add(manifest.path()));

@@ -17,6 +17,7 @@ import dev.mayfly.storage.minio.KeyRefusals;
 import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -163,10 +164,21 @@ public final class StoredOutputs {
     }
   }
 
-  /** It looks at one page, since a folder of files may have millions. */
+  /**
+   * A folder of files may have millions, but is gone through only once, since it is then marked.
+   */
   private boolean showsOutputs(String folder) throws IOException {
-    return ManifestKey.withoutRemoved(store.listSome(folder), ObjectInfo::key).stream()
-        .anyMatch(object -> ManifestKey.parse(object.key()).isPresent());
+    if (hasOutputs(store.listSome(folder).stream().map(ObjectInfo::key).toList())) {
+      return true;
+    }
+    List<String> manifestKeys = new ArrayList<>();
+    store.browse(folder, key -> ManifestKey.parse(key).ifPresent(_ -> manifestKeys.add(key)));
+    return hasOutputs(manifestKeys);
+  }
+
+  private static boolean hasOutputs(List<String> keys) {
+    return ManifestKey.withoutRemoved(keys, key -> key).stream()
+        .anyMatch(key -> ManifestKey.parse(key).isPresent());
   }
 
   private static Optional<String> briefly(Future<Optional<String>> denial) {

@@ -86,8 +86,8 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
-  public void browse(Consumer<String> keys) throws IOException {
-    act("list", () -> store.browse(keys));
+  public void browse(String prefix, Consumer<String> keys) throws IOException {
+    act("list", () -> store.browse(prefix, keys));
   }
 
   @Override

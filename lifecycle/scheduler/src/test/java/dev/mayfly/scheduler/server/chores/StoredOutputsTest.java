@@ -6,6 +6,7 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectInfo;
 import java.io.IOException;
@@ -117,6 +118,26 @@ class StoredOutputsTest {
     store.put("team/notes.csv", new byte[1]);
 
     assertThat(outputs.lookToWrite("team/x", "ana", false, true).getObstacle()).isEmpty();
+
+    assertThat(store.list("_mayfly/")).isEmpty();
+  }
+
+  @Test
+  void norDoStrayFilesThatFillTheFirstPage() throws IOException {
+    store.put("team/a.csv", new byte[1]);
+    var paged =
+        new ForwardingStore(store) {
+          @Override
+          public List<ObjectInfo> listSome(String prefix) throws IOException {
+            return list(prefix).stream().limit(1).toList();
+          }
+        };
+
+    assertThat(
+            new StoredOutputs(paged, Set.of())
+                .lookToWrite("team/x", "ana", false, true)
+                .getObstacle())
+        .isEmpty();
 
     assertThat(store.list("_mayfly/")).isEmpty();
   }
