@@ -25,4 +25,4 @@ About 500 further queries were written with the code in view. They found the oth
 - Skipping files by instants, `REAL`, `TIME`, bytes and `UUID` gave Trino's rows for all 136 filters, in a session in New York across a change of clocks.
 - **Trino is not always the better answer.** It moves a filter such as `hour(k) = 1` below `PARTITION BY k`, to the other side of `a.k = b.k`, and into both sides of `EXCEPT`,
   although equal instants have other hours. At least, that explains its rows in six queries. Mayfly filters where the query says, and was left so.
-  For `GROUP BY k HAVING hour(k) = 1` the two agreed. Mayfly moves that filter below the grouping. Holding it back would stop it from skipping files, whose instants are all in UTC.
+  For `GROUP BY k HAVING hour(k) = 1` the two agreed. Mayfly moves that filter below the grouping. Holding it back would stop it from skipping files, whose instants are all in UTC. It is [now held back](bugs/having-on-a-key-counts-part-of-its-group.md) all the same.

@@ -52,6 +52,9 @@ class OtherTypesTest {
     DATE '2027-01-31' + 2 * INTERVAL '1' MONTH => 2027-03-31 DATE
     date_diff('day', '2027-03-01 00:00:00 America/New_York'::timestamptz, '2027-04-01 04:00:00Z'::timestamptz) => 31 BIGINT
     date_diff('month', '2027-03-01 00:00:00 America/New_York'::timestamptz, '2027-04-01 04:00:00Z'::timestamptz) => 1 BIGINT
+    CAST('2027-01-04 10:00:00.5' AS TIMESTAMP(0)) => 2027-01-04 10:00:01 TIMESTAMP(0)
+    CAST('["2027-01-04 10:00:00.5"]' AS ARRAY(TIMESTAMP(0)))[1] => 2027-01-04 10:00:01 TIMESTAMP(0)
+    '2027-01-04 10:00:01'::timestamp(0) > '2027-01-04 10:00:00.5' => true BOOLEAN
     from_unixtime(0) => 1970-01-01 00:00:00 TIMESTAMP
     TIME '23:30' + INTERVAL 1 HOUR => 00:30:00 TIME
     CAST(1 AS REAL) / 3 => 0.3333333333333333 DOUBLE

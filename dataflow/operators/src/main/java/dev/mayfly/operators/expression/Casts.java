@@ -60,6 +60,10 @@ public final class Casts {
     if (from.equals(to)
         || (to.equals(Type.VARBINARY) && (from.equals(Type.VARCHAR) || from.equals(Type.UUID)))) {
       return (in, row, out) -> out.appendFrom(in[0], row);
+    } else if (from.equals(Type.VARCHAR)
+        && (to.isNested() || to.kind() == Type.Kind.TIMESTAMP)
+        && !withAllDigits(to).equals(to)) {
+      return readThenRound(to, zone);
     } else if (from.isNested() || to.isNested()) {
       return NestedCasts.ofRow(from, to, (member, target) -> ofRow(member, target, zone));
     } else if (TimeCasts.exists(from, to)) {
@@ -85,6 +89,30 @@ public final class Casts {
       return (in, row, out) -> out.appendLong(in[0].getLong(row) == 0 ? 0 : 1);
     }
     throw new IllegalArgumentException("Cannot cast " + from + " to " + to);
+  }
+
+  /** Such text is read as in files, whose times have all their digits. */
+  private static ScalarFunction.OfRow readThenRound(Type to, int zone) {
+    Vector[] read = {new Vector(withAllDigits(to))};
+    ScalarFunction.OfRow reading = ofRow(Type.VARCHAR, read[0].type(), zone);
+    ScalarFunction.OfRow rounding = ofRow(read[0].type(), to, zone);
+    return (in, row, out) -> {
+      read[0].clear();
+      reading.apply(in, row, read[0]);
+      if (read[0].isNull(0)) {
+        out.appendNull();
+      } else {
+        rounding.apply(read, 0, out);
+      }
+    };
+  }
+
+  private static Type withAllDigits(Type type) {
+    if (type.isNested()) {
+      return type.withFieldTypes(
+          type.fields().stream().map(field -> withAllDigits(field.type())).toList());
+    }
+    return type.kind().hasSeconds() ? type.withPrecision(Type.MAX_TIME_PRECISION) : type;
   }
 
   private static void toUuid(Vector[] in, int row, Vector out) {
