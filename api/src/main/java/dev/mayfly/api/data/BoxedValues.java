@@ -10,6 +10,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,12 +98,12 @@ final class BoxedValues {
 
   /** The microseconds of a second, if the type has room for all of its digits. */
   private static long fraction(LocalTime time, Type type) {
-    if (time.getNano() % Decimals.powerOfTen(9 - type.precision()) != 0) {
+    if (time.get(ChronoField.NANO_OF_SECOND) % Decimals.powerOfTen(9 - type.precision()) != 0) {
       throw new IllegalArgumentException(
           "The time %s has over %d digits of a second, and so does not fit in %s. Use truncatedTo"
               .formatted(time, type.precision(), type));
     }
-    return time.getNano() / 1000;
+    return time.get(ChronoField.NANO_OF_SECOND) / 1000;
   }
 
   private static ZonedDateTime timeIn(ZoneId zone, long micros) {
