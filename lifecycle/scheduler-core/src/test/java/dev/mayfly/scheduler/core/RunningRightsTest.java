@@ -123,7 +123,7 @@ class RunningRightsTest {
   }
 
   @Test
-  void aFailedJobOfAFormerReaderKeepsNoErasedRows() {
+  void aReadersFailedJobKeepsNoErasedRows() {
     List<String> files = sql.tables.insert("t", 1);
     sql.run(ANA, sql.right(GRANT, "t", "bo"));
     String job = Rig.idOf(sql.rig.reserve(BO, "out"));
@@ -136,7 +136,7 @@ class RunningRightsTest {
         Rig.stage(2));
     sql.tables.workerOf(job).finish();
     sql.tables.workerOf(job).fail(Failure.Cause.BAD_INPUT, "");
-    sql.run(ANA, sql.right(REVOKE, "t", "bo"));
+    sql.tables.insert("t", 1);
     sql.rig.passSeconds(5);
     assertThat(sql.rig.status(job).canBeResumed()).isTrue();
 

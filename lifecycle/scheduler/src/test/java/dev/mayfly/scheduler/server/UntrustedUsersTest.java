@@ -110,6 +110,17 @@ class UntrustedUsersTest {
   }
 
   @Test
+  void aJobThatDoesNotSayWhatItReadsIsConcealed() {
+    String job = reserveThroughGateway("out-of-uma/listing");
+
+    var answer =
+        uma.send("PUT", "/v1/jobs/" + job + "/plan", ApiClient.plan("list files", 7), GATEWAY);
+
+    assertThat(ApiClient.parse(answer, JobStatus.class).stages()).isEmpty();
+    assertThat(ana.get("/v1/jobs/" + job, JobStatus.class).stages()).hasSize(1);
+  }
+
+  @Test
   void theyCanCancelTheirOwnJob() {
     String job = reserveThroughGateway("out-of-uma/b");
 

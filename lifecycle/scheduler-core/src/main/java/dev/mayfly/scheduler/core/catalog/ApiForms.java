@@ -52,7 +52,13 @@ public final class ApiForms {
   public static Transaction of(TransactionSpec spec) {
     return new Transaction(
         spec.getReadsList().stream()
-            .map(read -> new Read(read.getId(), read.getVersion(), read.getIndirect()))
+            .map(
+                read ->
+                    new Read(
+                        read.getId(),
+                        read.getVersion(),
+                        read.getIndirect(),
+                        read.hasName() ? of(read.getName()) : null))
             .toList(),
         spec.getWritesList().stream().map(ApiForms::of).toList(),
         spec.getKey().isEmpty() ? null : new CommitKey(spec.getKey(), spec.getStatementHash()));
@@ -117,11 +123,13 @@ public final class ApiForms {
   public static TransactionSpec logged(Transaction transaction) {
     TransactionSpec.Builder spec = TransactionSpec.newBuilder();
     for (Read read : transaction.reads()) {
-      spec.addReads(
+      ReadSpec.Builder logged =
           ReadSpec.newBuilder()
               .setId(read.id())
               .setVersion(read.version())
-              .setIndirect(read.indirect()));
+              .setIndirect(read.indirect());
+      Optional.ofNullable(read.name()).ifPresent(name -> logged.setName(logged(name)));
+      spec.addReads(logged);
     }
     transaction.writes().forEach(write -> spec.addWrites(logged(write)));
     Optional.ofNullable(transaction.key())
