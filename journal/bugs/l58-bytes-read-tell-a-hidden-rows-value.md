@@ -7,7 +7,8 @@
 **Cause.** A reader's condition leaves out files by their bounds, which cover the hidden rows. `Secrecy` hid such a job's stages and cause,
 but not its counts, cost, progress or attempts.
 
-**Fix.** All of those are concealed, also in lists and totals. A day's spending is rounded up to a cent for an untrusted user, since two
+**Fix.** All of those are concealed, also in lists and totals, and for the job that lists a large table's files, which a second tester
+found. A day's spending is rounded up to a cent for an untrusted user, since two
 exact sums give the cost of the job between them.
 
 The other option was to keep a reader's conditions from pruning below a view. Only that would also hide the time that a query takes. It lost

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param name the name that it had then. Without one, it counts as read by the name that it has
  */
 public record Read(String id, long version, boolean indirect, @Nullable EntryName name) {
+  public Read(String id, long version, boolean indirect) {
+    this(id, version, indirect, null);
+  }
 
   public static Read of(CatalogEntry entry) {
     return new Read(entry.id(), entry.version(), false, entry.name());

@@ -1,21 +1,15 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.proto.DropWork;
+import dev.mayfly.proto.EntryRelease;
 import dev.mayfly.proto.LogRecord;
-import dev.mayfly.proto.TransactionSpec;
-import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.catalog.ApiForms;
-import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.KeptWork;
-import dev.mayfly.scheduler.core.state.catalog.Releases;
+import dev.mayfly.scheduler.core.state.Pins;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -30,32 +24,27 @@ final class KeptWorkWatch {
   private final MemoryWatch memory;
   private final Set<Job> dropping = new HashSet<>();
 
-  /** The commit as of which each job's rights were last looked at. */
-  private final Map<Job, Long> judgedAt = new HashMap<>();
-
   KeptWorkWatch(LeaderContext context, MemoryWatch memory) {
     this.context = context;
     this.memory = memory;
   }
 
-  /** Whether it read rows that have since been expired, and that its user may no longer read. */
-  private boolean holdsErasedRows(Job job, KeptWork work, CatalogView catalog) {
-    TransactionSpec transaction = work.spec().getTransaction();
-    Releases releases = context.state.catalog().releases();
-    long now = context.state.catalog().lastServed().getSequence();
-    if (Objects.equals(judgedAt.put(job, now), now)
-        || transaction.getReadsList().stream()
-            .noneMatch(read -> read.getVersion() < releases.of(read.getId()).getReleased())) {
-      return false;
-    }
-    return catalog
-        .rightsOf(new Event.Caller(job.analyst(), job.byAdmin()))
-        .denial(ApiForms.of(transaction))
-        .isPresent();
+  /**
+   * Whether a deletion of a table's files waits for it. A user who replaces a table to mend their
+   * own job's input keeps the work, and can give it up themselves.
+   */
+  private boolean delaysErasure(Job job, KeptWork work) {
+    return Pins.of(work.spec().getTransaction())
+        .anyMatch(
+            pin -> {
+              EntryRelease release = context.state.catalog().releases().of(pin.getId());
+              return pin.getVersion() < release.getReleased()
+                  && !release.getPayer().equals(job.analyst());
+            });
   }
 
   void review() {
-    judgedAt.keySet().removeIf(job -> job.resumableWork().isEmpty());
+
     dropping.removeIf(job -> job.resumableWork().isEmpty());
     List<Job> newestFirst =
         context.state.resumableJobs().stream()
@@ -64,13 +53,13 @@ final class KeptWorkWatch {
             .toList();
     long room = memory.spareBytes();
     int places = MOST_JOBS;
-    var catalog = new CatalogView(context.state.catalog().served());
+
     for (Job job : newestFirst) {
       KeptWork work = job.resumableWork().orElseThrow();
       if (context.wallMs() < work.untilMs()
           && work.bytes() <= room
           && places > 0
-          && !holdsErasedRows(job, work, catalog)) {
+          && !delaysErasure(job, work)) {
         room -= work.bytes();
         places--;
       } else {

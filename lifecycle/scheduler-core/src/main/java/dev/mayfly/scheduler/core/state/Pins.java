@@ -1,8 +1,10 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.TransactionSpec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The versions of entries that jobs may still read. A job pins them from its start until it has
@@ -18,14 +20,22 @@ public final class Pins {
     }
   }
 
-  private void pin(TransactionSpec transaction) {
-    transaction.getReadsList().forEach(read -> pin(read.getId(), read.getVersion()));
+  /** The oldest version of each entry that a job needs. */
+  public static Stream<ReadSpec> of(TransactionSpec transaction) {
     // Its commit stage reads the metadata of some later version.
-    transaction.getWritesList().forEach(write -> pin(write.getId(), write.getVersion()));
+    return Stream.concat(
+        transaction.getReadsList().stream(),
+        transaction.getWritesList().stream()
+            .map(
+                write ->
+                    ReadSpec.newBuilder()
+                        .setId(write.getId())
+                        .setVersion(write.getVersion())
+                        .build()));
   }
 
-  private void pin(String id, long version) {
-    oldest.merge(id, version, Math::min);
+  private void pin(TransactionSpec transaction) {
+    of(transaction).forEach(pin -> oldest.merge(pin.getId(), pin.getVersion(), Math::min));
   }
 
   /** No job needs a version of the entry below this. */

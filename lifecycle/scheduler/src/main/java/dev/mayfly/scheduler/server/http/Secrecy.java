@@ -32,10 +32,12 @@ record Secrecy(Driver driver) {
 
   /** Marks a plan if its user is not trusted, and may not read all of its tables directly. */
   JobSpec marked(Access access, JobSpec planned, @Nullable Transaction transaction) {
-    JobSpec spec = transaction == null ? planned : atLevel(planned, access);
-    if (access.trusted()
-        || transaction == null
-        || transaction.reads().stream().noneMatch(Read::indirect)) {
+    if (transaction == null) {
+      // Such a job lists a table's files, and nothing shows whether a view hides that table.
+      return planned.toBuilder().setConfidential(!access.trusted()).build();
+    }
+    JobSpec spec = atLevel(planned, access);
+    if (access.trusted() || transaction.reads().stream().noneMatch(Read::indirect)) {
       return spec;
     }
 
