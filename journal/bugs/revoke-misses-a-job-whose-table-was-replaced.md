@@ -8,7 +8,8 @@ same for a grant on the schema, and for a role.
 **Cause.** `Rights` passed over a read whose id had gone.
 
 **Fix.** `DepartedEntries` keeps a dropped entry's owner and grants while a job reads it, and `JobRights` judges the job by those and by the
-present roles and schemas. A `REVOKE` on the entry's successor, or on whatever has the name that the job used, counts for it too. [The
+present roles and schemas. A `REVOKE` on the entry's successor, or on whatever has the name that the job used, counts for it too.
+The rows of a dropped materialized view still need its owner's rights on what its query names. [The
 options are with the design](../rights-over-time.md).
 
 **Test.** `RunningRightsTest.aRevokeStopsAJobWhoseTableHasGone` and `aViewsOwnerNeedsTheRightOnATableThatHasGone`.

@@ -11,6 +11,7 @@ import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.Right;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Kind;
@@ -42,6 +43,20 @@ class RowOriginsTest {
     rebuild();
 
     assertThat(sql.outcomeOf(sql.query(BO, planned))).isEqualTo(Outcome.CONFLICT);
+  }
+
+  @Test
+  void droppingAViewDoesNotShieldItsRunningReaderFromARevoke() {
+    sql.run(ANA, sql.right(GRANT, "", "bo").addPrivileges(Right.CREATE));
+    sql.run(BO, creation("own").setKind(Kind.MATERIALIZED_VIEW).addViewReads(TableRig.name("t")));
+    finish(refresh(BO, "own", "t"));
+    String job = sql.query(BO, sql.reading("own"));
+    sql.run(BO, sql.write(DROP, "own"));
+    assertThat(sql.outcomeOf(job)).isNull();
+
+    sql.run(ANA, sql.right(WriteSpec.Action.REVOKE, "", "bo"));
+
+    assertThat(sql.outcomeOf(job)).isEqualTo(Outcome.DENIED);
   }
 
   @Test

@@ -233,7 +233,7 @@ public final class Oracle {
       }
       case CANCEL -> cancelled(accounts.job(record.getCancel().getJob()), record);
       case RAISE_LIMITS -> resumes.raised(record.getRaiseLimits());
-      case DROP_WORK -> resumes.expired(record);
+      case DROP_WORK -> resumes.expired(record, tables());
       case EXPIRE -> {
         inState(record.getExpire().getJob(), JobState.RESERVED).end(JobState.ABANDONED, record);
         world.reach(Branch.JOB_ABANDONED);

@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.check;
 
+import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.simulation.job.Plan;
@@ -7,6 +8,7 @@ import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +26,10 @@ public final class ReleaseChecks {
   /** The number of the commit that released an object, and whether that dropped its table. */
   private record Release(int commit, boolean dropped) {}
 
+  /** A commit has released an entry's versions below this one. */
+  private record Cut(int commit, Version below, String droppedBy) {}
+
+  private final List<Cut> cuts = new ArrayList<>();
   private final World world;
   private final Accounts accounts;
   private final Bucket bucket;
@@ -41,6 +47,13 @@ public final class ReleaseChecks {
   void sealed(int commit, JobAccount job, TableModel before, TableModel after, Entries entries) {
     for (WriteSpec write : job.plan.spec().getTransaction().getWritesList()) {
       if (Plan.expires(write)) {
+        cuts.add(
+            new Cut(
+                commit,
+                new Version(
+                    write.getId(),
+                    Objects.requireNonNull(entries.byId(write.getId())).getVersion()),
+                ""));
         Stream.concat(
                 Objects.requireNonNull(before.tables().get(write.getName().getName()))
                     .head()
@@ -49,6 +62,7 @@ public final class ReleaseChecks {
                 heads.getOrDefault(write.getId(), Set.of()).stream())
             .forEach(key -> released.putIfAbsent(key, new Release(commit, false)));
       } else if (entries.byId(write.getId()) == null) {
+        cuts.add(new Cut(commit, new Version(write.getId(), Long.MAX_VALUE), job.plan.analyst()));
         needs.entrySet().stream()
             .filter(each -> each.getKey().id().equals(write.getId()))
             .flatMap(each -> each.getValue().stream())
@@ -100,6 +114,29 @@ public final class ReleaseChecks {
                 needs
                     .getOrDefault(new Version(read.getId(), read.getVersion()), Set.of())
                     .stream());
+  }
+
+  /**
+   * Whether a served commit, other than its own user's drop, has released a version that a job
+   * used.
+   */
+  boolean isDelayedBy(JobAccount job, int served) {
+    TransactionSpec transaction = job.plan.spec().getTransaction();
+    return Stream.concat(
+            transaction.getReadsList().stream()
+                .map(read -> new Version(read.getId(), read.getVersion())),
+            transaction.getWritesList().stream()
+                .map(write -> new Version(write.getId(), write.getVersion())))
+        .filter(used -> !used.id().isEmpty())
+        .anyMatch(
+            used ->
+                cuts.stream()
+                    .anyMatch(
+                        cut ->
+                            cut.commit() <= served
+                                && cut.below().id().equals(used.id())
+                                && used.number() < cut.below().number()
+                                && !cut.droppedBy().equals(job.plan.analyst())));
   }
 
   /** Whether one of the first commits has released an object. */

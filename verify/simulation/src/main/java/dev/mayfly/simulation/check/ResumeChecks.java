@@ -49,11 +49,11 @@ record ResumeChecks(World world, Accounts accounts, Bucket bucket) {
     }
   }
 
-  void expired(LogRecord record) {
+  void expired(LogRecord record, TableChecks tables) {
     JobAccount job = accounts.job(record.getDropWork().getJob());
     Invariant.DURABLE_JOBS.require(
-        record.getAtMs() - World.EPOCH_MS
-            >= job.endedAtMs + job.plan.spec().getResume().getKeepMs(),
+        record.getAtMs() - World.EPOCH_MS >= job.endedAtMs + job.plan.spec().getResume().getKeepMs()
+            || tables.releases().isDelayedBy(job, tables.served()),
         () -> "the work of job " + job.id + " was dropped early");
     dropped(job, record);
     world.reach(Branch.KEPT_WORK_EXPIRED);

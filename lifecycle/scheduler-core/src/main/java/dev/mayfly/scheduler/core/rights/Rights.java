@@ -108,6 +108,14 @@ public final class Rights {
         && denial(new Transaction(direct, transaction.writes(), null)).isPresent();
   }
 
+  /** Why the rows that a dropped view had stored are closed to the user, if they are. */
+  public Optional<String> denialBehind(CatalogEntry view) {
+    return views
+        .closureOfQuery(view, user)
+        .filter(_ -> !user.admin())
+        .flatMap(closure -> denied(explain(view, closure.stale())));
+  }
+
   /** Whether a write grants what the user does not own. */
   public boolean passesOn(Write write) {
     CatalogEntry entry = entryOf(write);

@@ -67,19 +67,20 @@ final class ViewRights {
   Optional<Closure> closureOfQuery(CatalogEntry entry, Principal reader) {
     var first = new Opening(entry.id(), !reader.actsAs(entry.owner()));
     if (judged.add(first)) {
-      judgeFrom(first);
+      judgeFrom(first, entry);
     }
     return Optional.ofNullable(closed.get(first));
   }
 
   /** Views may form a cycle, so closures are passed outwards only once all have been looked at. */
-  private void judgeFrom(Opening first) {
+  private void judgeFrom(Opening first, CatalogEntry outermost) {
     Map<Opening, List<Opening>> readBy = new HashMap<>();
     Deque<Opening> pending = new ArrayDeque<>(List.of(first));
     Deque<Opening> closing = new ArrayDeque<>();
     while (!pending.isEmpty()) {
       Opening outer = pending.pop();
-      CatalogEntry view = Objects.requireNonNull(catalog.byId(outer.view()));
+      CatalogEntry view =
+          outer.equals(first) ? outermost : Objects.requireNonNull(catalog.byId(outer.view()));
       Principal owner = principal(view.owner());
       for (CatalogEntry entry : contentsOf(view)) {
         var inner = new Opening(entry.id(), outer.passedOn() || !owner.actsAs(entry.owner()));

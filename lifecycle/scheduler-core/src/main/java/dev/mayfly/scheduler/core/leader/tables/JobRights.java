@@ -77,7 +77,18 @@ final class JobRights {
               .filter(read -> read.name() != null || !read.indirect())
               .filter(read -> entries.byId(read.id()) != null || !written.contains(read.id()))
               .toList();
-      denial = asItWasRead(job).rightsOf(userOf(job)).denial(Transaction.reading(traceable));
+      denial =
+          asItWasRead(job)
+              .rightsOf(userOf(job))
+              .denial(Transaction.reading(traceable))
+              .or(
+                  () ->
+                      traceable.stream()
+                          .flatMap(read -> Stream.ofNullable(departed.byId(read.id())))
+                          .map(DepartedEntry::getEntry)
+                          .filter(entry -> entry.getKind() == WriteSpec.Kind.MATERIALIZED_VIEW)
+                          .flatMap(view -> rights.denialBehind(ApiForms.of(view)).stream())
+                          .findFirst());
     }
     return denial.map(
         why -> RejectJob.newBuilder().setWhy(Rejection.DENIED).setMessage(why).build());
