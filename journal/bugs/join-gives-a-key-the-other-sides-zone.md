@@ -14,6 +14,6 @@ values](../equal-and-identical-values.md) for the other places that were looked 
 **Test.** `EqualValuesTest.eachRowKeepsItsOwnValue`, and `FastPathsTest`.
 
 One recorded comparison had pinned the bug, since Trino's inner join makes the same mistake. It was recorded again as a
-left join, for which Trino is right.
+left join, for which Trino is right. The other types have both joins.
 
 **Cost.** One more gathered column in a join on instants.

@@ -261,6 +261,7 @@ EXPRESSIONS = [
 ]
 
 # Each runs on all the values of a pool. Which of two equal values stands for both is left open.
+INNER_JOIN = "SELECT b.v FROM t a JOIN t b ON a.v = b.v ORDER BY a.n, b.n"
 QUERIES = [
     "SELECT n FROM t ORDER BY v DESC, n",
     "SELECT n FROM t WHERE v IS NOT NULL ORDER BY ROW(v, n)",
@@ -327,7 +328,9 @@ def cases(seed: int, each: int) -> Iterator[tuple[str, str]]:
         yield session, "SELECT " + template.format(f"TIMESTAMP '{time}'")
     for name in ("local", "zoned", "clock", "real", "tiny", "bytes", "id"):
         rows = ", ".join(f"({n}, {value})" for n, value in enumerate(OWN_POOLS[name]))
-        for query in QUERIES + OWN_QUERIES.get(name, []):
+        # Trino's inner join on instants gives one side's key the other side's zone.
+        joins = [] if name == "zoned" else [INNER_JOIN]
+        for query in QUERIES + joins + OWN_QUERIES.get(name, []):
             yield "Europe/Oslo", f"WITH t (n, v) AS (VALUES {rows}) {query}"
 
 
