@@ -120,7 +120,8 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
   private void requireAsFound(Write write) {
     boolean replaces =
         (write.action() == Write.Action.CREATE && write.id() != null)
-            || write.action() == Write.Action.DROP;
+            || write.action() == Write.Action.DROP
+            || write.rolledBackTo() != null;
     boolean refreshes =
         changes.stream().anyMatch(Statement.RefreshMaterializedView.class::isInstance);
     if (earlier.resumes().isEmpty() && !replaces && !refilled().contains(write.name())) {

@@ -127,7 +127,7 @@ public final class PreparedSql {
       StoreCatalog storage, Statement.Change change, @Nullable CommitKey key, EarlierTry earlier)
       throws IOException {
     Planning.Step<CatalogReader, PlannedTransaction> step =
-        checked(planner -> planner.change(change, key));
+        checked(planner -> planner.change(change, key, !earlier.equals(EarlierTry.NONE)));
     if (!(change instanceof Statement.RefreshMaterializedView) || earlier.resumes().isPresent()) {
       return new NewerWork(earlier, file.changesAt(place), session)
           .plan(planningAt(earlier.clock().orElse(file.received)), storage, step);

@@ -7,10 +7,14 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Destination;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.JointCommit;
+import dev.mayfly.tables.scan.SnapshotIndex;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,14 +41,19 @@ public final class TableWrites {
     List<Plan> plans = all.stream().map(each -> each.ways().findFirst().orElseThrow()).toList();
     List<Planner.Delivery> deliveries = new ArrayList<>();
     Map<String, JointCommit.Part> tables = new LinkedHashMap<>();
+    Map<String, BitSet> readers = readersByTable(plans);
     for (int index = 0; index < all.size(); index++) {
       TableWrite write = writes.get(index);
       Planner.Delivery delivery = write.delivery(plans.get(index), tuning);
       deliveries.add(delivery);
       JointCommit.Part part = tables.get(write.tableId());
       if (part == null) {
-        List<Plan> others = new ArrayList<>(plans);
-        others.remove(index);
+        int own = index;
+        List<Plan> others =
+            readers.getOrDefault(write.tableId(), new BitSet()).stream()
+                .filter(reader -> reader != own)
+                .mapToObj(plans::get)
+                .toList();
         part =
             new JointCommit.Part(
                 (Commit) ((IntoTable) delivery.destination()).commit(),
@@ -58,6 +67,19 @@ public final class TableWrites {
     }
     JointCommit commit = new JointCommit(List.copyOf(tables.values()));
     return Planner.planTogether(deliveries, new Committing(commit), catalog, costs);
+  }
+
+  /** For each table's id, the places of the plans that scan it. */
+  private static Map<String, BitSet> readersByTable(List<Plan> plans) {
+    Map<String, BitSet> readers = new HashMap<>();
+    for (int at = 0; at < plans.size(); at++) {
+      for (Plan step : Plans.steps(plans.get(at))) {
+        if (step instanceof Plan.Scan scan && scan.index() instanceof SnapshotIndex index) {
+          readers.computeIfAbsent(index.identity().table(), _ -> new BitSet()).set(at);
+        }
+      }
+    }
+    return readers;
   }
 
   private record Committing(JointCommit commit) implements Destination.LastStage {

@@ -39,8 +39,17 @@ public final class Limits {
   /** The most spans that one task may ask splits to leave whole. */
   public static final int UNCUT_SPANS = 256;
 
-  /** The most stages in one job, and the most inputs of one stage. */
+  /**
+   * The most stages in the job of one statement or in any chain of stages, and the most inputs of
+   * one stage.
+   */
   public static final int JOB_STAGES = 256;
+
+  /** The most inputs of a commit stage, which has one for each statement that writes rows. */
+  public static final int COMMIT_INPUTS = 2000;
+
+  private static final int STAGES_PER_STATEMENT = 10;
+  private static final int MOST_FURTHER_STAGES = 10_000;
 
   /** The most tasks in one merge. */
   public static final int MERGE_PARTS = 16;
@@ -52,4 +61,10 @@ public final class Limits {
   public static final long JOB_NOTE_BYTES = 256 << 20;
 
   private Limits() {}
+
+  /** The most stages that a job may start with, if its commit stage has so many inputs. */
+  public static int stagesFor(int commitInputs) {
+    return JOB_STAGES
+        + Math.clamp(STAGES_PER_STATEMENT * (commitInputs - 1L), 0, MOST_FURTHER_STAGES);
+  }
 }

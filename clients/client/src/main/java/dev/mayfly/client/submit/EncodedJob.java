@@ -50,10 +50,16 @@ final class EncodedJob {
     this.planned = planned;
     graph = planned.graph();
     long tasks = graph.stages().stream().mapToLong(stage -> stage.tasks().size()).sum();
-    if (graph.stages().size() > Limits.JOB_STAGES || tasks > Limits.JOB_TASKS) {
+    int mostStages =
+        Limits.stagesFor(
+            graph.stages().stream()
+                .filter(stage -> stage.code() instanceof CommitTask)
+                .mapToInt(stage -> stage.inputs().size())
+                .sum());
+    if (graph.stages().size() > mostStages || tasks > Limits.JOB_TASKS) {
       throw new BadInputException(
           "the job has %d stages and %d tasks, and may have %d and %d"
-              .formatted(graph.stages().size(), tasks, Limits.JOB_STAGES, Limits.JOB_TASKS));
+              .formatted(graph.stages().size(), tasks, mostStages, Limits.JOB_TASKS));
     }
 
     this.jar = jobJar == null ? new byte[0] : jobJar.bytes();

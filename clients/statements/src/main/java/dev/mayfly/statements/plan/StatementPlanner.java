@@ -99,12 +99,6 @@ public final class StatementPlanner {
     return PlannedTransaction.ofQuery(graph, binder.reads());
   }
 
-  /** The first try of a change. */
-  public PlannedTransaction change(Statement.Change change, @Nullable CommitKey key)
-      throws IOException {
-    return change(change, key, false);
-  }
-
   /** The job of a change. Its transaction has no writes if there is nothing to do. */
   public PlannedTransaction change(
       Statement.Change change, @Nullable CommitKey key, boolean isRetry) throws IOException {

@@ -100,6 +100,29 @@ class GroupsTest {
         .containsExactly(rollBack.build());
   }
 
+  @Test
+  void aRollBackThatPartsAGroupRefusesOnlyTheKeysThatItUndoes() {
+    tables.commit(carrier, 1, List.of());
+
+    assertThat(keysThatStandAfterSparing(carrier, anas))
+        .containsExactly("first", "carrier", "ana's");
+    assertThat(keysThatStandAfterSparing(carrier, bos)).containsExactly("first", "carrier");
+    assertThat(keysThatStandAfterSparing()).containsExactly("first");
+  }
+
+  private List<String> keysThatStandAfterSparing(String... jobs) {
+    WriteSpec.Builder rollBack =
+        tables.write(Action.COMMIT, "t").setRolledBackTo(2).addAllSparedJobs(List.of(jobs));
+    tables.commit(
+        tables.submit(ANA, TransactionSpec.newBuilder().addWrites(rollBack)), 0, List.of());
+    return Stream.of("first", "carrier", "ana's", "bo's")
+        .filter(
+            key ->
+                rig.status(append(key.equals("bo's") ? BO : ANA, key)).state()
+                    == JobState.SUCCEEDED)
+        .toList();
+  }
+
   private WriteSpec.Builder right(Action action) {
     return tables.write(action, "t").setUser("bo").addPrivileges(Right.INSERT);
   }

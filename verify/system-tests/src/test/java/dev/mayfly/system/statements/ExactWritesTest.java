@@ -1,8 +1,16 @@
 package dev.mayfly.system.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.mayfly.client.Parallel;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.EarlierTry;
+import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.PreparedSql;
+import dev.mayfly.statements.StatementDriver;
+import dev.mayfly.statements.TryPlanner;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
@@ -280,5 +288,37 @@ class ExactWritesTest {
 
     assertThat(sql.rows("SELECT n FROM v64")).containsExactly("1");
     sql.assertRefused(create.formatted(65, 64), "nested 64 deep");
+  }
+
+  @Test
+  void aDefinitionThatAnInsertHasOvertakenIsChangedInItsTurn() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "busy");
+    sql.run("CREATE TABLE t (n INTEGER); CREATE TABLE u (n INTEGER)");
+
+    for (String text :
+        List.of(
+            "ALTER TABLE t ADD COLUMN m INTEGER",
+            "BEGIN; COMMENT ON TABLE t IS 'noted'; ALTER TABLE u SET PROPERTIES partitioning ="
+                + " ARRAY['n'], sorted_by = ARRAY['n']; COMMIT")) {
+      PreparedSql change = sql.statements().prepareAll(text, sql.session()).getLast();
+      TryPlanner overtaken =
+          (earlier, options, _) ->
+              change
+                  .asChange()
+                  .start(
+                      earlier,
+                      options,
+                      _ ->
+                          assertThatCode(() -> sql.run("INSERT INTO t (n) VALUES 1"))
+                              .doesNotThrowAnyException());
+      var first = (Outcome.Change) overtaken.start(EarlierTry.NONE, plain -> plain, _ -> {});
+      JobStatus end = new StatementDriver(cluster.client()).finish(first.job(), overtaken);
+      assertThat(end.state()).as(text).isEqualTo(JobState.SUCCEEDED);
+    }
+    assertThat(sql.rows("SELECT count(*), count(m) FROM t"))
+        .as("two tries each")
+        .containsExactly("4 0");
+    assertThat(sql.rows("SHOW CREATE TABLE t").toString()).contains("noted");
+    assertThat(sql.rows("SHOW CREATE TABLE u").toString()).contains("partitioning", "sorted_by");
   }
 }

@@ -52,7 +52,7 @@ final class SubmittedPlans {
   static JobSpec encode(SubmitRequest plan, LimitPolicy policy) {
     List<SubmitRequest.Stage> stages = required(plan.stages(), "stages");
 
-    limit(stages.size(), Limits.JOB_STAGES, "a job", "stages");
+    limit(stages.size(), Limits.stagesFor(Limits.COMMIT_INPUTS), "a job", "stages");
     JobSpec.Builder spec =
         JobSpec.newBuilder()
             .setName(text(plan.name(), "name", NAME_CHARACTERS))
@@ -92,10 +92,36 @@ final class SubmittedPlans {
       limit(tasks, Limits.JOB_TASKS, "a job", "tasks");
       spec.addStages(stage(stage, index, field));
     }
+    limitShape(spec.getStagesList());
     MergeRules.problem(List.of(), spec.getStagesList()).ifPresent(problem -> check(false, problem));
     JobSpec encoded = spec.build();
     limit(encoded.getSerializedSize(), Limits.JOB_SPEC_BYTES, "an encoded plan", "bytes");
     return encoded;
+  }
+
+  /** A transaction may have more stages than other jobs, but no longer chains and no more links. */
+  private static void limitShape(List<StageSpec> stages) {
+    StageSpec last = stages.getLast();
+    limit(
+        stages.size(),
+        Limits.stagesFor(last.getCommits() ? last.getInputsCount() : 0),
+        "a job",
+        "stages");
+    limit(
+        stages.stream().mapToLong(StageSpec::getInputsCount).sum(),
+        Limits.JOB_STAGES * Limits.JOB_STAGES,
+        "a job",
+        "inputs of stages");
+    int[] depths = new int[stages.size()];
+    for (int at = 0; at < depths.length; at++) {
+      depths[at] =
+          1
+              + stages.get(at).getInputsList().stream()
+                  .mapToInt(input -> depths[input])
+                  .max()
+                  .orElse(0);
+      limit(depths[at], Limits.JOB_STAGES, "a chain", "stages");
+    }
   }
 
   private static OutputSpec output(SubmitRequest plan) {
@@ -131,7 +157,11 @@ final class SubmittedPlans {
       spec.setMerges(
           MergeSpec.newBuilder().setMostParts(merges.mostParts()).setShrinks(merges.shrinks()));
     }
-    limit(required(stage.inputs(), field + ".inputs").size(), Limits.JOB_STAGES, field, "inputs");
+    limit(
+        required(stage.inputs(), field + ".inputs").size(),
+        stage.commits() ? Limits.COMMIT_INPUTS : Limits.JOB_STAGES,
+        field,
+        "inputs");
     for (Integer input : stage.inputs()) {
       check(
           input != null && input >= 0 && input < index,

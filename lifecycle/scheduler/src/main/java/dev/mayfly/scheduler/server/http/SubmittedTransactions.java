@@ -90,6 +90,8 @@ final class SubmittedTransactions {
             + Layout.uploadName("SHA256.EXTENSION")
             + ", and have a size");
     check(write.rolledBackTo() == null || write.rolledBackTo() >= 0, "rolledBackTo is negative");
+    list(write.sparedJobs(), "a write's sparedJobs", Transaction.MOST_WRITES)
+        .forEach(job -> word(job, "a spared job", ID_CHARACTERS));
     check(
         write.newName() == null ? action != Action.RENAME : checkName(write.newName()) == shape,
         what + " needs a new name of the same form");

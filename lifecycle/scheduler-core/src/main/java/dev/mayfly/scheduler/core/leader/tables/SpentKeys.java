@@ -214,7 +214,7 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
       CatalogRecord table = context.state.catalog().served().byId(written.getId());
       if (table == null) {
         gone.add(written.getId());
-      } else if (Spans.isUndone(table, written.getVersion())) {
+      } else if (Spans.isUndone(table, written.getVersion(), commit)) {
         return new Refused(
             spent
                 + ", whose table has since been rolled back or has lost files"

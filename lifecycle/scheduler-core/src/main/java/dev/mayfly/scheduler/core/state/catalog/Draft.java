@@ -259,6 +259,7 @@ public final class Draft {
     Spans.undo(
         entry,
         write.hasRolledBackTo() ? Math.min(write.getRolledBackTo(), version) : version,
+        write.getSparedJobsList(),
         version + 1);
     // Dropping one entry would delete it under the other.
     require(
