@@ -17,8 +17,8 @@ computes what a cast does, and a constant that it would change is not folded. Vi
 compiled on that thread, so they are covered. Queries get no marks, and their plans are as before.
 
 `StoredRoundings` then follows each column back through whatever only chooses or moves values: choices, arrays, lambdas,
-joins, unions, keys, extremes and windows. It turns the marks on that way into checks. Arithmetic and a cast to a narrower
-type end the way.
+joins, unions, keys, extremes and windows. It turns the marks on that way into checks. Arithmetic and a cast to the same or a
+narrower type end the way.
 
 Two details were not obvious. A `DOUBLE` becomes an integer by its value, but a decimal by the digits that it prints as. So
 2^60 is an exact `DOUBLE`, and yet comes back as the decimal 1152921504606846980. The check for an exact column therefore

@@ -33,6 +33,16 @@ public final class Roundings {
         : Exprs.cast(value, type);
   }
 
+  /**
+   * A cast that the user wrote. Even one that converts nothing asks for the roundings inside it.
+   */
+  public static Expr asked(Expr value, Type type) {
+    boolean mayHoldMarks = !(value instanceof Expr.Literal || value instanceof Expr.Arithmetic);
+    return mayHoldMarks && value.type().equals(type) && isMarked(Type.VARCHAR, type)
+        ? new Expr.Cast(value, type)
+        : Exprs.cast(value, type);
+  }
+
   /** Whether {@link #convert} would mark a conversion now. */
   public static boolean isMarked(Type from, Type to) {
     return MARKED.isBound() && mayRound(from, to);

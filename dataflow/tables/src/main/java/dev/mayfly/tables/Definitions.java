@@ -151,7 +151,7 @@ public final class Definitions {
         Schema earlier = restored(table, table.snapshot(snapshot).schemaId());
         draft.commit(
             table,
-            TableMetadata.buildFrom(draft.current())
+            TableMetadata.buildFrom(Layouts.leavingNamesTo(earlier, draft.current()))
                 .setCurrentSchema(earlier, table.lastColumnId())
                 .build());
       }
@@ -161,7 +161,8 @@ public final class Definitions {
 
   /**
    * An earlier list of columns. Later snapshots are read through the current one, so a column stays
-   * as wide and as optional as it has become, and one that partitions or sorts the table stays.
+   * as wide and as optional as it has become, and one that partitions or sorts the table stays,
+   * under a free name.
    */
   private static Schema restored(TableMetadata table, int schemaId) {
     Schema earlier = Objects.requireNonNull(table.schemasById().get(schemaId));
@@ -175,8 +176,11 @@ public final class Definitions {
     for (NestedField later : table.schema().columns()) {
       int id = later.fieldId();
       if (earlier.findField(id) == null && (wasPartitionedBy(table, id) || isSortedBy(table, id))) {
-        requireFree(columns, later.name());
-        columns.add(later);
+        String name = later.name();
+        while (find(columns, name).isPresent()) {
+          name += "_" + id;
+        }
+        columns.add(NestedField.from(later).withName(name).build());
       }
     }
     return new Schema(columns);

@@ -17,6 +17,7 @@ import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SortDirection;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
@@ -91,10 +92,29 @@ final class Layouts {
     for (JsonNode field : json.path("fields")) {
       int source = field.required("source-id").asInt();
       if (needsOwnName(spec.schema().findColumnName(source), spec.schema())) {
-        ((ObjectNode) field).put("name", field.required("name").asText() + "_of_" + source);
+        giveOwnName(field);
       }
     }
     return PartitionSpecParser.fromJson(spec.schema(), json);
+  }
+
+  /** Renames the partition fields that have the name of another column than their own in these. */
+  static TableMetadata leavingNamesTo(org.apache.iceberg.Schema columns, TableMetadata table) {
+    JsonNode json = JsonUtil.parse(TableMetadataParser.toJson(table), tree -> tree);
+    for (JsonNode field : json.path("partition-specs").findParents("source-id")) {
+      Types.NestedField namesake = columns.findField(field.required("name").asText());
+      if (namesake != null
+          && !(namesake.fieldId() == field.required("source-id").asInt()
+              && field.required("transform").asText().equals("identity"))) {
+        giveOwnName(field);
+      }
+    }
+    return TableMetadataParser.fromJson(json);
+  }
+
+  private static void giveOwnName(JsonNode field) {
+    ((ObjectNode) field)
+        .put("name", field.required("name").asText() + "_of_" + field.required("source-id"));
   }
 
   static SortOrder parseOrder(List<String> fields, org.apache.iceberg.Schema schema) {

@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A change of a table that rewrites no data. */
 public sealed interface TableChange extends Serializable {
+  /** Whether a {@link RollBack} to an earlier snapshot undoes it. */
+  default boolean canBeRolledBack() {
+    return this instanceof AddColumn
+        || this instanceof DropColumn
+        || this instanceof RenameColumn
+        || this instanceof CommentOnColumn;
+  }
+
   /** The column is null in the rows that are already there, so it can't be required. */
   record AddColumn(TableColumn column) implements TableChange {}
 

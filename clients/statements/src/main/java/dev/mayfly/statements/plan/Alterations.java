@@ -22,10 +22,13 @@ import java.util.function.Predicate;
 final class Alterations {
   private final Binder binder;
   private final CatalogReader catalog;
-  private final boolean isRetry;
+  private final Sending sending;
 
-  Alterations(Binder binder, CatalogReader catalog, boolean isRetry) {
-    this.isRetry = isRetry;
+  /** How a statement has been sent, as far as its plan depends on that. */
+  record Sending(boolean hasKey, boolean isRetry) {}
+
+  Alterations(Binder binder, CatalogReader catalog, Sending sending) {
+    this.sending = sending;
     this.binder = binder;
     this.catalog = catalog;
   }
@@ -56,10 +59,14 @@ final class Alterations {
 
   /**
    * A head that the client makes needs no worker, but any commit overtakes it. So a later try waits
-   * for the table's turn.
+   * for the table's turn. So does a keyed change that a roll-back can undo, since only a commit
+   * stage's version is noted with a key.
    */
   private Draft changing(CatalogEntry entry, Table table, List<TableChange> changes) {
-    return isRetry && entry.kind() == EntryKind.TABLE
+    boolean inTurn =
+        sending.isRetry()
+            || (sending.hasKey() && changes.stream().anyMatch(TableChange::canBeRolledBack));
+    return inTurn && entry.kind() == EntryKind.TABLE
         ? Draft.inTurn(Write.commit(entry, List.of()), table, changes)
         : Draft.storing(Draft.altered(table, changes), head -> Write.alter(entry, head));
   }

@@ -102,7 +102,10 @@ public final class StatementPlanner {
   /** The job of a change. Its transaction has no writes if there is nothing to do. */
   public PlannedTransaction change(
       Statement.Change change, @Nullable CommitKey key, boolean isRetry) throws IOException {
-    Draft draft = binder.located(change.target().place(), () -> draft(change, isRetry));
+    Draft draft =
+        binder.located(
+            change.target().place(),
+            () -> draft(change, new Alterations.Sending(key != null, isRetry)));
     Catalog storage = catalog.storage();
     TaskGraph graph =
         draft.rows().isEmpty()
@@ -130,12 +133,12 @@ public final class StatementPlanner {
     return List.copyOf(compiled);
   }
 
-  Draft draft(Statement.Change change, boolean isRetry) throws IOException {
+  Draft draft(Statement.Change change, Alterations.Sending sending) throws IOException {
     Creations creations = new Creations(binder, catalog, script);
     EntryChanges entries = new EntryChanges(binder, catalog);
     return switch (change) {
       case Statement.Transaction steps ->
-          new TransactionSteps(binder, catalog).draft(steps, isRetry);
+          new TransactionSteps(binder, catalog).draft(steps, sending);
       case Statement.CreateSchema create -> creations.schema(create);
       case Statement.CreateRole create -> creations.role(create.target());
       case Statement.CreateTable create -> creations.table(create);
@@ -148,8 +151,8 @@ public final class StatementPlanner {
       case Statement.Rename rename -> entries.rename(rename);
       case Statement.SetOwner set -> entries.setOwner(set);
       case Statement.Rights rights -> entries.rights(rights);
-      case Statement.Comment comment -> new Alterations(binder, catalog, isRetry).comment(comment);
-      case Statement.AlterTable alter -> new Alterations(binder, catalog, isRetry).alter(alter);
+      case Statement.Comment comment -> new Alterations(binder, catalog, sending).comment(comment);
+      case Statement.AlterTable alter -> new Alterations(binder, catalog, sending).alter(alter);
       case Statement.RowChange rows ->
           new RowWrites(binder, catalog, script.settings()).draft(rows);
     };

@@ -47,7 +47,7 @@ final class TransactionSteps {
     this.catalog = catalog;
   }
 
-  Draft draft(Statement.Transaction transaction, boolean isRetry) throws IOException {
+  Draft draft(Statement.Transaction transaction, Alterations.Sending sending) throws IOException {
     List<Script> steps = transaction.steps();
     ResolvedNames names =
         binder.resolve(
@@ -61,7 +61,7 @@ final class TransactionSteps {
               step.place(),
               () ->
                   new StatementPlanner(step, catalog, own, List::of)
-                      .draft((Statement.Change) step.statement(), isRetry));
+                      .draft((Statement.Change) step.statement(), sending));
       Set<String> read = own.reads().stream().map(Read::id).collect(Collectors.toSet());
       names.all().stream()
           .filter(entry -> read.contains(entry.id()))

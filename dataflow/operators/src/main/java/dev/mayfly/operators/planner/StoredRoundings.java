@@ -32,8 +32,6 @@ public final class StoredRoundings {
       Set.of(
           GenericFunctions.COALESCE,
           GenericFunctions.NULL_IF,
-          "greatest",
-          "least",
           "only value",
           "pack pair",
           "unpack pair",
@@ -161,9 +159,27 @@ public final class StoredRoundings {
               call.type(),
               forExactColumns,
               call.arguments().getLast());
+      case Expr.Call call when call.name().matches("greatest|least") -> followChosen(call, below);
       case Expr.Call call when passesOn(call) -> followOperands(call, below);
       default -> keepsDigits(value) ? Exprs.mapChildren(value, each -> follow(each, below)) : value;
     };
+  }
+
+  /**
+   * An operand is checked only in the rows where it is the result. The test for null only runs that
+   * check.
+   */
+  private Expr followChosen(Expr.Call extreme, BitSet below) {
+    Expr result = extreme;
+    for (Expr operand : extreme.arguments()) {
+      Expr checked = follow(operand, below);
+      if (!checked.equals(operand)) {
+        Expr isChosen = new Expr.Compare(Expr.Comparison.NOT_DISTINCT, operand, extreme);
+        Expr isNull = new Expr.Case(isChosen, new Expr.IsNull(checked), Exprs.literal(false));
+        result = new Expr.Case(isNull, new Expr.Literal(null, extreme.type()), result);
+      }
+    }
+    return result;
   }
 
   private Expr followOperands(Expr.Call call, BitSet below) {
@@ -190,10 +206,14 @@ public final class StoredRoundings {
                 || call.arguments().stream().anyMatch(each -> each.type().isNested())));
   }
 
-  /** A cast to a narrower type asks for a rounding. Trino's {@code greatest} negates twice. */
+  /**
+   * A cast to the same or a narrower type asks for a rounding. Trino's {@code greatest} negates
+   * twice.
+   */
   private static boolean keepsDigits(Expr value) {
     return switch (value) {
-      case Expr.Cast cast -> widens(cast.operand().type(), cast.type());
+      case Expr.Cast cast ->
+          !cast.operand().type().equals(cast.type()) && widens(cast.operand().type(), cast.type());
       case Expr.Arithmetic product ->
           product.operator() == Expr.Operator.MULTIPLY
               && product.right().equals(Exprs.literal(-1.0));

@@ -11,6 +11,7 @@ import static dev.mayfly.api.plan.Expr.Comparison.NOT_EQUAL;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.api.plan.SessionZone;
 import dev.mayfly.operators.expression.Casts;
 import dev.mayfly.operators.function.GenericFunctions;
@@ -144,7 +145,7 @@ final class LogicRules {
   /** A cast of text to text stays, since it makes JSON plain text. The planner drops the others. */
   private static Expr cast(Expr value, Type type) {
     return checked(
-        type.equals(Type.VARCHAR) ? new Expr.Cast(value, type) : Exprs.cast(value, type));
+        type.equals(Type.VARCHAR) ? new Expr.Cast(value, type) : Roundings.asked(value, type));
   }
 
   private static Expr tryCast(Expr value, Type type) {

@@ -196,4 +196,22 @@ class HistoryTest {
         .containsExactly(Map.of(1, 1L, 2, 1L));
     assertThatThrownBy(files::whole).hasMessageContaining("Select fewer of them");
   }
+
+  @Test
+  void aRollBackTakesItsNamesBackFromLaterColumnsAndPartitionFields() throws IOException {
+    lake.alter("t", new TableChange.DropColumn("price"));
+    lake.alter("t", new TableChange.RenameColumn("id", "price"));
+    add("id", Type.INTEGER);
+    lake.alter("t", new TableChange.SetPartitioning(List.of("price", "id")));
+    lake.alter("t", new TableChange.SetSortedBy(List.of("id")));
+    lake.insert("t", "VALUES (2, 3)");
+    long later = lake.lastSnapshot("t");
+    lake.rollBack("t", first);
+    lake.insert("t", "VALUES (4, 5, 6)");
+
+    assertThat(lake.rows("SELECT id, price, id_3 FROM t WHERE price > 4"))
+        .containsExactly("1,7,", "4,5,6");
+    assertThat(lake.rows(lake.table("t").scanVersion(later))).containsExactly("1,", "2,3");
+    assertThat(lake.described("t", "partitions")).hasSize(2);
+  }
 }

@@ -321,4 +321,28 @@ class ExactWritesTest {
     assertThat(sql.rows("SHOW CREATE TABLE t").toString()).contains("noted");
     assertThat(sql.rows("SHOW CREATE TABLE u").toString()).contains("partitioning", "sorted_by");
   }
+
+  @Test
+  void theKeyOfAChangeOfColumnsIsRefusedOnceARollBackHasUndoneIt() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "migrated");
+    sql.run("CREATE TABLE t (a, b) AS VALUES (1, 2)");
+    String snapshot = sql.rows("SELECT snapshot_id FROM \"t$snapshots\"").getFirst();
+    List<String> changes =
+        List.of(
+            "ALTER TABLE t DROP COLUMN b",
+            "COMMENT ON COLUMN t.a IS 'x'",
+            "ALTER TABLE t RENAME COLUMN a TO c",
+            "BEGIN; ALTER TABLE t ADD COLUMN d DATE; COMMIT");
+    for (String change : changes) {
+      sql.withKey(change).run(change);
+      assertThat(sql.withKey(change).run(change).repeat()).isTrue();
+    }
+
+    sql.run("ALTER TABLE t EXECUTE rollback_to_snapshot(" + snapshot + ")");
+    changes.forEach(change -> sql.withKey(change).assertRefused(change, "rolled back"));
+    String scratch =
+        "BEGIN; ALTER TABLE t DROP COLUMN b; CREATE TABLE u (n INT); COMMIT; DROP TABLE t";
+    sql.withKey("scratch").run(scratch);
+    assertThat(sql.withKey("scratch").run(scratch).repeat()).isTrue();
+  }
 }

@@ -6,6 +6,7 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Usage;
+import dev.mayfly.protocol.Limits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -141,7 +142,9 @@ public final class Stage {
 
   /** Whether a task planned it while the job ran. */
   public boolean plannedAtRunTime() {
-    return job.stages.stream().limit(index).anyMatch(earlier -> earlier.plannedTheRest);
+    // Only a transaction has later stages, and it has them from its start.
+    return index < Limits.JOB_STAGES
+        && job.stages.stream().limit(index).anyMatch(earlier -> earlier.plannedTheRest);
   }
 
   /** Whether a roll-back has taken it out of its job. */
