@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.mayfly.client.Parallel;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.EarlierTry;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedSql;
@@ -15,6 +14,7 @@ import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.Copying;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -300,20 +301,7 @@ class ExactWritesTest {
             "ALTER TABLE t ADD COLUMN m INTEGER",
             "BEGIN; COMMENT ON TABLE t IS 'noted'; ALTER TABLE u SET PROPERTIES partitioning ="
                 + " ARRAY['n'], sorted_by = ARRAY['n']; COMMIT")) {
-      PreparedSql change = sql.statements().prepareAll(text, sql.session()).getLast();
-      TryPlanner overtaken =
-          (earlier, options, _) ->
-              change
-                  .asChange()
-                  .start(
-                      earlier,
-                      options,
-                      _ ->
-                          assertThatCode(() -> sql.run("INSERT INTO t (n) VALUES 1"))
-                              .doesNotThrowAnyException());
-      var first = (Outcome.Change) overtaken.start(EarlierTry.NONE, plain -> plain, _ -> {});
-      JobStatus end = new StatementDriver(cluster.client()).finish(first.job(), overtaken);
-      assertThat(end.state()).as(text).isEqualTo(JobState.SUCCEEDED);
+      assertThat(overtakenInEachTry(sql, text)).as(text).isEqualTo(JobState.SUCCEEDED);
     }
     assertThat(sql.rows("SELECT count(*), count(m) FROM t"))
         .as("two tries each")
@@ -344,5 +332,28 @@ class ExactWritesTest {
         "BEGIN; ALTER TABLE t DROP COLUMN b; CREATE TABLE u (n INT); COMMIT; DROP TABLE t";
     sql.withKey("scratch").run(scratch);
     assertThat(sql.withKey("scratch").run(scratch).repeat()).isTrue();
+  }
+
+  @Test
+  void aChangeThatIsAlwaysOvertakenStillCommits() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "starved");
+    sql.run("CREATE TABLE t (n INTEGER)");
+    JobState end = overtakenInEachTry(sql, "INSERT OVERWRITE t VALUES 2");
+
+    KnownBug.shows(
+        "l79-a-busy-table-uses-up-the-tries",
+        "FAILED",
+        () -> assertThat(end).isEqualTo(JobState.SUCCEEDED));
+  }
+
+  /** Runs a statement, and commits an insert into {@code t} after each of its tries is planned. */
+  private static JobState overtakenInEachTry(Analyst sql, String text) throws IOException {
+    PreparedSql change = sql.statements().prepareAll(text, sql.session()).getLast();
+    Consumer<String> insert =
+        _ -> assertThatCode(() -> sql.run("INSERT INTO t (n) VALUES 1")).doesNotThrowAnyException();
+    TryPlanner overtaken =
+        (earlier, options, _) -> change.asChange().start(earlier, options, insert);
+    var first = (Outcome.Change) overtaken.start(EarlierTry.NONE, plain -> plain, _ -> {});
+    return new StatementDriver(cluster.client()).finish(first.job(), overtaken).state();
   }
 }
