@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -170,28 +169,28 @@ final class EarlierSteps {
   }
 
   /**
-   * A commit names no version for a change of the definition. That matters only once the file's own
-   * upkeep has expired the history, and then the count shows whether every version is the file's.
+   * A commit may name no version for a change of the definition. That matters only once the file's
+   * own upkeep has expired the history, and then the count shows whether every version is the
+   * file's.
    */
-  private static List<Long> withDefinitions(
-      List<Long> versions, List<Step> steps, CatalogEntry entry) {
-    Map<Boolean, Long> byUpkeep =
+  private List<Long> withDefinitions(List<Long> versions, List<Step> steps, CatalogEntry entry) {
+    boolean hasUpkeep =
         steps.stream()
-            .map(Step::change)
+            .anyMatch(
+                step ->
+                    step.change() instanceof Statement.AlterTable alter
+                        && alter.alteration() instanceof Alteration.Execute);
+    long unnamed =
+        steps.stream()
             .filter(
-                change ->
-                    change instanceof Statement.AlterTable || change instanceof Statement.Comment)
-            .collect(
-                Collectors.partitioningBy(
-                    change ->
-                        change instanceof Statement.AlterTable alter
-                            && alter.alteration() instanceof Alteration.Execute,
-                    Collectors.counting()));
+                step ->
+                    step.change() instanceof Statement.Comment
+                        || (step.change() instanceof Statement.AlterTable alter
+                            && !(alter.alteration() instanceof Alteration.Execute)))
+            .filter(step -> versionsIn(commitOf(step), entry).findAny().isEmpty())
+            .count();
     List<Long> all = LongStream.rangeClosed(versions.getFirst(), entry.version()).boxed().toList();
-    return byUpkeep.getOrDefault(true, 0L) > 0
-            && all.size() == versions.size() + byUpkeep.getOrDefault(false, 0L)
-        ? all
-        : versions;
+    return hasUpkeep && all.size() == versions.size() + unnamed ? all : versions;
   }
 
   private static boolean empties(Statement.Change change) {

@@ -4,6 +4,7 @@ import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.sql.script.Alteration;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Statement.IfExists;
 import java.io.IOException;
@@ -25,7 +26,7 @@ record OwnDrops(SqlFile file, int place) {
     int gone = 0;
     for (Statement.Change step : file.changesAt(place)) {
       gone += follow(step, filled);
-      if (file.changesAt(place).size() == 1 || surelyWritesRows(step)) {
+      if (file.changesAt(place).size() == 1 || surelyNotesItsTable(step)) {
         filled.put(SqlFile.nameOf(step.target()), step);
       }
     }
@@ -86,7 +87,17 @@ record OwnDrops(SqlFile file, int place) {
     return ifExists != IfExists.SKIP;
   }
 
-  private static boolean surelyWritesRows(Statement.Change step) {
+  /** Whether a step's table is surely among those that its key was spent on. */
+  private static boolean surelyNotesItsTable(Statement.Change step) {
+    if (step instanceof Statement.AlterTable alter && !alter.ifExists()) {
+      return switch (alter.alteration()) {
+        case Alteration.AddColumn add -> !add.ifNotExists();
+        case Alteration.DropColumn drop -> !drop.ifExists();
+        case Alteration.RenameColumn rename -> !rename.ifExists();
+        case Alteration.Execute _ -> true;
+        default -> false;
+      };
+    }
     return step instanceof Statement.RowChange
         || (step instanceof Statement.CreateTableAs create
             && create.withData()
