@@ -1,10 +1,10 @@
 # One lookup for names, by clause and dialect
 
 **Problem.** `GROUP BY`, `HAVING` with `QUALIFY`, and `ORDER BY` each had their own code for a name that is both a column and an alias, and none asked for the dialect. That gave wrong rows
-in [`HAVING`](bugs/having-reads-an-alias-for-the-column.md) and in [`ORDER BY`](bugs/order-by-reads-names-in-the-wrong-scope.md). Of 31 queries written to probe this, all of which Trino 434
-answers, 0.5.0 got 7 right. It gave wrong rows for 16 and refused 8.
+in [`HAVING`](bugs/having-reads-an-alias-for-the-column.md) and in [`ORDER BY`](bugs/order-by-reads-names-in-the-wrong-scope.md). Of 29 queries written to probe this, all of which Trino 434
+answers, 0.5.0 got 5 right. It gave wrong rows for 16 and refused 8.
 
-**Choice.** `SelectNames.sources` lists, for each clause, the order in which a name is tried as a column, an alias and an outer column. Subqueries ask the same lookup. All 31 now agree.
+**Choice.** `SelectNames.sources` lists, for each clause, the order in which a name is tried as a column, an alias and an outer column. Subqueries ask the same lookup. All 29 now agree.
 
 | Option | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 """Usage: scopes.py PORT > FILE
 
-As record.py, for what a name means in each clause. Each query's rows are recorded as one column.
+As record.py, for what a name means in each clause, and for columns that have no type yet.
 """
 
 import sys
@@ -14,6 +14,7 @@ TABLES = (
 HIDING = "SELECT id, -cents AS cents FROM orders"
 SUMS = "SELECT customer, -sum(cents) AS cents FROM orders GROUP BY customer"
 BANDS = "SELECT cents / 100 AS cents, count(*) FROM orders GROUP BY"
+NULLS = "SELECT id, NULL AS x FROM orders"
 
 # Each gives two columns of numbers.
 PAIRS = [
@@ -55,6 +56,49 @@ PAIRS = [
             "SELECT id, -cents AS debit FROM orders ORDER BY (SELECT debit)",
             "SELECT id, rank() OVER (ORDER BY -id) AS cents FROM orders ORDER BY (SELECT cents)",
             "SELECT id, (SELECT -cents) AS cents FROM orders ORDER BY (SELECT cents)",
+        )
+    ),
+    "SELECT o.* FROM orders o JOIN goals USING (customer)",
+    "SELECT customer, g.* FROM orders FULL JOIN goals g USING (customer)",
+    "SELECT o.*, g.* FROM orders o JOIN goals g USING (customer) JOIN (VALUES 1) v (id) USING (id)",
+    "SELECT h.* FROM orders JOIN goals g USING (customer) JOIN goals h ON g.total = h.total",
+    *(
+        f"SELECT id, strpos(json_format(CAST({value} AS JSON)), 'cents') FROM orders"
+        for value in (
+            "CAST(ROW(cents) AS ROW(Cents INTEGER))",
+            'CAST(ROW(cents) AS ROW("Cents" INTEGER))',
+            "TRY_CAST(ARRAY[ROW(ROW(cents))] AS ARRAY(ROW(A ROW(CENTS INTEGER))))",
+            """CAST(JSON '{"Cents":1}' AS ROW(Cents INTEGER))""",
+        )
+    ),
+    "SELECT id, CASE CAST(id / 10e0 AS REAL) WHEN 0.1 THEN 1 WHEN 0.7e0 THEN 2 END FROM orders",
+    "SELECT id, CASE id + 9007199254740992 WHEN 9007199254740992 THEN 1 WHEN 1e0 THEN 2 END"
+    " FROM orders",
+    "SELECT a, a + coalesce(b, 0) FROM (VALUES (1, NULL), (2, NULL)) t (a, b)",
+    "SELECT id, if((id IN (SELECT NULL)) IS NULL, 1, 0) FROM orders",
+    "SELECT id, if(id NOT IN (SELECT NULL FROM goals WHERE total < 0), 1, 0) FROM orders",
+    "SELECT id, cents FROM orders WHERE id NOT IN (SELECT DISTINCT NULL FROM goals)",
+    "SELECT id, if((id > ALL (SELECT NULL)) IS NULL, 1, 0) FROM orders",
+    "SELECT id, coalesce((SELECT NULL), cents) FROM orders",
+    "SELECT id, coalesce(CASE WHEN id = 1 THEN NULL WHEN id = 2 THEN NULL END, 7) FROM orders",
+    "SELECT id, cardinality(coalesce(xs, ARRAY[id])) FROM (SELECT id, ARRAY[] AS xs FROM orders)",
+    "SELECT id, cardinality(xs) FROM orders LEFT JOIN (SELECT ARRAY[] AS xs) ON id = 1",
+    "SELECT count(*), cardinality(xs) FROM (SELECT ARRAY[] AS xs FROM goals) GROUP BY ROLLUP (xs)",
+    *(
+        f"{nulls} UNION ALL SELECT * FROM goals"
+        for nulls in (
+            "SELECT customer, NULL FROM orders GROUP BY 1, 2",
+            "SELECT DISTINCT customer, NULL FROM orders",
+            f"{NULLS} UNION ALL {NULLS}",
+            f"{NULLS} UNION {NULLS}",
+            f"{NULLS} EXCEPT SELECT 1, NULL",
+            f"({NULLS} ORDER BY cents LIMIT 2)",
+            f"SELECT * FROM ({NULLS}) WHERE id > 1",
+            f"SELECT id, max(x) FROM ({NULLS}) GROUP BY id",
+            f"SELECT count(x), x FROM ({NULLS}) GROUP BY ROLLUP (x)",
+            f"SELECT total, x FROM goals FULL JOIN ({NULLS}) ON id * 10 = customer OR x = 1",
+            f"SELECT e, x FROM ({NULLS}), UNNEST(ARRAY[id, 9]) u (e)",
+            f"SELECT rank() OVER (PARTITION BY x ORDER BY id), x FROM ({NULLS})",
         )
     ),
 ]

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.scalar.SessionTime;
 import dev.mayfly.sql.calcite.Analyzer;
+import dev.mayfly.sql.calcite.Edition;
 import dev.mayfly.sql.calcite.Fragments;
 import dev.mayfly.sql.calcite.Refusals;
 import dev.mayfly.sql.script.QueryText;
@@ -12,21 +13,45 @@ import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.subquery.Allowance;
 import dev.mayfly.sql.translate.Translator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.jspecify.annotations.Nullable;
 
 /** A query that has been parsed, and waits to be told what its tables are. It is planned once. */
 public final class ParsedQuery {
+  /** Plans of which only the first has been made. */
+  private record Compiled(Plan first, Iterator<Plan> rest) {
+    static Compiled of(Stream<Plan> plans) {
+      Iterator<Plan> all = plans.iterator();
+      return new Compiled(all.next(), all);
+    }
+
+    Stream<Plan> all() {
+      return Stream.concat(
+          Stream.of(first),
+          StreamSupport.stream(
+              Spliterators.spliteratorUnknownSize(rest, Spliterator.ORDERED), false));
+    }
+  }
+
   private final QueryText text;
   private final SessionTime time;
   private final Analyzer analyzer;
   private IntFunction<List<Schema.Column>> targets = _ -> List.of();
+
+  /** Tells the columns of a stored view, if this is its query. */
+  private @Nullable Predicate<Schema> isAsStored;
 
   /**
    * Parses a query.
@@ -57,12 +82,39 @@ public final class ParsedQuery {
    * @throws SqlException if it is wrong or unsupported, also as a plan is taken
    */
   public Stream<Plan> plans(Map<String, Plan> declared, Map<TableReference, Plan> stored) {
+    Predicate<Schema> test = isAsStored;
+    if (test == null) {
+      return plans(declared, stored, Edition.CURRENT);
+    }
+    Supplier<Optional<Stream<Plan>>> asEarlier =
+        () -> {
+          try {
+            return Optional.of(Compiled.of(plans(declared, stored, Edition.EARLIER)))
+                .filter(earlier -> test.test(earlier.first().schema()))
+                .map(Compiled::all);
+          } catch (SqlException wrongThenToo) {
+            return Optional.empty();
+          }
+        };
+    try {
+      Compiled current = Compiled.of(plans(declared, stored, Edition.CURRENT));
+      return test.test(current.first().schema())
+          ? current.all()
+          : asEarlier.get().orElseGet(current::all);
+    } catch (SqlException e) {
+      return asEarlier.get().orElseThrow(() -> e);
+    }
+  }
+
+  private Stream<Plan> plans(
+      Map<String, Plan> declared, Map<TableReference, Plan> stored, Edition edition) {
     Analyzer.Analysis query =
         refusing(
             () ->
                 analyzer.analyze(
                     declared,
                     stored,
+                    edition,
                     part ->
                         Translator.translate(part, Allowance.full(), _ -> List.of())
                             .schema()
@@ -72,6 +124,14 @@ public final class ParsedQuery {
             Optional::isPresent,
             last -> last.flatMap(Allowance::smaller))
         .map(each -> refusing(() -> Translator.translate(query, each.orElseThrow(), targets)));
+  }
+
+  /**
+   * Says that it is the query of a stored view, whose columns pass a test. It is then read by the
+   * {@link Edition} that gives those, if one does.
+   */
+  public void keepColumns(Predicate<Schema> test) {
+    isAsStored = test;
   }
 
   /** Says which columns of a table take a row of so many values, before any plan is taken. */

@@ -3,9 +3,11 @@ package dev.mayfly.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
@@ -198,6 +200,42 @@ class TrinoDialectTest {
     assertThatThrownBy(
             () -> values(plan("SELECT try(repeat(lpad('', 900, 'x'), 20000))", Dialect.TRINO)))
         .hasMessageContaining("more than 16 MiB");
+  }
+
+  @Test
+  void theWordsForTheSessionAreAnsweredOrRefusedByName() throws IOException {
+    assertThat(values(plan("SELECT current_catalog, CURRENT_SCHEMA", Dialect.TRINO)))
+        .hasToString("[\"mayfly\",null]");
+    assertThatThrownBy(() -> plan("SELECT 1 WHERE 'ana' = current_user", Dialect.TRINO))
+        .hasMessageContaining("CURRENT_USER inside a query is not supported");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT a.* FROM (SELECT 1 AS k, 2 AS n) a JOIN (SELECT 1 AS k) b USING (k) | k INTEGER, n INTEGER | [1,2]
+          SELECT a.* FROM (SELECT 1 AS k, 2 AS n) a JOIN (SELECT 1 AS k) b USING (k) | n INTEGER | [2]
+          SELECT k FROM (SELECT a.* FROM (SELECT 1 AS k, 2 AS n) a JOIN (SELECT 1 AS k) b USING (k)) | k INTEGER | [1]
+          SELECT CAST(ROW(1) AS ROW(orderId INTEGER)) AS r | r ROW(orderId INTEGER) | [{"orderId":1}]
+          SELECT CAST(ROW(1) AS ROW(orderId INTEGER)) AS r | r ROW(orderid INTEGER) | [{"orderid":1}]
+          """)
+  void aStoredViewKeepsTheColumnsThatItsReleaseGaveIt(String sql, String columns, String values)
+      throws IOException {
+    var query =
+        new ParsedQuery(QueryText.of(sql), Set.of(), SqlSettings.DEFAULT.inDialect(Dialect.TRINO));
+    query.keepColumns(Schema.parse(columns)::equals);
+    Plan plan = query.plans(Map.of(), Map.of()).findFirst().orElseThrow();
+    assertThat(plan.schema()).isEqualTo(Schema.parse(columns));
+    assertThat(values(plan)).hasToString(values);
+  }
+
+  @Test
+  void constantRowsWithABareNullStillMergeIntoOneList() throws IOException {
+    Plan plan = plan("SELECT 1, NULL UNION ALL ".repeat(40) + "SELECT 2, 3", Dialect.TRINO);
+    assertThat(Plans.steps(plan)).hasSize(2);
+    assertThat(values(plan)).hasSize(82);
   }
 
   @Test

@@ -147,7 +147,7 @@ final class Binder {
     for (int tries = 0; tries < MOST_REPLACEMENTS; tries++) {
       String id = entry.id();
       StoredDefinition definition = catalog.definition(entry);
-      ParsedQuery query = parse(Objects.requireNonNull(definition.query()));
+      ParsedQuery query = parse(definition);
       names = null;
       entry = resolve(List.of(target), query.tables()).require(target);
       if (entry.id().equals(id)) {
@@ -345,7 +345,7 @@ final class Binder {
     StoredDefinition definition = catalog.definition(view);
     open.add(view.name());
     try {
-      rows = compile(Objects.requireNonNull(definition.query()));
+      rows = compile(definition);
     } catch (SqlException e) {
       throw use.error(
           Code.INVALID_VIEW,
@@ -369,13 +369,17 @@ final class Binder {
     }
   }
 
-  private ParsedQuery parse(StoredDefinition.Query view) {
+  private ParsedQuery parse(StoredDefinition definition) {
+    StoredDefinition.Query view = Objects.requireNonNull(definition.query());
     Script stored = Script.read(view.sql(), view.settings(script.settings()));
-    return new ParsedQuery(
-        ((Statement.Query) stored.statement()).query(), Set.of(), stored.settings());
+    var query =
+        new ParsedQuery(
+            ((Statement.Query) stored.statement()).query(), Set.of(), stored.settings());
+    query.keepColumns(columns -> NewColumns.inLowerCase(columns).equals(definition.schema()));
+    return query;
   }
 
-  private Plan compile(StoredDefinition.Query view) throws IOException {
+  private Plan compile(StoredDefinition view) throws IOException {
     ParsedQuery query = parse(view);
     return Relations.withOrigins(query.plans(Map.of(), rowsOf(query)).findFirst().orElseThrow());
   }

@@ -144,7 +144,7 @@ public final class Analyzer {
   }
 
   /**
-   * Analyzes the query, which uses it up.
+   * Analyzes the query. That uses it up, so the current edition is asked for once, and first.
    *
    * @param typeOf gives the type of the first column of another query
    * @throws SqlException if it is wrong or unsupported
@@ -152,25 +152,33 @@ public final class Analyzer {
   public Analysis analyze(
       Map<String, Plan> declared,
       Map<TableReference, Plan> stored,
+      Edition edition,
       Function<Analysis, Type> typeOf) {
     Map<String, Plan> tables = new HashMap<>(declared);
     references.forEach(
         (name, table) -> tables.put(name, Objects.requireNonNull(stored.get(table))));
-    RealNames names = new RealNames(tables.values(), parsed);
+    SqlNode whole = edition == Edition.CURRENT ? parsed : parseAgain();
+    RealNames names = new RealNames(tables.values(), whole);
     List<Type> answers = new ArrayList<>();
-    for (SqlNode whole = parsed; ; ) {
+    while (true) {
       SqlNode question = TypedColumns.spellOut(whole, names, answers);
       if (question == null) {
-        return analyze(whole, tables, names);
+        return analyze(whole, tables, names, edition);
       }
-      answers.add(typeOf.apply(analyze(question, tables, names)));
-      whole = parseInDialect();
-      var _ = StoredNames.rename(whole, text, this.declared, settings);
+      answers.add(typeOf.apply(analyze(question, tables, names, edition)));
+      whole = parseAgain();
     }
   }
 
-  private Analysis analyze(SqlNode written, Map<String, Plan> tables, RealNames names) {
-    SqlNode query = new QueryMask(names, new ClockWords(names, settings.dialect())).query(written);
+  private SqlNode parseAgain() {
+    SqlNode whole = parseInDialect();
+    var _ = StoredNames.rename(whole, text, declared, settings);
+    return whole;
+  }
+
+  private Analysis analyze(
+      SqlNode written, Map<String, Plan> tables, RealNames names, Edition edition) {
+    SqlNode query = new QueryMask(names, settings, edition).query(written);
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     tables.forEach((name, rows) -> schema.add(name, new Table(rows)));
@@ -184,6 +192,7 @@ public final class Analyzer {
         new Validator(
             names,
             settings.dialect(),
+            edition,
             operators(),
             catalog,
             types,

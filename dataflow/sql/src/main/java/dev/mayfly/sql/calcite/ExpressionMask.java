@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.operators.scalar.Scalars;
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.WindowFunctions;
 import dev.mayfly.sql.script.Respellings;
 import java.util.ArrayList;
@@ -38,6 +39,8 @@ final class ExpressionMask {
 
   private final UnaryOperator<SqlNode> queries;
   private final ClockWords clocks;
+  private final SessionWords session;
+  private final Edition edition;
   private final TimeMask times;
   private final TableNames tables = new TableNames();
   private final AggregateMask aggregates = new AggregateMask(this);
@@ -46,7 +49,10 @@ final class ExpressionMask {
   /** Calcite compares names in any letter case, so a constant is named by a number. */
   private final Map<Expr, Integer> constants = new HashMap<>();
 
-  ExpressionMask(UnaryOperator<SqlNode> queries, ClockWords clocks) {
+  ExpressionMask(
+      UnaryOperator<SqlNode> queries, ClockWords clocks, SessionWords session, Edition edition) {
+    this.session = session;
+    this.edition = edition;
     this.queries = queries;
     this.clocks = clocks;
     this.times = new TimeMask(this, clocks.dialect());
@@ -73,10 +79,12 @@ final class ExpressionMask {
             switch (node) {
               case SqlIdentifier name when clocks.isClock(name) ->
                   apply(lower(name.getSimple()), name, List.of());
+              case SqlIdentifier name when session.has(name) -> constant(session.value(name), name);
               case SqlIdentifier name -> nested.name(name);
               case SqlLiteral literal -> constant(Literals.value(literal, clocks.dialect()), node);
               case SqlDataTypeSpec type ->
-                  constant(new Expr.Literal(null, Literals.type(type, clocks.dialect())), node);
+                  constant(
+                      new Expr.Literal(null, Literals.type(type, clocks.dialect(), edition)), node);
               case SqlIntervalQualifier unit -> constant(Exprs.literal(Literals.unit(unit)), node);
               case SqlCall query when query.isA(SqlKind.QUERY) -> queries.apply(query);
               case SqlCall call -> call(call);
@@ -158,31 +166,44 @@ final class ExpressionMask {
           call.getOperator().createCall(call.getParserPosition(), queries.apply(call.operand(0)));
       case IN, NOT_IN, SOME, ALL -> membership(call);
       case AND, OR -> chain(call);
-      case CASE -> {
-        SqlCase choice = (SqlCase) call;
-        List<SqlNode> parts = new ArrayList<>(conditions(choice));
-        parts.addAll(choice.getThenOperands());
-        parts.add(Objects.requireNonNull(choice.getElseOperand()));
-        yield apply("case", call, mask(parts));
-      }
+      case CASE -> choice((SqlCase) call);
       default -> function(call);
     };
   }
 
-  /**
-   * The parser gives each WHEN of {@code CASE x} a shallow copy of x. Masking changes a query in
-   * place, so each needs a whole one.
-   */
-  private static List<SqlNode> conditions(SqlCase choice) {
+  private SqlNode choice(SqlCase choice) {
+    List<SqlNode> parts = new ArrayList<>(choice.getWhenOperands());
+    // A subquery is run only for the rows that reach it, which takes whole conditions.
+    boolean inOneType =
+        clocks.dialect() == Dialect.TRINO
+            && sharesItsValue(choice)
+            && parts.stream().allMatch(each -> each.getKind() == SqlKind.EQUALS)
+            && RealNames.within(choice).stream().noneMatch(part -> part.isA(SqlKind.QUERY));
+    if (inOneType) {
+      SqlNode value = ((SqlCall) parts.getFirst()).operand(0);
+      parts.replaceAll(equality -> ((SqlCall) equality).operand(1));
+      parts.addFirst(value);
+    } else if (sharesItsValue(choice)) {
+      // Masking changes a query in place, so each condition needs a whole copy.
+      parts.replaceAll(ExpressionMask::copy);
+    }
+    parts.addAll(choice.getThenOperands());
+    parts.add(Objects.requireNonNull(choice.getElseOperand()));
+    return inOneType
+        ? new Opaque("simple case", new Meaning.SimpleCase(), choice.getParserPosition())
+            .of(mask(parts))
+        : apply("case", choice, mask(parts));
+  }
+
+  /** The parser gives each WHEN of {@code CASE x} a shallow copy of x. */
+  private static boolean sharesItsValue(SqlCase choice) {
     List<SqlNode> conditions = choice.getWhenOperands();
-    boolean shared =
-        conditions.size() > 1
-            && conditions.get(0) instanceof SqlCall first
-            && conditions.get(1) instanceof SqlCall second
-            && first.isA(Set.of(SqlKind.EQUALS, SqlKind.IN))
-            && second.isA(Set.of(SqlKind.EQUALS, SqlKind.IN))
-            && first.operand(0).getParserPosition().equals(second.operand(0).getParserPosition());
-    return shared ? conditions.stream().map(ExpressionMask::copy).toList() : conditions;
+    return conditions.size() > 1
+        && conditions.get(0) instanceof SqlCall first
+        && conditions.get(1) instanceof SqlCall second
+        && first.isA(Set.of(SqlKind.EQUALS, SqlKind.IN))
+        && second.isA(Set.of(SqlKind.EQUALS, SqlKind.IN))
+        && first.operand(0).getParserPosition().equals(second.operand(0).getParserPosition());
   }
 
   static SqlNode copy(SqlNode node) {

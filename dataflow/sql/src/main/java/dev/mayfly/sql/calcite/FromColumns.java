@@ -162,6 +162,9 @@ final class FromColumns {
       SqlParserPos place = item.getParserPosition();
       List<Column> starred = starred(item);
       if (starred != null) {
+        if (starred.isEmpty() && item instanceof SqlIdentifier star && star.names.size() > 1) {
+          throw Refusals.at(place, star + " has no columns besides those of USING; name them");
+        }
         for (Column column : starred) {
           String name = taken.add(column.name()) ? column.name() : madeUp(column.name(), reserved);
           resolved.add(SqlValidatorUtil.addAlias(column.value().apply(place), name));
@@ -267,6 +270,11 @@ final class FromColumns {
       Column second = only(right, name);
       if (!others.removeAll(List.of(first, second))) {
         throw Refusals.at(name.getParserPosition(), "USING has the column " + name + " twice");
+      }
+      if (!join.isNatural() && validator.edition().hidesUsingColumns(validator.dialect())) {
+        tables.replaceAll(
+            (_, all) ->
+                all.stream().filter(each -> !each.equals(first) && !each.equals(second)).toList());
       }
       equalities.add(
           ExpressionMask.apply("=", name, both(first, second, name.getParserPosition())));

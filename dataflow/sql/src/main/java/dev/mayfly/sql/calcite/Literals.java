@@ -53,7 +53,7 @@ final class Literals {
   }
 
   private static Expr tagged(String tag, String text, Dialect dialect) {
-    Type type = TypeNames.inCast(tag, dialect);
+    Type type = TypeNames.inCast(tag, dialect, false);
     if (dialect == Dialect.TRINO && type.equals(Type.DATE) && text.matches("\\d{1,3}-.*")) {
       // Trino's Python client writes early years so.
       return tagged(tag, "0" + text, dialect);
@@ -87,7 +87,7 @@ final class Literals {
     return instant;
   }
 
-  static Type type(SqlDataTypeSpec type, Dialect dialect) {
+  static Type type(SqlDataTypeSpec type, Dialect dialect, Edition edition) {
     List<String> sizes =
         type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
             ? Stream.of(basic.getPrecision(), basic.getScale())
@@ -96,7 +96,9 @@ final class Literals {
                 .toList()
             : List.of();
     return TypeNames.inCast(
-        type.getTypeName() + (sizes.isEmpty() ? "" : "(" + String.join(",", sizes) + ")"), dialect);
+        type.getTypeName() + (sizes.isEmpty() ? "" : "(" + String.join(",", sizes) + ")"),
+        dialect,
+        edition.lowersFieldNames(dialect));
   }
 
   /** The name of a single unit of time. */

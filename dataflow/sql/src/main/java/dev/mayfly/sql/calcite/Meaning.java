@@ -13,6 +13,9 @@ public sealed interface Meaning {
   /** A scalar operator or function. */
   record Call(String name) implements Meaning {}
 
+  /** Trino's {@code CASE x}. Its operands are x, each WHEN, each THEN, and the ELSE. */
+  record SimpleCase() implements Meaning {}
+
   /** The column that USING makes of two, by a function of both. */
   record Merged(String function) implements Meaning {}
 

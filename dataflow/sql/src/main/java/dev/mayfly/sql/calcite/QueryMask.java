@@ -4,6 +4,7 @@ import static dev.mayfly.sql.calcite.Refusals.refuseIf;
 import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.SqlSettings;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,9 +45,14 @@ final class QueryMask {
 
   private final RealNames names;
 
-  QueryMask(RealNames names, ClockWords clocks) {
+  QueryMask(RealNames names, SqlSettings settings, Edition edition) {
     this.names = names;
-    this.expressions = new ExpressionMask(this::query, clocks);
+    this.expressions =
+        new ExpressionMask(
+            this::query,
+            new ClockWords(names, settings.dialect()),
+            new SessionWords(names, settings),
+            edition);
   }
 
   SqlNode query(SqlNode node) {

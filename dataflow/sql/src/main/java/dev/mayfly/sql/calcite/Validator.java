@@ -38,10 +38,12 @@ final class Validator extends SqlValidatorImpl {
 
   private final RealNames realNames;
   private final Dialect dialect;
+  private final Edition edition;
 
   Validator(
       RealNames realNames,
       Dialect dialect,
+      Edition edition,
       SqlOperatorTable operators,
       SqlValidatorCatalogReader catalog,
       RelDataTypeFactory types,
@@ -49,6 +51,11 @@ final class Validator extends SqlValidatorImpl {
     super(operators, catalog, types, config);
     this.realNames = realNames;
     this.dialect = dialect;
+    this.edition = edition;
+  }
+
+  Edition edition() {
+    return edition;
   }
 
   Dialect dialect() {

@@ -21,7 +21,11 @@ final class ColumnTypes {
    */
   private final boolean ignoresLengths;
 
-  private ColumnTypes(Tokens tokens, Dialect dialect, boolean ignoresLengths) {
+  /** Whether a field's name with no quotes is put in lower case, as Trino does. */
+  private final boolean lowersNames;
+
+  private ColumnTypes(Tokens tokens, Dialect dialect, boolean ignoresLengths, boolean lowersNames) {
+    this.lowersNames = lowersNames;
     this.dialect = dialect;
     this.tokens = tokens;
     this.ignoresLengths = ignoresLengths;
@@ -29,7 +33,7 @@ final class ColumnTypes {
 
   /** Reads the type of an external table's column. */
   static Type ofFiles(Tokens tokens, Dialect dialect) {
-    return new ColumnTypes(tokens, dialect, true).type(0);
+    return new ColumnTypes(tokens, dialect, true, false).type(0);
   }
 
   /** Reads the type of a stored table's column, which is the same in both dialects. */
@@ -38,14 +42,14 @@ final class ColumnTypes {
   }
 
   /** Reads the type of a cast. */
-  static Type ofCast(Tokens tokens, Dialect dialect) {
-    return new ColumnTypes(tokens, dialect, false).type(0);
+  static Type ofCast(Tokens tokens, Dialect dialect, boolean lowersNames) {
+    return new ColumnTypes(tokens, dialect, false, lowersNames).type(0);
   }
 
   /** Takes the type of a cast as text, since its meaning depends on the dialect. */
   static String readInCast(Tokens tokens) {
     int start = tokens.peek().offset();
-    var _ = ofCast(tokens, Dialect.MAYFLY);
+    var _ = ofCast(tokens, Dialect.MAYFLY, false);
     List<String> words = new ArrayList<>();
     for (int back = -1; !tokens.peek(back).is("") && tokens.peek(back).offset() >= start; back--) {
       words.add(tokens.peek(back).text());
@@ -107,9 +111,10 @@ final class ColumnTypes {
         tokens.peek(1).is(":")
             || (tokens.peek(1).isName()
                 && !tokens.peek(1).text().matches("(?i)precision|varying|with|without"));
+    boolean lowered = lowersNames && !tokens.peek().text().startsWith("\"");
     String name = named ? tokens.name("a field's name") : "";
     tokens.skip(":");
-    return new Schema.Column(name, type(depth));
+    return new Schema.Column(lowered ? name.toLowerCase(Locale.ROOT) : name, type(depth));
   }
 
   private Type flat() {

@@ -12,12 +12,13 @@ public final class TypeNames {
   /**
    * Reads the whole text of a cast's type.
    *
+   * @param lowersNames whether fields' names with no quotes are put in lower case
    * @throws IllegalArgumentException if there is none
    */
-  public static Type inCast(String text, Dialect dialect) {
+  public static Type inCast(String text, Dialect dialect, boolean lowersNames) {
     try {
       Tokens tokens = new Tokens(text, Map.of());
-      Type type = ColumnTypes.ofCast(tokens, dialect);
+      Type type = ColumnTypes.ofCast(tokens, dialect, lowersNames);
       if (!tokens.atEnd()) {
         throw tokens.expected("the end of the type");
       }

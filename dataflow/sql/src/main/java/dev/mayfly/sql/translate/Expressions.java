@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 /** Translates the expressions over one input, and joins their subqueries to it. */
 final class Expressions {
   private final List<Expr> columns;
+
+  /** What an expression reads for each column. */
+  private final List<Expr> readings;
+
   private final List<Expr> arguments;
   private final Subqueries subqueries;
   private final Dialect dialect;
@@ -67,6 +71,7 @@ final class Expressions {
     this.dialect = dialect;
     this.inside = inside;
     this.columns = Relations.columns(input.plan());
+    this.readings = Untyped.columns(input.plan());
     this.arguments = arguments;
     this.subqueries = input;
   }
@@ -108,7 +113,7 @@ final class Expressions {
   private Expressions afterWindows(List<RexNode> nodes, Windows found) {
     List<RexNode> calls = nodes.stream().flatMap(node -> windowsIn(node).stream()).toList();
     List<Expr> results = calls.stream().map(this::translate).toList();
-    Plan wide = found.project(subqueries.plan(), Relations.concat(columns, results));
+    Plan wide = found.project(subqueries.plan(), Relations.concat(readings, results));
     Expressions after = new Expressions(subqueries.over(wide), arguments, inside, dialect);
     for (int call = 0; call < calls.size(); call++) {
       after.computed.put(calls.get(call), after.columns.get(columns.size() + call));
@@ -224,17 +229,18 @@ final class Expressions {
         "",
         () -> {
           Translator inner = inside.apply(operands.subList(subquery.compared(), operands.size()));
-          Plan plan = Orderings.unordered(inner.translate(subquery.query()));
+          Plan plan = inner.unordered(subquery.query());
           int wanted = Math.max(1, subquery.compared());
           if (subquery.form() != Meaning.Form.EXISTS && plan.schema().size() != wanted) {
             throw new IllegalArgumentException(
                 "The subquery has " + plan.schema().size() + " columns instead of " + wanted);
           }
+          List<Expr> compared = operands.subList(0, subquery.compared());
           if (dialect == Dialect.TRINO && subquery.form() == Meaning.Form.ANY) {
-            Relations.concat(operands.subList(0, subquery.compared()), Relations.columns(plan))
+            Relations.concat(compared, Relations.columns(plan))
                 .forEach(TrinoRules::requireNoDouble);
           }
-          return use.apply(operands.subList(0, subquery.compared()), plan);
+          return use.apply(compared, Untyped.meeting(compared, plan));
         });
   }
 
@@ -242,7 +248,7 @@ final class Expressions {
     return switch (node) {
       case RexCall call when computed.containsKey(call) ->
           Objects.requireNonNull(computed.get(call));
-      case RexInputRef column -> columns.get(column.getIndex());
+      case RexInputRef column -> readings.get(column.getIndex());
       // Calcite's own: the condition of a cross join, or a column that nothing reads.
       case RexLiteral literal -> literal.isAlwaysTrue() ? Exprs.TRUE : Coercion.NULL;
       case RexCall call when call.getOperator() instanceof Opaque opaque -> opaque(call, opaque);
@@ -266,11 +272,48 @@ final class Expressions {
         switch (name) {
           case "case", "if" -> choices(nodes);
           case "coalesce", "ifnull", "nvl" -> defaults(nodes);
+          case "||", "concat" -> concatenated(nodes);
           default -> nodes.stream().map(this::translate).toList();
         };
-    return dialect == Dialect.TRINO
-        ? TrinoRules.apply(name, operands)
-        : Scalars.apply(name, operands);
+    Expr expansion =
+        dialect == Dialect.TRINO ? TrinoRules.apply(name, operands) : Scalars.apply(name, operands);
+    return settled(name, operands, expansion);
+  }
+
+  private Expr settled(String name, List<Expr> operands, Expr expansion) {
+    return Untyped.isNull(expansion)
+        ? Coercion.NULL
+        : RepeatedOperands.computeOnce(name, operands, expansion, new Lambdas(variables.size()));
+  }
+
+  /** Beside an array, only a NULL that is written there may be an array too. Any other is text. */
+  private List<Expr> concatenated(List<RexNode> nodes) {
+    List<Expr> exprs = new ArrayList<>(nodes.stream().map(this::translate).toList());
+    if (exprs.stream().anyMatch(each -> each.type().isNested())) {
+      for (int at = 0; at < nodes.size(); at++) {
+        if (Untyped.isNull(exprs.get(at))
+            && !(meaning(nodes.get(at)) instanceof Meaning.Constant)) {
+          exprs.set(at, Untyped.NULL_TEXT);
+        }
+      }
+    }
+    return exprs;
+  }
+
+  /** Trino compares the value of {@code CASE x} with all of its WHENs in one type. */
+  private Expr simpleCase(List<RexNode> nodes) {
+    int count = nodes.size() / 2;
+    List<Expr> given = nodes.stream().map(this::translate).toList();
+    List<Expr> compared = given.subList(0, count);
+    if (compared.stream().anyMatch(each -> each.type().isNumeric() && !each.type().isExact())) {
+      compared = Coercion.unify(compared);
+    }
+    List<Expr> operands = new ArrayList<>();
+    for (Expr each : compared.subList(1, count)) {
+      operands.add(TrinoRules.apply("=", List.of(compared.getFirst(), each)));
+    }
+    operands.addAll(given.subList(count, given.size()));
+    return settled("case", given, TrinoRules.apply("case", operands));
   }
 
   private Expr withLambdas(String name, List<RexNode> nodes) {
@@ -285,7 +328,7 @@ final class Expressions {
         throw new IllegalArgumentException("Its lambdas come after its values");
       }
     }
-    return new Lambdas(variables.size()).apply(name, values, lambdas);
+    return settled(name, values, new Lambdas(variables.size()).apply(name, values, lambdas));
   }
 
   private Expr body(RexCall lambda, List<Expr> parameters) {
@@ -362,6 +405,14 @@ final class Expressions {
             window.ignoreNulls());
   }
 
+  /** Only a subquery that cannot fail for having several rows is replaced with its bare NULL. */
+  private Expr scalar(Plan subquery) {
+    return Relations.source(subquery).equals(Translator.ONE_ROW)
+            && Untyped.isNull(Relations.row(subquery).getFirst())
+        ? Coercion.NULL
+        : subqueries.scalar(subquery);
+  }
+
   private Expr opaque(RexCall call, Opaque operator) {
     return switch (operator.meaning()) {
       case Meaning.Constant(Expr value) -> value;
@@ -373,6 +424,8 @@ final class Expressions {
       case Meaning.Members _ -> throw new IllegalStateException("Only a join has members");
       case Meaning.Merged(String function) -> located(function, call);
       case Meaning.Call(String name) -> located(name, call);
+      case Meaning.SimpleCase() ->
+          Refusals.locating(operator.place(), "In CASE: ", () -> simpleCase(call.getOperands()));
       case Meaning.Window window ->
           Refusals.locating(
               operator.place(),
@@ -384,7 +437,7 @@ final class Expressions {
               subquery,
               (compared, plan) ->
                   switch (subquery.form()) {
-                    case SCALAR -> subqueries.scalar(plan);
+                    case SCALAR -> scalar(plan);
                     case EXISTS -> subqueries.exists(plan);
                     case ANY ->
                         subquery.comparison() == Expr.Comparison.EQUAL

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.expression.Assignments;
 import dev.mayfly.operators.nested.Canonical;
@@ -92,13 +93,57 @@ final class SetOperations {
         .toList();
   }
 
+  /** The parts of a union, also from below a projection that only sets columns to constants. */
+  private static List<Plan> branches(Plan input) {
+    Plan source = Relations.source(input);
+    List<Expr> row = Relations.row(input);
+    List<Expr> columns = Relations.columns(source);
+    if (row.size() != columns.size()
+        || !IntStream.range(0, row.size())
+            .allMatch(
+                at -> row.get(at) instanceof Expr.Literal || row.get(at).equals(columns.get(at)))) {
+      return List.of(input);
+    }
+    return switch (source) {
+      case Plan.UnionAll union when row.equals(columns) -> union.inputs();
+      case Plan.UnionAll union ->
+          union.inputs().stream()
+              .map(
+                  branch ->
+                      Relations.project(
+                          Relations.source(branch),
+                          row.stream()
+                              .map(each -> Exprs.inline(each, Relations.row(branch)))
+                              .toList()))
+              .flatMap(branch -> branches(branch).stream())
+              .toList();
+      case Plan.Values values when !row.equals(columns) && !values.rows().isEmpty() ->
+          List.of(
+              new Plan.Values(
+                  input.schema(),
+                  values.rows().stream().map(each -> withConstants(each, row)).toList()));
+      default -> List.of(input);
+    };
+  }
+
+  private static Row withConstants(Row values, List<Expr> row) {
+    return Row.of(
+        IntStream.range(0, row.size())
+            .mapToObj(
+                at ->
+                    row.get(at) instanceof Expr.Literal constant
+                        ? constant.value()
+                        : values.get(at))
+            .toArray());
+  }
+
   /** Each input of a union costs a stage, so unions are merged, and so are constant rows. */
   private static Plan unite(List<Plan> inputs) {
     Schema schema = inputs.getFirst().schema();
     List<Plan> parts = new ArrayList<>();
     List<Row> constants = new ArrayList<>();
     for (Plan input : inputs) {
-      for (Plan part : input instanceof Plan.UnionAll union ? union.inputs() : List.of(input)) {
+      for (Plan part : branches(input)) {
         if (part instanceof Plan.Values values) {
           constants.addAll(values.rows());
         } else if (Relations.source(part).equals(Translator.ONE_ROW)

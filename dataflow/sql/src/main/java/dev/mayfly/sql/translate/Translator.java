@@ -98,17 +98,17 @@ public final class Translator {
 
   /** Translates rows for a table, which a UNION above them may have {@code compared}. */
   private Plan toward(RelNode node, List<Schema.Column> targets, boolean compared) {
-    return node instanceof SetOp set
-            && set.kind == SqlKind.UNION
-            && targets.size() == set.getRowType().getFieldCount()
-        ? SetOperations.translate(
-            set,
-            set.getInputs().stream()
-                .map(input -> Orderings.unordered(toward(input, targets, compared || !set.all)))
-                .toList(),
-            targets,
-            compared || !set.all)
-        : translate(node);
+    if (!(node instanceof SetOp set)
+        || set.kind != SqlKind.UNION
+        || targets.size() != set.getRowType().getFieldCount()) {
+      return translate(node);
+    }
+    List<Plan> inputs =
+        set.getInputs().stream()
+            .map(input -> unordered(toward(input, targets, compared || !set.all)))
+            .toList();
+    return Untyped.restore(
+        set, inputs, SetOperations.translate(set, inputs, targets, compared || !set.all));
   }
 
   /** The translator of a subquery that reads these outer values. */
@@ -125,13 +125,26 @@ public final class Translator {
     return plan;
   }
 
-  Plan translate(RelNode node) {
+  /** Translates a step whose order does not matter. */
+  Plan unordered(RelNode node) {
+    return unordered(translate(node));
+  }
+
+  private static Plan unordered(Plan plan) {
+    return Untyped.like(plan, Orderings.unordered(plan));
+  }
+
+  private Plan translate(RelNode node) {
     boolean keepsOrder = node instanceof Filter || node instanceof Project || node instanceof Sort;
     List<Plan> inputs =
         node.getInputs().stream()
             .map(this::translate)
-            .map(input -> keepsOrder ? input : Orderings.unordered(input))
+            .map(input -> keepsOrder ? input : unordered(input))
             .toList();
+    return Untyped.restore(node, inputs, step(node, inputs));
+  }
+
+  private Plan step(RelNode node, List<Plan> inputs) {
     return switch (node) {
       case WithUse use -> named(use.query());
       case TableScan scan ->

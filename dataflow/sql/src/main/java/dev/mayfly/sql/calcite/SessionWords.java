@@ -1,0 +1,31 @@
+package dev.mayfly.sql.calcite;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.TableName;
+import java.util.Locale;
+import java.util.Set;
+import org.apache.calcite.sql.SqlIdentifier;
+
+/** Tells a word for the session, such as {@code current_schema}, from a column of that name. */
+record SessionWords(RealNames columns, SqlSettings settings) {
+  private static final Set<String> WORDS =
+      Set.of("current_catalog", "current_schema", "current_user", "current_role", "current_path");
+
+  boolean has(SqlIdentifier name) {
+    return name.isSimple()
+        && WORDS.contains(ExpressionMask.lower(name.getSimple()))
+        && !columns.has(name.getSimple());
+  }
+
+  Expr value(SqlIdentifier name) {
+    String word = name.getSimple().toUpperCase(Locale.ROOT);
+    return switch (word) {
+      case "CURRENT_CATALOG" -> Exprs.literal(TableName.CATALOG);
+      case "CURRENT_SCHEMA" -> new Expr.Literal(settings.schema(), Type.VARCHAR);
+      default -> throw Refusals.unsupported(name, word + " inside a query");
+    };
+  }
+}

@@ -1,0 +1,10 @@
+# CASE x compared each WHEN in a type of its own
+
+**Found by** a tester, a model, that compared SQL with Trino 434. With a `REAL` of 0.1, `CASE x WHEN 0.1 THEN 1 WHEN 0.7e0 THEN 2 END` gave 1, and Trino null.
+
+**Cause.** The parser makes an equality of each `WHEN`. Trino casts the value and all of them to one type, here `DOUBLE`.
+
+**Fix.** In Trino's dialect the equalities are taken apart again, and their sides meet in one type if any is a `REAL` or a `DOUBLE`. It costs nothing. A `CASE` that has a subquery still compares
+pair by pair, since its conditions decide which rows reach the subquery.
+
+**Test.** `TrinoDialectTest` with two queries of `verify/trino/scopes.py`, which failed without the fix.
