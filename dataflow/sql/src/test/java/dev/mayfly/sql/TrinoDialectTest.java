@@ -8,7 +8,9 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
 import dev.mayfly.testkit.TaskFailedException;
@@ -236,6 +238,20 @@ class TrinoDialectTest {
     Plan plan = plan("SELECT 1, NULL UNION ALL ".repeat(40) + "SELECT 2, 3", Dialect.TRINO);
     assertThat(Plans.steps(plan)).hasSize(2);
     assertThat(values(plan)).hasSize(82);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TABLE s.t (r %s)", "ALTER TABLE s.t ADD COLUMN r %s"})
+  void aDeclaredFieldKeepsItsCapitalsOnlyInQuotesOrInTheDefaultDialect(String statement) {
+    SqlSettings trino = SqlSettings.DEFAULT.inDialect(Dialect.TRINO);
+    String written = statement.formatted("ROW(orderId INTEGER, \"Cents\" INTEGER)");
+    String kept = "ROW(orderId INTEGER, Cents INTEGER)";
+    String shown = statement.formatted(TrinoTypeNames.inStatement(Type.parse(kept)));
+
+    assertThat(Script.read(written, trino).statement().toString())
+        .contains("ROW(orderid INTEGER, Cents INTEGER)");
+    assertThat(Script.read(written, SqlSettings.DEFAULT).statement().toString()).contains(kept);
+    assertThat(Script.read(shown, trino).statement().toString()).contains(kept);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
@@ -71,7 +72,7 @@ final class CreateText {
             column ->
                 quoteName(column.name())
                     + " "
-                    + column.typeName()
+                    + TrinoTypeNames.inStatement(column.type())
                     + (column.required() ? " NOT NULL" : "")
                     + comment(" ", column.comment()))
         .collect(Collectors.joining(",\n   ", " (\n   ", "\n)"));

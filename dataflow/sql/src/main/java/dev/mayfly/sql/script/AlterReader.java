@@ -1,5 +1,6 @@
 package dev.mayfly.sql.script;
 
+import dev.mayfly.sql.Dialect;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,12 +10,14 @@ final class AlterReader {
 
   private final Tokens tokens;
   private final NameReader names;
+  private final Dialect dialect;
   private final CreateReader definitions;
 
-  AlterReader(Tokens tokens, NameReader names) {
+  AlterReader(Tokens tokens, NameReader names, Dialect dialect) {
+    this.dialect = dialect;
     this.tokens = tokens;
     this.names = names;
-    this.definitions = new CreateReader(tokens, names);
+    this.definitions = new CreateReader(tokens, names, dialect);
   }
 
   Statement drop() {
@@ -92,7 +95,7 @@ final class AlterReader {
         return new Alteration.DropNotNull(column);
       }
       tokens.expect("SET", "DATA", "TYPE");
-      return new Alteration.SetType(column, ColumnTypes.ofTable(tokens));
+      return new Alteration.SetType(column, ColumnTypes.ofTable(tokens, dialect));
     } else if (tokens.skip("SET", "PROPERTIES")) {
       return new Alteration.SetProperties(definitions.properties("="));
     } else if (tokens.skip("EXECUTE")) {

@@ -36,9 +36,9 @@ final class ColumnTypes {
     return new ColumnTypes(tokens, dialect, true, false).type(0);
   }
 
-  /** Reads the type of a stored table's column, which is the same in both dialects. */
-  static Type ofTable(Tokens tokens) {
-    return ofFiles(tokens, Dialect.TRINO);
+  /** Reads the type of a stored table's column, whose flat types are the same in both dialects. */
+  static Type ofTable(Tokens tokens, Dialect dialect) {
+    return new ColumnTypes(tokens, Dialect.TRINO, true, dialect == Dialect.TRINO).type(0);
   }
 
   /** Reads the type of a cast. */

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
 final class CreateReader {
   private final Tokens tokens;
   private final NameReader names;
+  private final Dialect dialect;
 
-  CreateReader(Tokens tokens, NameReader names) {
+  CreateReader(Tokens tokens, NameReader names, Dialect dialect) {
+    this.dialect = dialect;
     this.tokens = tokens;
     this.names = names;
   }
 
-  Statement create(Dialect dialect) {
+  Statement create() {
     tokens.expect("CREATE");
     if (tokens.skip("ROLE")) {
       return new Statement.CreateRole(names.role());
@@ -122,7 +124,7 @@ final class CreateReader {
   Statement.Column column() {
     refuseConstraints("LIKE|PRIMARY|FOREIGN|CONSTRAINT");
     Identifier name = names.column();
-    Type type = ColumnTypes.ofTable(tokens);
+    Type type = ColumnTypes.ofTable(tokens, dialect);
     boolean required = tokens.skip("NOT", "NULL");
     refuseConstraints("PRIMARY|UNIQUE|DEFAULT|CHECK|REFERENCES");
     return new Statement.Column(name, type, required, commentIfAny());

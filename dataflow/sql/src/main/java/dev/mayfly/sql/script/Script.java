@@ -48,11 +48,11 @@ public record Script(
     String word = tokens.peek().text().toUpperCase(Locale.ROOT);
     return switch (word) {
       case "SELECT", "WITH", "VALUES", "(" -> new Statement.Query(QueryText.rest(tokens));
-      case "CREATE" -> new CreateReader(tokens, names).create(settings.dialect());
-      case "ALTER" -> new AlterReader(tokens, names).alter();
-      case "DROP" -> new AlterReader(tokens, names).drop();
-      case "COMMENT" -> new AlterReader(tokens, names).comment();
-      case "CALL" -> new AlterReader(tokens, names).call();
+      case "CREATE" -> new CreateReader(tokens, names, settings.dialect()).create();
+      case "ALTER" -> new AlterReader(tokens, names, settings.dialect()).alter();
+      case "DROP" -> new AlterReader(tokens, names, settings.dialect()).drop();
+      case "COMMENT" -> new AlterReader(tokens, names, settings.dialect()).comment();
+      case "CALL" -> new AlterReader(tokens, names, settings.dialect()).call();
       case "INSERT" -> new RowChangeReader(tokens, names).insert();
       case "TRUNCATE" -> new RowChangeReader(tokens, names).truncate();
       case "DELETE" -> new RowChangeReader(tokens, names).delete();
