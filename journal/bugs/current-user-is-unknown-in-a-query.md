@@ -5,7 +5,9 @@
 
 **Cause.** The gateway answers the one text `SELECT current_user`. The planner knew none of these words.
 
-**Fix.** `SessionWords` gives the catalog and the schema. It refuses `current_user` by name, and the manual lists that. A plan does not yet depend on who asks, and changing that is a feature:
-views, refreshes and resumes would each need a rule for whose name counts. A real column of such a name is read as before.
+**Fix.** `SessionWords` makes each a constant of the plan. In a view the user is the reader. A materialized view refuses `current_user`, since its rows serve everyone. A real column of such a name
+is read as before. The first form refused `current_user` everywhere, but the query is sound and needs its rows.
 
-**Test.** `TrinoDialectTest.theWordsForTheSessionAreAnsweredOrRefusedByName`, which failed without the fix. The fix costs nothing.
+**Test.** `TrinoDialectTest.theWordsForTheSessionAreAnsweredOrRefusedByName`, which failed without the fix. `HiddenValuesTest` has two users and a view.
+
+**Cost.** A query that mentions the user makes one more request to the scheduler while it is planned.

@@ -15,6 +15,7 @@ import dev.mayfly.sql.subquery.Allowance;
 import dev.mayfly.sql.translate.Translator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -132,6 +133,16 @@ public final class ParsedQuery {
    */
   public void keepColumns(Predicate<Schema> test) {
     isAsStored = test;
+  }
+
+  /** Whether it may need to be told who asks, which takes a request to find out. */
+  public boolean mentionsTheUser() {
+    return text.text().toLowerCase(Locale.ROOT).contains("current_user");
+  }
+
+  /** Gives {@code current_user} its value, before any plan is taken. */
+  public void askedBy(String user) {
+    analyzer.askedBy(user);
   }
 
   /** Says which columns of a table take a row of so many values, before any plan is taken. */

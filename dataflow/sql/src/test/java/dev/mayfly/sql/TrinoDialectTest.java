@@ -209,7 +209,7 @@ class TrinoDialectTest {
     assertThat(values(plan("SELECT current_catalog, CURRENT_SCHEMA", Dialect.TRINO)))
         .hasToString("[\"mayfly\",null]");
     assertThatThrownBy(() -> plan("SELECT 1 WHERE 'ana' = current_user", Dialect.TRINO))
-        .hasMessageContaining("CURRENT_USER inside a query is not supported");
+        .hasMessageContainingAll("CURRENT_USER", "not supported");
   }
 
   @ParameterizedTest

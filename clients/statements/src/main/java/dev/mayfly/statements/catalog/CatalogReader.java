@@ -84,6 +84,10 @@ public final class CatalogReader {
     return storage;
   }
 
+  public String userName() throws IOException {
+    return user.run().name();
+  }
+
   /** Whether the user is an administrator, or owns an entry under their own name. */
   public boolean isOwn(CatalogEntry entry) throws IOException {
     SignedIn me = user.run();

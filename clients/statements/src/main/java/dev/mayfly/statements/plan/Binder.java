@@ -182,8 +182,7 @@ final class Binder {
       HeldResult<Plan.Scan> known = inferred.get(table.getValue());
       declared.put(table.getKey(), known == null ? scan(table.getValue()) : known.get());
     }
-    return query
-        .plans(declared, rowsOf(query))
+    return bound(query, declared)
         .map(metadata::fill)
         .map(plan -> catalog.system().fill(plan, catalog, listed));
   }
@@ -252,19 +251,26 @@ final class Binder {
         || (script.statement() instanceof Statement.Delete delete && delete.where() == null);
   }
 
-  private Map<TableReference, Plan> rowsOf(ParsedQuery query) throws IOException {
+  private boolean isMaterialized() {
+    return script.statement() instanceof Statement.CreateMaterializedView
+        || script.statement() instanceof Statement.RefreshMaterializedView;
+  }
+
+  private Stream<Plan> bound(ParsedQuery query, Map<String, Plan> declared) throws IOException {
+    if (query.mentionsTheUser() && !isMaterialized()) {
+      query.askedBy(catalog.userName());
+    }
     Map<TableReference, Plan> rows = new HashMap<>();
     for (TableReference table : query.tables()) {
       rows.put(table, Located.at(table.place(), () -> rowsOf(table)));
     }
-    return rows;
+    return query.plans(declared, rows);
   }
 
   private Plan rowsOf(TableReference table) throws IOException {
     TableName name = table.name();
     if (catalog.system().has(name) && table.asOf() == null) {
-      if (script.statement() instanceof Statement.CreateMaterializedView
-          || script.statement() instanceof Statement.RefreshMaterializedView) {
+      if (isMaterialized()) {
         throw table
             .place()
             .error(
@@ -381,6 +387,6 @@ final class Binder {
 
   private Plan compile(StoredDefinition view) throws IOException {
     ParsedQuery query = parse(view);
-    return Relations.withOrigins(query.plans(Map.of(), rowsOf(query)).findFirst().orElseThrow());
+    return Relations.withOrigins(bound(query, Map.of()).findFirst().orElseThrow());
   }
 }

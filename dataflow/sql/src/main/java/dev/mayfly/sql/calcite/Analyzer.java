@@ -43,6 +43,7 @@ import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.util.SqlOperatorTables;
 import org.apache.calcite.sql.validate.SqlAbstractConformance;
 import org.apache.calcite.sql.validate.SqlValidator;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a query through Calcite. */
 public final class Analyzer {
@@ -121,6 +122,8 @@ public final class Analyzer {
   /** The first column of the result that has no name, from 1, or else 0. */
   private int unnamed;
 
+  private @Nullable String user;
+
   /** Parses a query, in which the declared names are not the catalog's. */
   public Analyzer(QueryText text, Set<String> declared, SqlSettings settings) {
     this.settings = settings;
@@ -137,6 +140,10 @@ public final class Analyzer {
       new TrinoLiterals(text.text()).settle(query);
     }
     return query;
+  }
+
+  public void askedBy(String name) {
+    user = name;
   }
 
   public List<TableReference> tables() {
@@ -178,7 +185,8 @@ public final class Analyzer {
 
   private Analysis analyze(
       SqlNode written, Map<String, Plan> tables, RealNames names, Edition edition) {
-    SqlNode query = new QueryMask(names, settings, edition).query(written);
+    SqlNode query =
+        new QueryMask(names, new SessionWords(names, settings, user), edition).query(written);
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     tables.forEach((name, rows) -> schema.add(name, new Table(rows)));

@@ -4,7 +4,6 @@ import static dev.mayfly.sql.calcite.Refusals.refuseIf;
 import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.sql.script.QueryText;
-import dev.mayfly.sql.script.SqlSettings;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,14 +44,11 @@ final class QueryMask {
 
   private final RealNames names;
 
-  QueryMask(RealNames names, SqlSettings settings, Edition edition) {
+  QueryMask(RealNames names, SessionWords session, Edition edition) {
     this.names = names;
     this.expressions =
         new ExpressionMask(
-            this::query,
-            new ClockWords(names, settings.dialect()),
-            new SessionWords(names, settings),
-            edition);
+            this::query, new ClockWords(names, session.settings().dialect()), session, edition);
   }
 
   SqlNode query(SqlNode node) {

@@ -8,9 +8,14 @@ import dev.mayfly.sql.script.TableName;
 import java.util.Locale;
 import java.util.Set;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.jspecify.annotations.Nullable;
 
-/** Tells a word for the session, such as {@code current_schema}, from a column of that name. */
-record SessionWords(RealNames columns, SqlSettings settings) {
+/**
+ * Tells a word for the session, such as {@code current_schema}, from a column of that name.
+ *
+ * @param user null if the query's rows must not depend on who asks
+ */
+record SessionWords(RealNames columns, SqlSettings settings, @Nullable String user) {
   private static final Set<String> WORDS =
       Set.of("current_catalog", "current_schema", "current_user", "current_role", "current_path");
 
@@ -25,7 +30,12 @@ record SessionWords(RealNames columns, SqlSettings settings) {
     return switch (word) {
       case "CURRENT_CATALOG" -> Exprs.literal(TableName.CATALOG);
       case "CURRENT_SCHEMA" -> new Expr.Literal(settings.schema(), Type.VARCHAR);
-      default -> throw Refusals.unsupported(name, word + " inside a query");
+      case "CURRENT_USER" -> {
+        Refusals.refuseIf(
+            user == null, name, word + " in a materialized view, or wherever else no user asks,");
+        yield new Expr.Literal(user, Type.VARCHAR);
+      }
+      default -> throw Refusals.unsupported(name, word);
     };
   }
 }

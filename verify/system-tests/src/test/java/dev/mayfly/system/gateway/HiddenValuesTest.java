@@ -94,6 +94,21 @@ class HiddenValuesTest {
   }
 
   @Test
+  void theCurrentUserIsWhoeverAsksAndIsNeverMaterialized() throws Exception {
+    admin.run(
+        "CREATE SCHEMA people", "CREATE VIEW people.who AS SELECT current_user AS name", "GRANT SELECT ON people.who TO eve");
+
+    assertThat(eve.query("SELECT name, current_user FROM people.who")).containsExactly("eve|eve");
+    assertThat(admin.query("SELECT name FROM people.who"))
+        .isEqualTo(admin.query("SELECT current_user"));
+    assertThat(
+            admin
+                .failureOf("CREATE MATERIALIZED VIEW people.m AS SELECT * FROM people.who")
+                .getMessage())
+        .contains("CURRENT_USER in a materialized view");
+  }
+
+  @Test
   void noAnswerDependsOnAHiddenValue() throws Exception {
     var other =
         new FutureTask<>(
