@@ -13,39 +13,20 @@ import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.subquery.Allowance;
 import dev.mayfly.sql.translate.Translator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /** A query that has been parsed, and waits to be told what its tables are. It is planned once. */
 public final class ParsedQuery {
-  /** Plans of which only the first has been made. */
-  private record Compiled(Plan first, Iterator<Plan> rest) {
-    static Compiled of(Stream<Plan> plans) {
-      Iterator<Plan> all = plans.iterator();
-      return new Compiled(all.next(), all);
-    }
-
-    Stream<Plan> all() {
-      return Stream.concat(
-          Stream.of(first),
-          StreamSupport.stream(
-              Spliterators.spliteratorUnknownSize(rest, Spliterator.ORDERED), false));
-    }
-  }
-
   private final QueryText text;
   private final SessionTime time;
   private final Analyzer analyzer;
@@ -90,16 +71,16 @@ public final class ParsedQuery {
     Supplier<Optional<Stream<Plan>>> asEarlier =
         () -> {
           try {
-            return Optional.of(Compiled.of(plans(declared, stored, Edition.EARLIER)))
-                .filter(earlier -> test.test(earlier.first().schema()))
-                .map(Compiled::all);
+            return Optional.of(Ways.withFirstCompiled(plans(declared, stored, Edition.EARLIER)))
+                .filter(earlier -> test.test(earlier.best().schema()))
+                .map(Ways::all);
           } catch (SqlException wrongThenToo) {
             return Optional.empty();
           }
         };
     try {
-      Compiled current = Compiled.of(plans(declared, stored, Edition.CURRENT));
-      return test.test(current.first().schema())
+      Ways current = Ways.withFirstCompiled(plans(declared, stored, Edition.CURRENT));
+      return test.test(current.best().schema())
           ? current.all()
           : asEarlier.get().orElseGet(current::all);
     } catch (SqlException e) {

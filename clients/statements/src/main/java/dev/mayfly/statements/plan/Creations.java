@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.Ways;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException.Code;

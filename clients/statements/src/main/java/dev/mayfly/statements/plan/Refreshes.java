@@ -12,6 +12,7 @@ import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Write;
+import dev.mayfly.sql.Ways;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.Target;

@@ -96,7 +96,9 @@ class HiddenValuesTest {
   @Test
   void theCurrentUserIsWhoeverAsksAndIsNeverMaterialized() throws Exception {
     admin.run(
-        "CREATE SCHEMA people", "CREATE VIEW people.who AS SELECT current_user AS name", "GRANT SELECT ON people.who TO eve");
+        "CREATE SCHEMA people",
+        "CREATE VIEW people.who AS SELECT current_user AS name",
+        "GRANT SELECT ON people.who TO eve");
 
     assertThat(eve.query("SELECT name, current_user FROM people.who")).containsExactly("eve|eve");
     assertThat(admin.query("SELECT name FROM people.who"))

@@ -1,4 +1,4 @@
-package dev.mayfly.statements.plan;
+package dev.mayfly.sql;
 
 import dev.mayfly.api.plan.Plan;
 import java.util.Iterator;
@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** The ways to compute a query's rows. All but the best are compiled only if they are needed. */
-record Ways(Plan best, Stream<Plan> all) {
-  static Ways withFirstCompiled(Stream<Plan> lazy) {
+public record Ways(Plan best, Stream<Plan> all) {
+  public static Ways withFirstCompiled(Stream<Plan> lazy) {
     Iterator<Plan> ways = lazy.iterator();
     Plan best = ways.next();
     Stream<Plan> others =
