@@ -109,7 +109,9 @@ final class FloorSearch {
       waitingFor = "waiting to hear from " + String.join(" and ", silent);
       Optional<String> obstacle =
           overridden
-              ? overrides.objection(heard.size(), answers).map(why -> why + ". It is " + waitingFor)
+              ? overrides
+                  .objection(self.history().report().last(), heard.size(), answers)
+                  .map(why -> why + ". It is " + waitingFor)
               : Optional.of(waitingFor);
       if (obstacle.isPresent()) {
         return obstacle;

@@ -50,7 +50,7 @@ final class Overrides {
   }
 
   /** Why these answers give no floor even on an operator's word. */
-  Optional<String> objection(int counted, List<Prober.Answer<History>> answers) {
+  Optional<String> objection(Position own, int counted, List<Prober.Answer<History>> answers) {
     if (isNewAmongFive()) {
       return Optional.of(
           "its folder has never caught up as one of five, so it is not current. Start or replace"
@@ -58,6 +58,10 @@ final class Overrides {
     }
     if (answers.stream().anyMatch(answer -> answer.failure() instanceof Wire.RefusedException)) {
       return Optional.of("a member that refuses it is running, and may be part of a majority");
+    }
+    if (own.equals(Position.EMPTY)) {
+      return Optional.of(
+          "its log is empty, so it is not current. Start or replace the missing members");
     }
     return counted >= quorum.supporters()
         ? Optional.empty()

@@ -24,7 +24,6 @@ class OperatorTest {
       members.commit(100, 20_000);
       members.awaitAgreement();
       members.stopAll();
-      members.wipe("a");
       List<Members.Node> started = List.of(members.start("a"), members.start("b"));
       members.assertNobodyLeads();
       assertThat(members.node("b").log().status().role()).isEqualTo(LogStatus.Role.GATED);
@@ -32,6 +31,31 @@ class OperatorTest {
           .startsWith("waiting to hear from c");
 
       started.forEach(node -> node.log().overrideWait().join());
+      members.commit(1);
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void anEmptyFolderGetsNoOverrideButJoinsOnceTheThirdIsReplaced() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(100, 20_000);
+      members.awaitAgreement();
+      members.stopAll();
+      members.wipe("a");
+      members.start("a");
+      members.start("b");
+      members.awaitGated("a", "waiting to hear from c");
+
+      assertThatThrownBy(members.node("a").log().overrideWait()::join)
+          .hasMessageContaining("its log is empty");
+
+      Member replacement = new Member("c", "127.0.0.1", TestPorts.reserve());
+      members.node("b").log().replaceMember(replacement).join();
+      members.wipe("c");
+      members.addresses.set(2, replacement);
+      members.start("c");
       members.commit(1);
       members.awaitAgreement();
     }
