@@ -18,6 +18,7 @@ import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -336,6 +337,20 @@ class RestoresTest {
     rig.loseLog();
     accept();
     assertThat(rig.core.state().spending().capOf("ana")).contains(2.0);
+  }
+
+  @Test
+  void aQueryWhoseResultHadExpiredStaysSucceeded() {
+    String job = idOf(rig.plan(ANA, idOf(rig.reserve(ANA, GatewayKeys.RESULTS + "q")), stage(1)));
+    rig.dial().finish();
+    rig.request(number -> new Event.Prune(number, job));
+    rig.manifests.clear();
+    rig.markers.clear();
+
+    accept();
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.objects).noneMatch(key -> key.startsWith(GatewayKeys.RESULTS));
   }
 
   private void cap(double dollars) {

@@ -99,6 +99,17 @@ class TwoReleasesTest {
   }
 
   @Test
+  void aDrainCountsAGrantThatIsOnItsWay() {
+    String job = rig.submit(ANA, stage(1));
+    rig.logStalled = true;
+    rig.dial("a");
+
+    rig.handle(new Event.Drain("a", Duration.ofMinutes(1)));
+
+    assertThat(rig.core.workers()).extracting("job").containsExactly(job);
+  }
+
+  @Test
   void aFunctionIsCalledByItsLevelsAliasUnlessItNamesAnother() {
     String arn = "arn:aws:lambda:us-east-1:123456789012:function:f";
 

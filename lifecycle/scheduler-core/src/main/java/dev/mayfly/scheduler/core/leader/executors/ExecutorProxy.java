@@ -431,7 +431,7 @@ public final class ExecutorProxy implements Executor {
   }
 
   public WorkerStatus status() {
-    Task task = attempt == null ? null : attempt.lease.task();
+    Task task = attempt == null ? launching : attempt.lease.task();
     return new WorkerStatus(
         id,
         host,

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.history;
 
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.history.ReceiptShelf.Lost;
@@ -51,6 +52,14 @@ final class PathAtLoss {
   /** Whether the log or a receipt names it, and not only the bucket's listing. */
   boolean isKnown() {
     return !jobs.isEmpty() || !receipts.isEmpty() || !results.isEmpty();
+  }
+
+  /** A query's result expires with no tombstone, and its path is never used again. */
+  boolean hasExpired() {
+    return path.startsWith(GatewayKeys.RESULTS)
+        && found.whole().isEmpty()
+        && found.broken().isEmpty()
+        && jobs.stream().allMatch(Job::pruned);
   }
 
   Optional<ManifestKey> wholeOf(String job) {

@@ -84,8 +84,8 @@ final class Restoration {
     return sites.computeIfAbsent(path, PathAtLoss::new);
   }
 
-  private List<PathAtLoss> allSites() {
-    return List.copyOf(sites.values());
+  private List<PathAtLoss> unexpiredSites() {
+    return sites.values().stream().filter(site -> !site.hasExpired()).toList();
   }
 
   private void survey(Contents shelved, List<String> stored) {
@@ -98,7 +98,7 @@ final class Restoration {
     Receipts.remembered(context.state).forEach(result -> at(result.path()).results.add(result));
     stored.forEach(this::at);
     forEach(
-        allSites(),
+        List.copyOf(sites.values()),
         (site, done) ->
             witness.run(
                 new Effect.SurveyOutput(site.path, site.jobIds(), site.isKnown()),
@@ -126,7 +126,7 @@ final class Restoration {
   /** The log must have its records before a newer version hides why they were made. */
   private void settle(Contents shelved, GivenUpJobs givenUp) {
     context.count(Metric.LOSSES, "accepted");
-    for (PathAtLoss site : sites.values()) {
+    for (PathAtLoss site : unexpiredSites()) {
       givenUp.add(site.sealed(true));
       givenUp.add(site.foreign(shelved));
       // An acceptance that was cut short may have left a late manifest as the newest.
@@ -141,7 +141,7 @@ final class Restoration {
             .map(Lost::key)
             .filter(key -> !givenUp.has(key.job()) || shelved.sources().contains(key.job()))
             .toList(),
-        () -> forEach(allSites(), (site, done) -> keep(site, givenUp, done), accept));
+        () -> forEach(unexpiredSites(), (site, done) -> keep(site, givenUp, done), accept));
   }
 
   /** The newest of these become jobs of the history. */
@@ -193,7 +193,7 @@ final class Restoration {
     givenUp.write(
         context.state.markers().floor(),
         context.uniqueNumber(),
-        () -> forEach(allSites(), this::reissue, () -> vouching.intend(this::finish)));
+        () -> forEach(unexpiredSites(), this::reissue, () -> vouching.intend(this::finish)));
   }
 
   private void reissue(PathAtLoss site, Runnable done) {
