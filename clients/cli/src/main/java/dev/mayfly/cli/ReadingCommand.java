@@ -15,4 +15,8 @@ public abstract class ReadingCommand extends ReportingCommand {
   protected final <T> T read(MayflyClient client, Parallel.Call<T> read) throws IOException {
     return unchecked ? read.run() : client.reading(read);
   }
+
+  protected final boolean isUnchecked() {
+    return unchecked;
+  }
 }

@@ -203,7 +203,22 @@ public final class MayflyClient implements AutoCloseable {
 
   /** The newest manifest at an output path, which must have one. */
   public Manifest newest(String output) throws IOException {
-    return reading(() -> Downloads.newest(store, output));
+    return confirmed(output, List.of(reading(() -> Downloads.newest(store, output)))).getFirst();
+  }
+
+  /** The manifests of an output, of one version of it or of a folder of outputs. */
+  public List<Manifest> select(String output) throws IOException {
+    return confirmed(output, reading(() -> Downloads.select(store, output)));
+  }
+
+  /** A version that was not asked for by name must not stand in for a lost one. */
+  private List<Manifest> confirmed(String asked, List<Manifest> found) throws IOException {
+    if (ManifestKey.parse(asked).isEmpty()) {
+      for (Manifest manifest : found) {
+        api.requireNewestOf(manifest.key().path());
+      }
+    }
+    return found;
   }
 
   /**
@@ -211,8 +226,7 @@ public final class MayflyClient implements AutoCloseable {
    * all.
    */
   public List<Path> download(String output, Path folder) throws IOException {
-    return Downloads.download(
-        store, output, reading(() -> Downloads.select(store, output)), folder);
+    return Downloads.download(store, output, select(output), folder);
   }
 
   /**

@@ -52,7 +52,8 @@ public final class GetCommand extends ReadingCommand {
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
       List<Manifest> manifests = new ArrayList<>();
-      for (Manifest manifest : read(client, () -> Downloads.select(client.store(), output))) {
+      for (Manifest manifest :
+          isUnchecked() ? Downloads.select(client.store(), output) : client.select(output)) {
         manifests.add(badRecords ? manifest.ofBadRecords() : manifest);
         manifests.getLast().badRecordNotice().ifPresent(terminal()::note);
       }

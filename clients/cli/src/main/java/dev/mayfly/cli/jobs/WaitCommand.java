@@ -18,7 +18,11 @@ public final class WaitCommand extends FollowingCommand {
   protected boolean run() throws IOException {
     try (MayflyClient client = connectPatiently()) {
       var driver = new StatementDriver(client, job -> follow(client, job));
-      return conclude(driver.finish(id));
+      boolean succeeded = conclude(driver.finish(id));
+      if (succeeded) {
+        warnIfUnconfirmed(client);
+      }
+      return succeeded;
     }
   }
 
@@ -27,5 +31,17 @@ public final class WaitCommand extends FollowingCommand {
       terminal().note(JobText.goesOnAs(id, job));
     }
     return await(client, job.id());
+  }
+
+  private void warnIfUnconfirmed(MayflyClient client) {
+    String problem;
+    try {
+      problem = client.api().cluster().storageProblem();
+    } catch (IOException e) {
+      problem = e.getMessage();
+    }
+    if (problem != null) {
+      terminal().note("storage can't confirm just now that the result is still there: " + problem);
+    }
   }
 }

@@ -228,6 +228,14 @@ public final class SchedulerApi implements LeaderChecks {
     var _ = leader.call(Request.get("/v1/vouch"));
   }
 
+  /** Is refused if storage has lost the newest version that the log knows of an output. */
+  public void requireNewestOf(String output) throws IOException {
+    var _ =
+        leader.call(
+            Request.get(
+                "/v1/vouch?output=" + URLEncoder.encode(output, UTF_8).replace("+", "%20")));
+  }
+
   @Override
   public Vouched markBucket() throws IOException {
     return stampIn(leader.call(Request.write("POST", "/v1/vouch", Map.of())));

@@ -55,6 +55,36 @@ class JobLifecycleTest {
   }
 
   @Test
+  void anOutputWhoseNewestManifestIsLostIsNotReadAsAnEarlierVersion() throws Exception {
+    try (Rig rig = Rig.started(dir, 1)) {
+      ApiClient api = rig.api(0);
+      String first = api.submit("out", 1);
+      ScriptedWorker worker =
+          rig.worker(ScriptedPlatform.payload(rig.platform.nextCall()).ticket());
+      worker.greet(rig.dial(0));
+      worker.awaitGrant();
+      worker.finish(rig.store, ROWS);
+      String older = api.awaitEnd(first).manifest();
+      String second = api.submit(ApiClient.reservation("out", true), ApiClient.plan("empty", 0));
+      String newest = api.awaitEnd(second).manifest();
+      byte[] bytes = rig.store.get(newest);
+      rig.store.delete(List.of(newest));
+      ReserveRequest reader =
+          ReserveRequest.of("reader", "hash", System.currentTimeMillis(), "next")
+              .reads(List.of(older))
+              .build();
+
+      assertThat(api.refused("POST", "/v1/jobs", reader).message()).contains("lost version 2");
+      assertThat(api.refused("GET", "/v1/vouch?output=out", "").message())
+          .contains("lost version 2");
+
+      rig.store.put(newest, bytes);
+      assertThat(api.send("GET", "/v1/vouch?output=out", "").statusCode()).isEqualTo(200);
+      assertThat(api.send("POST", "/v1/jobs", reader).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void invokesGrantsAndPublishes() throws Exception {
     try (Rig rig = Rig.started(dir, 1, "--function=nightly", "--platform-region=eu-west-9")) {
       ApiClient api = rig.api(0);

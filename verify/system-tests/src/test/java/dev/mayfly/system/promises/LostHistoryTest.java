@@ -67,6 +67,17 @@ class LostHistoryTest {
   }
 
   @Test
+  void waitWarnsWhileStorageCannotConfirmAResult() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      String job = cluster.runExactly(Counting.of(folder, 1)).id();
+      cluster.nodes().kill(STORAGE);
+
+      Eventually.until(
+          "wait warns", () -> mayfly(cluster, "wait", job).err().contains("can't confirm"));
+    }
+  }
+
+  @Test
   void anOldBucketIsRefusedByEveryCommandUntilItIsPutRightOrAccepted() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder)) {
       Path query =

@@ -145,7 +145,8 @@ public final class Api implements RequestHandler, AutoCloseable {
                 evenIfStale(ifSeen(new SealRoutes(services.driver())::sealed))),
             new Route("GET /v1/workers", 0, evenBeforeALook(_ -> jobs.workers())),
             new Route("GET /v1/cluster", 0, evenBeforeALook(_ -> jobs.cluster())),
-            new Route("GET /v1/vouch", 0, evenIfStale(_ -> vouching.look())),
+            new Route(
+                "GET /v1/vouch", 0, evenIfStale(call -> vouching.look(call, services.outputs()))),
             new Route("POST /v1/vouch", SMALL_BODY, evenIfStale(_ -> vouching.mark())),
             new Route(
                 "POST /v1/accept-loss",

@@ -99,6 +99,8 @@ final class JobRoutes {
       requireDiskSpace();
     }
     String analyst = call.caller().analyst();
+    new LostVersions(driver, outputs)
+        .requireNoneAbove(Objects.requireNonNullElse(body.reads(), List.of()));
     AtomicReference<KeyMarks> marks = new AtomicReference<>(KeyMarks.NONE);
     // A gateway draws a new path for each query, so the look before the seal is enough.
     boolean fresh = call.access().throughGateway() && body.output().startsWith(GatewayKeys.RESULTS);

@@ -93,7 +93,9 @@ final class VouchRoutes {
   }
 
   /** Vouches for all that the caller has read from the bucket so far. */
-  Object look() {
+  Object look(Call call, StoredOutputs outputs) {
+    Optional.ofNullable(call.exchange().query("output"))
+        .ifPresent(new LostVersions(driver, outputs)::requireNoneAt);
     await(driver.vouch(Kind.LOOK));
     Call.confirmLead(log);
     return stamped();

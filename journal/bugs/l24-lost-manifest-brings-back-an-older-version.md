@@ -1,0 +1,17 @@
+# If an output's newest manifest was lost, readers took the version before it
+
+**Found by.** The tester of recorded bugs, a model that wrote none of the code.
+
+**How it showed.** Storage lost the manifest of a confirmed append. A query left out that day, and the next append
+published a total without it.
+
+**Cause.** Readers believed the listing, and nothing compared it with the log.
+
+**Fix.** If a plan reads a version below the log's newest, the leader looks at the path, and refuses the job if the
+newest is gone. `get` asks the leader the same. Replacing or removing the output still works.
+
+**Still open.** An output that loses its only manifest is silently missing from a folder of outputs.
+
+**Test.** `JobLifecycleTest.anOutputWhoseNewestManifestIsLostIsNotReadAsAnEarlierVersion`.
+
+**Cost.** One request for each output that `get` reads.
