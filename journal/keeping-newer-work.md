@@ -26,5 +26,5 @@ be tried hours later. It reads the clock only after the view's head. That also c
 no conflict at all.
 
 For an overwrite, a new clock would silently load another day or hour, and the old one would undo newer rows. Those are two intentions
-behind one request, so it is refused. `UPDATE`, `MERGE` and a `DELETE` with a condition work on the rows that they find, and keep their
-clock and their tries.
+behind one request, so it is refused. A statement that reads its own table, as `UPDATE` and `MERGE` do, works on the rows that it finds,
+and keeps its clock and its tries. Refusing those too [stopped ordinary upserts](bugs/upsert-that-stamps-its-rows-is-not-tried-again.md).

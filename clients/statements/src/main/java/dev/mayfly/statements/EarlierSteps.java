@@ -179,7 +179,8 @@ final class EarlierSteps {
             .anyMatch(
                 step ->
                     step.change() instanceof Statement.AlterTable alter
-                        && alter.alteration() instanceof Alteration.Execute);
+                        && alter.alteration() instanceof Alteration.Execute call
+                        && call.procedure().name().equals("expire_snapshots"));
     long unnamed =
         steps.stream()
             .filter(
@@ -190,7 +191,8 @@ final class EarlierSteps {
             .filter(step -> versionsIn(commitOf(step), entry).findAny().isEmpty())
             .count();
     List<Long> all = LongStream.rangeClosed(versions.getFirst(), entry.version()).boxed().toList();
-    return hasUpkeep && all.size() == versions.size() + unnamed ? all : versions;
+    // Some of those may have had nothing to do.
+    return hasUpkeep && all.size() <= versions.size() + unnamed ? all : versions;
   }
 
   private static boolean empties(Statement.Change change) {

@@ -69,11 +69,14 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
       throws IOException {
     // A job of 0.5.0 has noted nothing, so only the leader checks its resume.
     boolean hasNotes = earlier.origin().containsKey(RecipeInSource.TRY);
+    // Unless it is resumed, a statement that reads its table works on the rows that it finds.
+    Set<String> reread = new HashSet<>();
     if (!hasNotes || earlier.resumes().isEmpty()) {
       PlannedTransaction plain = planning.run(storage, step);
       if (!hasNotes || !isOutdated(storage.clockReadings())) {
         return plain.noting(notes(plain, Found::by));
       }
+      plain.transaction().reads().forEach(read -> reread.add(read.id()));
     }
     PlannedTransaction planned =
         planning.run(
@@ -81,13 +84,16 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
             catalog -> {
               for (EntryName table : refilled()) {
                 before(table)
+                    .filter(found -> !reread.contains(found.id()))
                     .ifPresent(
                         found ->
                             catalog.spare(found.id(), found.version(), refusal(table, "written")));
               }
               return step.with(catalog);
             });
-    firstWrites(planned).forEach(this::requireAsFound);
+    firstWrites(planned).stream()
+        .filter(write -> !reread.contains(write.id()))
+        .forEach(this::requireAsFound);
     return conflictingWithNewRows(planned)
         .noting(notes(planned, write -> before(write.name()).orElse(Found.by(write))));
   }

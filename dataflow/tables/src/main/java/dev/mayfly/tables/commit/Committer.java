@@ -28,12 +28,14 @@ final class Committer {
 
   private final Commit commit;
   private final NextHead next;
+  private final long baseVersion;
   private final List<ByteBuffer> offers;
 
   Committer(Commit commit, TaskContext context, TableCommit.Base base) {
     this.commit = commit;
     this.next = new NextHead(commit, context, base);
     this.offers = base.offers();
+    this.baseVersion = base.version();
   }
 
   /** Commits what the stage's first input has written. */
@@ -117,16 +119,17 @@ final class Committer {
 
   private void requireSpared(List<Wanted> reads, List<DataFile> added) {
     Commit.Spared spared = commit.planned().spared();
-    if (spared == null) {
+    if (spared == null || spared.version() == baseVersion) {
       return;
     }
     FileChoice removed =
         commit.removal() instanceof Commit.Nothing || commit.removal() instanceof Commit.Deleted
             ? next.holding(reads)
             : removals().reach(added);
-    if (Conflicts.afterVersion(spared.version(), next.table(), next.storage())
-        .map(since -> since.touch(removed))
-        .orElse(true)) {
+    if (Conflicts.wentBackFrom(spared.version(), next.table(), next.storage())
+        || Conflicts.afterVersion(spared.version(), next.table(), next.storage())
+            .map(since -> since.touch(removed))
+            .orElse(true)) {
       throw new BadInputException(spared.refusal());
     }
   }

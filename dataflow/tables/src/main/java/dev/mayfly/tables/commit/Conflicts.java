@@ -4,6 +4,7 @@ import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.scan.FileChoice;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -68,6 +69,24 @@ final class Conflicts {
     Predicate<@Nullable Snapshot> isEarlier =
         snapshot -> snapshot == null || versionOf(snapshot) <= version;
     return since(isEarlier, head).or(() -> since(isEarlier, History.whole(head, storage)));
+  }
+
+  /**
+   * Whether the last rows that the table had been given by a version are no longer in its line. A
+   * roll-back makes no snapshot, so nothing else shows it.
+   */
+  static boolean wentBackFrom(long version, TableMetadata head, FileIO storage) {
+    TableMetadata whole = History.whole(head, storage);
+    return whole.snapshots().stream()
+        .filter(snapshot -> versionOf(snapshot) <= version)
+        .max(Comparator.comparingLong(Snapshot::sequenceNumber))
+        .filter(
+            last ->
+                since(
+                        snapshot -> snapshot != null && snapshot.snapshotId() == last.snapshotId(),
+                        whole)
+                    .isEmpty())
+        .isPresent();
   }
 
   static long versionOf(Snapshot snapshot) {

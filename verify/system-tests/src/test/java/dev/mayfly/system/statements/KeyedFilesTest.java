@@ -162,6 +162,7 @@ class KeyedFilesTest {
                 """
                 STAGE; INSERT OVERWRITE stage DAY; INSERT INTO stage DAY;
                 COMMENT ON TABLE stage IS 'staged';
+                ALTER TABLE stage ADD COLUMN IF NOT EXISTS day INT;
                 ALTER TABLE stage ADD COLUMN note VARCHAR;
                 ALTER TABLE stage EXECUTE optimize;
                 ALTER TABLE stage EXECUTE expire_snapshots(retention_threshold => '0s');

@@ -99,6 +99,18 @@ class NewerWorkTest {
   }
 
   @Test
+  void aResumeKeepsRowsThatARollBackHasRestored() throws IOException {
+    Analyst sql = withTables();
+    String snapshot = sql.rows("SELECT snapshot_id FROM \"t$snapshots\"").getFirst();
+    sql.run("DELETE FROM t WHERE day = 4");
+    String job = failedAndMended(sql, "INSERT OVERWRITE t ROWS");
+    sql.run("ALTER TABLE t EXECUTE rollback_to_snapshot(snapshot_id => " + snapshot + ")");
+
+    assertThat(whyResumeFails(cluster.client(), job)).contains(".t has been written since");
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("0");
+  }
+
+  @Test
   void aResumedOverwriteGoesOnBesideNewerRowsOfAnotherPartition() throws IOException {
     Analyst sql = withTables();
     String job = failedAndMended(sql, "INSERT OVERWRITE t ROWS");
@@ -161,6 +173,23 @@ class NewerWorkTest {
 
     assertThat(whyResumeFails(cluster.client(), job)).contains(".backup has been created");
     assertThat(sql.rows("SELECT * FROM backup")).containsExactly("42");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, localtimestamp); COMMIT",
+        "INSERT OVERWRITE t SELECT id, localtimestamp FROM t",
+        "CREATE OR REPLACE TABLE t AS SELECT id, localtimestamp AS seen FROM t"
+      })
+  void aStatementThatStampsTheRowsThatItFindsIsTriedAgain(String statement) throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "s" + SCHEMAS.incrementAndGet());
+    sql.run("CREATE TABLE t (id, seen) AS VALUES (1, localtimestamp), (2, localtimestamp)");
+
+    try (Proxied slow = Proxied.to(cluster).overtakenBy(sql, "UPDATE t SET id = 3 WHERE id = 2")) {
+      slow.as(sql).run(statement);
+    }
+    assertThat(sql.rows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "3");
   }
 
   @Test
