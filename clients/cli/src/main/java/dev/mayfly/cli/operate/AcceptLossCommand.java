@@ -58,7 +58,7 @@ public final class AcceptLossCommand extends Subcommand {
   /** An expiry of no snapshot renews them. It is not awaited, since there may be no workers yet. */
   private void renewDeletions(MayflyClient client, EntryName table) {
     String expiry =
-        "ALTER TABLE %s.%s EXECUTE expire_snapshots(retain_last => 999999999)"
+        "ALTER TABLE %s.%s EXECUTE expire_snapshots(retention_threshold => '36500d')"
             .formatted(Tokens.quoteName(table.schema()), Tokens.quoteName(table.name()));
     var launch = new Launch("renew deletions", null, null, new QueryOutput.Parquet(""), _ -> {});
     try {
