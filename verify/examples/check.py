@@ -180,6 +180,8 @@ def check_features(trial: Trial) -> None:
         trial.run("dbt", *arguments, "--vars", f"{{run: {run}}}", project=FEATURES)
 
     dbt(1, "build")
+    # As a run leaves it that is killed just before it has changed this column's type.
+    trial.sql("ALTER TABLE reshaped RENAME COLUMN version TO version__dbt_alter")
     dbt(2, "build")
     trial.expect(
         "SELECT name, ratio, price, big, code FROM kinds",

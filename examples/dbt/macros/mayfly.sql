@@ -116,6 +116,22 @@
 {% endmacro %}
 
 
+{# The adapter changes a type by copying the column, dropping it and renaming the copy. If a run was
+   killed on the way, the copy may be all that is left, and dbt would drop it as a stray column. #}
+{% macro trino__check_for_schema_changes(source, target) %}
+  {% set names = adapter.get_columns_in_relation(target) | map(attribute='name') | list %}
+  {% for copy in names if copy.endswith('__dbt_alter') %}
+    {% set name = copy.removesuffix('__dbt_alter') %}
+    {% call statement('finish_change_of_type') %}
+      alter table {{ target }}
+      {% if name in names %} drop column {{ adapter.quote(copy) }}
+      {% else %} rename column {{ adapter.quote(copy) }} to {{ adapter.quote(name) }}
+      {% endif %}
+    {% endcall %}
+  {% endfor %}
+  {{ return(dbt.default__check_for_schema_changes(source, target)) }}
+{% endmacro %}
+
 {# A type has changed only if a table would store it as another. #}
 {% macro trino__diff_column_data_types(source_columns, target_columns) %}
   {% set changes = [] %}
