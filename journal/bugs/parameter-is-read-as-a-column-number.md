@@ -11,6 +11,9 @@
 places. Casting every parameter was simpler, but a spent key holds the hash of the bound text, so every repeat of a
 keyed write with parameters would have been refused after an upgrade.
 
+The first fix took any closing bracket for the key's end, so `GROUP BY (?) / x` divided doubles. Another tester found
+that before the release.
+
 **Test.** `TrinoClientsTest.aParameterIsNotTheNumberOfAColumn`, and
 `ParametersTest.onlyAWholeKeyOfASortOrAGroupingIsCast` for the places.
 

@@ -21,17 +21,20 @@ final class KeyPlaces {
   static BitSet in(String statement) {
     var places = new BitSet();
     var depthsThatListKeys = new BitSet();
+    var depthsInsideAKey = new BitSet();
     int depth = 0;
     boolean startsKey = false;
     for (var tokens = new Tokens(statement, Map.of()); !tokens.atEnd(); tokens.take()) {
       Token token = tokens.peek();
-      if (token.is("?") && startsKey && AFTER_KEY.matcher(tokens.peek(1).text()).matches()) {
+      if (token.is("?") && startsKey && endsKey(tokens, depthsInsideAKey, depth)) {
         places.set(token.offset());
       } else if (token.is("(") || token.is("[")) {
         depthsThatListKeys.set(++depth, startsKey);
+        depthsInsideAKey.set(depth, startsKey);
       } else if (token.is(")") || token.is("]")) {
         depth = Math.max(0, depth - 1);
       } else if (token.is("BY") || token.is("SELECT") || token.is("VALUES")) {
+        depthsInsideAKey.clear(depth);
         depthsThatListKeys.set(depth, tokens.peek(-1).is("ORDER") || tokens.peek(-1).is("GROUP"));
       }
       startsKey =
@@ -40,5 +43,14 @@ final class KeyPlaces {
               : startsKey && BEFORE_KEY.matcher(token.text()).matches();
     }
     return places;
+  }
+
+  /** Brackets around the start of a key, as in {@code (?) / x}, do not end it. */
+  private static boolean endsKey(Tokens tokens, BitSet depthsInsideAKey, int depth) {
+    int closed = 0;
+    while (tokens.peek(closed + 1).is(")") && depthsInsideAKey.get(depth - closed)) {
+      closed++;
+    }
+    return AFTER_KEY.matcher(tokens.peek(closed + 1).text()).matches();
   }
 }

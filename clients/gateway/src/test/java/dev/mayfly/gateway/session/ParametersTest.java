@@ -42,6 +42,7 @@ class ParametersTest {
         "SELECT f(a, ?) FROM t GROUP BY f(a, ?), ? + a, a + ?, a[?], ! HAVING a IN (?, ?)",
         "SELECT 1 FROM t GROUP BY DISTINCT !, ROLLUP (a, !), GROUPING SETS ((!, a), !)",
         "SELECT (SELECT a FROM t ORDER BY !), ? FROM t GROUP BY a UNION SELECT a, ?, b",
+        "SELECT f(a ORDER BY (!)) + 1 FROM t GROUP BY (?) / x, ((-?)) % x, ((?) + a), ((!))",
         "INSERT INTO t VALUES (?, ?)"
       })
   void onlyAWholeKeyOfASortOrAGroupingIsCast(String marked) {

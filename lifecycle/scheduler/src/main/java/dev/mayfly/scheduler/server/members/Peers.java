@@ -1,8 +1,8 @@
 package dev.mayfly.scheduler.server.members;
 
 import dev.mayfly.protocol.Release;
+import dev.mayfly.scheduler.api.WholeReplies;
 import dev.mayfly.storage.http.Tls;
-import dev.mayfly.storage.http.WholeReplies;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,4 +1,4 @@
-package dev.mayfly.storage.http;
+package dev.mayfly.scheduler.api;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
