@@ -9,6 +9,8 @@ and `read` gave the stored one.
 
 **Fix.** The column keeps its type and takes the folder's value, as in a query.
 
+The first fix did that to `Job.read` too, as a tester pointed out. One version is again read as its job wrote it.
+
 **Test.** `test_a_folder_outranks_a_stored_column_as_in_a_query` in the Python package.
 
 **Cost.** `read` now fails, as a query does, if the folder's text is no value of the column's type.

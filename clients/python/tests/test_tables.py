@@ -108,7 +108,8 @@ def test_the_inner_of_two_folders_counts_in_any_letter_case(cluster: mayfly.Clus
 
 
 def test_a_folder_outranks_a_stored_column_as_in_a_query(cluster: mayfly.Cluster) -> None:
-    cluster.sql("SELECT DATE '2027-01-04' AS day, 'a' AS s", "late/Day=2027-01-05/s=b").wait()
+    job = cluster.sql("SELECT DATE '2027-01-04' AS day, 'a' AS s", "late/Day=2027-01-05/s=b")
+    assert job.read().to_pylist() == [{"day": datetime.date(2027, 1, 4), "s": "a"}]
 
     for at, path in enumerate(["late", "late/Day=2027-01-05"]):
         query = cluster.sql(f"CREATE EXTERNAL TABLE t LOCATION '{path}'; SELECT * FROM t", f"q{at}")

@@ -38,9 +38,9 @@ _PARSERS: list[tuple[pa.DataType, Callable[[str], object]]] = [
 
 def read_outputs(location: str, outputs: Sequence[Mapping[str, Any]]) -> pa.Table:
     """Joins the outputs under a location. A column that some of them lack is null in those."""
-    depth = len([name for name in location.split("/") if name])
+    named = [name for name in location.split("/") if name]
     try:
-        tables = [_with_folders(_read(each), each["path"].split("/"), depth) for each in outputs]
+        tables = [_with_folders(_read(each), each["path"].split("/"), named) for each in outputs]
         return pa.concat_tables(_spelled_alike(tables), promote_options="default")
     except pa.ArrowException as error:
         raise MayflyError(f"'{location}' is not one table: {error}") from error
@@ -142,11 +142,15 @@ def _parse_json(text: str | bytes) -> Any:
     return json.loads(text, parse_int=str, parse_float=str)
 
 
-def _with_folders(table: pa.Table, folders: Sequence[str], depth: int) -> pa.Table:
+def _with_folders(table: pa.Table, folders: list[str], named: list[str]) -> pa.Table:
     """As in a query, a `key=value` folder gives its column's value, whatever the output holds.
 
-    One below the first `depth` adds a column of text if the output lacks it.
+    One below those `named` adds a column of text if the output lacks it. A version that was named
+    by its manifest stays as its job wrote it.
     """
+    depth = len(named)
+    if folders[:depth] != named:
+        return table
     for at, folder in enumerate(folders):
         key, sign, text = map(unquote, folder.partition("="))
         names = [name.lower() for name in table.column_names]
