@@ -13,3 +13,5 @@ A trial ran 832 expressions on such a column and on a computed one. The only dif
 
 **Cost.** None when a query runs. The new projections would have kept unions from merging, so `SetOperations` looks below them. A stored view's column is still text, and so is the result of a
 window function or of a scalar subquery with a `FROM`.
+
+**Still open.** `OpenQueryBugsTest.aBareNullTakesTheTypeThatItMeets` has the window function and the subquery, and is expected to fail.

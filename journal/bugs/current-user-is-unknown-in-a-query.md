@@ -11,3 +11,6 @@ is read as before. The first form refused `current_user` everywhere, but the que
 **Test.** `TrinoDialectTest.theWordsForTheSessionAreAnsweredOrRefusedByName`, which failed without the fix. `HiddenValuesTest` has two users and a view.
 
 **Cost.** A query that mentions the user makes one more request to the scheduler while it is planned.
+
+**Still open.** In Trino's dialect a column of such a name hides the bare word. `OpenQueryBugsTest.aColumnNamedCurrentUserDoesNotHideTheWord` and
+`aColumnNamedCurrentCatalogDoesNotHideTheWord` are expected to fail.

@@ -12,3 +12,5 @@ would match, so that join still fails.
 **Test.** `GuardsTest.aKeyThatIsTooLargeForTheOtherSidesTypeHasNoMatch`.
 
 **Cost.** None.
+
+**Still open.** `OpenQueryBugsTest.aNullSafeKeyThatIsTooLargeForTheOtherSidesTypeHasNoMatch` is expected to fail.

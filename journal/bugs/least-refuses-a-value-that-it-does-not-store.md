@@ -15,3 +15,5 @@ such a cast stays, and ends the check.
 
 **Cost.** The extreme is computed once more for each operand that may round. A value that `min`, a subscript or a later
 filter drops is still checked.
+
+**Still open.** `OpenQueryBugsTest.aRoundedNumberThatIsDroppedDoesNotFailAWrite` has those three, and is expected to fail.

@@ -8,3 +8,5 @@
 pair by pair, since its conditions decide which rows reach the subquery.
 
 **Test.** `TrinoDialectTest` with two queries of `verify/trino/scopes.py`, which failed without the fix.
+
+**Still open.** `OpenQueryBugsTest.aSimpleCaseWithASubqueryComparesInOneType` is expected to fail.
