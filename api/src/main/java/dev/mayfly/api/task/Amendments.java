@@ -26,6 +26,15 @@ public record Amendments(
     Map<Integer, Object> defaults,
     List<Deletes> deletes)
     implements Serializable {
+  /** For a file whose name is never used again, and so needs no origin. */
+  public Amendments(
+      String location,
+      Map<Integer, @Nullable Object> partition,
+      @Nullable Map<String, Mapped> names,
+      Map<Integer, Object> defaults,
+      List<Deletes> deletes) {
+    this(location, "", partition, names, defaults, deletes);
+  }
 
   /**
    * The id of a stored field.
@@ -40,11 +49,19 @@ public record Amendments(
   }
 
   /** Parquet with the location and the position of each deleted row, perhaps of other files too. */
-  public record Positions(InputFile file, String origin) implements Deletes {}
+  public record Positions(InputFile file, String origin) implements Deletes {
+    public Positions(InputFile file) {
+      this(file, "");
+    }
+  }
 
   /** A range of a Puffin file, with a bitmap of so many positions. */
   public record DeletionVector(InputFile file, String origin, long offset, long length, long rows)
-      implements Deletes {}
+      implements Deletes {
+    public DeletionVector(InputFile file, long offset, long length, long rows) {
+      this(file, "", offset, length, rows);
+    }
+  }
 
   /**
    * Parquet with the keys of deleted rows.
@@ -53,7 +70,11 @@ public record Amendments(
    *     that all with at least its {@code sequence} do
    */
   public record Keys(InputFile file, String origin, List<KeyField> key, int scope, long sequence)
-      implements Deletes {}
+      implements Deletes {
+    public Keys(InputFile file, List<KeyField> key, int scope, long sequence) {
+      this(file, "", key, scope, sequence);
+    }
+  }
 
   /**
    * One field of a key.
