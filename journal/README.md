@@ -238,6 +238,25 @@ The testers are models.
 | [local-cluster](local-cluster.md) | A cluster is a folder, with no supervisor |
 | [host-agents](host-agents.md) | A host has one link and one loop, and its workers die with it |
 
+## Fixing the bugs of 0.5.0
+
+| Entry | Decision |
+|---|---|
+| [commits-by-their-chain](commits-by-their-chain.md) | Knowing a commit by its chain |
+| [equal-and-identical-values](equal-and-identical-values.md) | Equal and identical values, and tests that reach the fast paths |
+| [fencing-a-takeover](fencing-a-takeover.md) | Fencing a takeover |
+| [keeping-newer-work](keeping-newer-work.md) | Keeping newer work |
+| [names-by-clause-and-dialect](names-by-clause-and-dialect.md) | One lookup for names, by clause and dialect |
+| [one-commit-for-each-dbt-change](one-commit-for-each-dbt-change.md) | One commit for each of dbt's changes |
+| [one-outcome-for-a-statement](one-outcome-for-a-statement.md) | One outcome for a statement |
+| [replaying-the-last-release](replaying-the-last-release.md) | Checking a release against the real last one |
+| [rights-over-time](rights-over-time.md) | Rights while the catalog changes |
+| [rounding-on-the-way-to-a-table](rounding-on-the-way-to-a-table.md) | Rounding on the way to a table |
+| [the-first-level-of-a-cluster](the-first-level-of-a-cluster.md) | The level at which a cluster begins |
+| [the-time-of-a-commit](the-time-of-a-commit.md) | The time of a commit |
+| [views-keep-their-columns](views-keep-their-columns.md) | A stored view keeps its columns when a rule is mended |
+| [what-a-keyed-file-may-read](what-a-keyed-file-may-read.md) | What a keyed file may read |
+
 ## Checking and measuring
 
 | Entry | Decision |

@@ -17,6 +17,23 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | [Another user's retry of a forgotten append applies it again](another-users-retry-appends-again.md) | It is refused while the log has that result | None |
 | [Gaps in tables and rights](gaps-in-tables-and-rights.md) | See each | None |
 
+### Other open bugs
+
+Some of the fixed entries below also name a part that is left. The known issues list those parts.
+
+| Bug | Test |
+|---|---|
+| [`accept-loss` does not name the commit whose own copy is lost](accept-loss-omits-the-commit-whose-copy-is-lost.md) | None |
+| [A filter misses old dates in adopted files of Spark 2](filter-misses-old-dates-of-migrated-files.md) | None |
+| [A fixed(n) column makes another engine's table look damaged](fixed-column-makes-a-sound-table-look-damaged.md) | None |
+| [A retry returns its old job although its input was corrected from its result](l3-retry-ignores-a-corrected-input.md) | `RetriedAppendTest` |
+| [A change of rows that others keep changing uses up its ten tries](l79-a-busy-table-uses-up-the-tries.md) | `ExactWritesTest.aChangeThatIsAlwaysOvertakenStillCommits` |
+| [A misspelled field of a ROW in JSON reads as null](misspelled-json-field-is-null.md) | `OpenQueryBugsTest.aFieldThatNoJsonObjectHasIsRefused` |
+| [A scheduler that is replaced under its own host name is never shut out](replacement-under-the-same-name-has-two-votes.md) | `TwoMajoritiesTest.aMemberThatWasReplacedAtItsOwnAddressIsKeptOut` |
+| [The simulator once evicted a healthy commit task](simulator-evicts-a-healthy-commit-task.md) | None |
+| [Time travel finds no nulls in a column that was later made required](time-travel-misses-nulls-of-a-column-made-required.md) | None |
+| [With TLS and two of five machines gone, a replacement stops the cluster](tls-replacement-of-two-of-five-stops-the-cluster.md) | `MemberTest.aReplacementThatNotAllHaveHeardOfGetsItsCertificateAndEveryStep` |
+
 ### Beyond any engine
 
 [The promises rest on these not happening](../what-no-engine-can-see.md).
@@ -90,6 +107,186 @@ An entry may name more tests than this one.
 
 | Bug | Test |
 |---|---|
+| [A column that is a bare NULL became text](a-null-column-becomes-text.md) | `TrinoDialectTest` |
+| [A materialized view's head told which hidden files it had read](a-views-head-lists-its-parts.md) | `HiddenValuesTest.noAnswerDependsOnAHiddenValue`, `HeadsTest` |
+| [`accept-loss` expired snapshots that had been rolled back](accept-loss-expires-rolled-back-snapshots.md) | The tester's script, which needs a shifted clock |
+| [`accept-loss` failed old queries whose results had only expired](accept-loss-fails-expired-queries.md) | `RestoresTest.aQueryWhoseResultHadExpiredStaysSucceeded` |
+| [The access log showed a try's heading before its SQL](access-log-shows-a-trys-heading.md) | `GatewayFaultsTest.realClientsLoseAndDoubleNothingThroughKilledGatewaysAndAKilledLeader` |
+| [A Java job's appendTo swapped the fields of a row](append-swaps-the-fields-of-a-row.md) | `ExactWritesTest` |
+| [After a better backup was accepted, a key was spent although its rows were gone](better-backup-keeps-a-key-without-its-change.md) | `RestoresTest.aKeyOfAnotherHistoryIsNotSpentThoughABetterBackupHasItsNumber` |
+| [Accepting a better backup brought back a former owner, and dropped its grants](better-backup-takes-rights-from-the-worse.md) | `RestoresTest.aBetterBackupKeepsItsOwnRights` and `butUndoesNoRevocationThatItLacks` |
+| [A statement was shown as failed, and a later `wait` committed it](c17-failed-statement-commits-on-wait.md) | `OneOutcomeTest` |
+| [`cancel` missed the try after a conflict](cancel-misses-the-try-after-a-conflict.md) | `OneOutcomeTest` |
+| [The answer to a cancel showed what a view hides](cancel-shows-what-a-view-hides.md) | `HiddenValuesTest.noAnswerDependsOnAHiddenValue` |
+| [A cast of text to TIMESTAMP(0) did not round](cast-of-text-to-a-short-timestamp-keeps-its-digits.md) | `OtherTypesTest` |
+| [A colleague's repeat of a committed key failed](colleagues-repeat-of-a-key-fails.md) | `KeyedFilesTest` |
+| [The times in $snapshots were off by the session's offset from UTC](commit-times-are-off-by-the-sessions-zone.md) | `ExactWritesTest` |
+| [Two constant maps that differed only in order were taken for one](constant-maps-of-another-order-are-taken-for-one.md) | `EqualValuesTest` |
+| [current_user was an unknown column](current-user-is-unknown-in-a-query.md) | `TrinoDialectTest` |
+| [`accept-loss` did not mend a damaged mark](damaged-key-mark-is-not-rebuilt.md) | `RestoresTest.aMarkOfAnEarlierEraIsMadeAgain` and `WitnessedWorkTest` |
+| [date_diff of stored instants differs from Trino's](date-diff-of-stored-instants-differs.md) | `OtherTypesTest` |
+| [`persist_docs` failed a dbt materialized view](dbt-persist-docs-fails-a-materialized-view.md) | `DbtStatementsTest.aMaterializedViewTakesACommentInTheAdaptersSpelling` |
+| [A dbt view could not be made a table](dbt-replace-cannot-make-a-view-a-table.md) | `check_failed_runs` |
+| [A user who was taken out of dbt's `grants` could still read](dbt-replace-never-revokes-a-grant.md) | `check_failed_runs` |
+| [A failed dbt model with a contract lost all its rows](dbt-replace-with-a-contract-empties-the-table.md) | `DbtStatementsTest.aTableWithAContractIsReplacedWholeOrNotAtAll` |
+| [An unchanged dbt model failed under `on_schema_change`](dbt-sees-a-schema-change-where-there-is-none.md) | `check_failed_runs` |
+| [A job kept the rights of an administrator who had been demoted or removed](demoted-administrators-job-keeps-its-rights.md) | `UsersFileTest` |
+| [A Parquet DOUBLE overflowed a declared SMALLINT or TINYINT](double-overflows-a-declared-smallint.md) | `ParquetValuesTest` |
+| [`drain` reported an empty host while a grant to it was on its way](drain-misses-a-grant-under-way.md) | `TwoReleasesTest.aDrainCountsAGrantThatIsOnItsWay` |
+| [DROP TABLE of a file's own external table dropped the stored table of that name](drop-of-a-declared-table-drops-the-stored-one.md) | `StatementsTest` |
+| [RandomQueryTest failed in one run of a hundred, because its reference was wrong](duckdb-miscounts-a-range-of-zero.md) | `RandomQueryTest` |
+| [One of three schedulers that had lost its disk made a second majority with a replaced one](emptied-member-counts-a-replaced-one.md) | `TwoMajoritiesTest.oneOfThreeThatHasForgottenAReplacementMakesNoMajorityWithTheOldMember` |
+| [An empty `--output` dropped a Java append's key](empty-output-drops-a-java-appends-key.md) | `OneOutcomeTest` |
+| [Ending `mayfly sql` cancelled a write that a gateway ran](ending-the-command-cancels-a-gateway-write.md) | `GatewaySqlIT.endingTheCommandCancelsAQueryButNotAWrite` |
+| [An error quoted a value that its user had lost the right to read](error-quotes-a-value-hidden-since-the-submit.md) | `RunningRightsTest` |
+| [EXISTS on equal instants compared a value with itself](exists-compares-an-instant-with-itself.md) | `EqualValuesTest` |
+| [`expire_snapshots` hung on a full store](expiry-cannot-free-a-full-store.md) | `ReserveTest` |
+| [A keyed write that was reported as failed committed later](failed-keyed-write-commits-later.md) | `GatewayOutcomeTest` |
+| [A keyed file that dropped its scratch schema could not go on](file-with-a-scratch-schema-cannot-go-on.md) | `KeyedFilesTest` |
+| [$files failed at 17,520 rows, although it may have 100,000](files-table-fails-far-below-its-limit.md) | `HistoryTest` |
+| [A filter missed the least integer of another engine's truncated table](filter-misses-the-least-integer-of-a-truncated-table.md) | `OutsideTablesTest` |
+| [A filtered Parquet scan lost its place in a nested column](filtered-scan-shifts-nested-columns-or-hangs.md) | `SurvivingRowsTest`, `FastPathsTest` |
+| [A table's FLOAT column had 32 bits](float-column-silently-keeps-seven-digits.md) | `ExactWritesTest` |
+| [A fold cut one key into many groups if its instants had different zones](fold-splits-a-key-of-equal-instants.md) | `EqualValuesTest` |
+| [A fold cut the key zero of a REAL into many groups](fold-splits-the-two-zeros-of-a-real.md) | `EqualValuesTest` |
+| [A cancel through a gateway was ignored just after a conflict](gateway-cancel-after-a-conflict-is-ignored.md) | `GatewayOutcomeTest` |
+| [Mayfly's gateway clients hung on, or failed at, half a reply](gateway-clients-mishandle-half-a-reply.md) | `GatewayClientTest.halfAReplyIsAskedForAgain` |
+| [Python's `execute` dropped the warning about bad records](gateway-execute-hides-bad-records.md) | `test_a_write_and_its_repeat_warn_of_bad_records` |
+| [Through a gateway, the command printed numbers and nested values as text](gateway-jsonl-prints-numbers-as-text.md) | `GatewaySqlIT.rowsArePrintedAlike` |
+| [Other users' queries ended a command that waited for room](gateway-queries-end-a-waiting-submit.md) | `OneOutcomeTest` |
+| [After growth, a TLS cluster's folder worked only at its old path](grown-tls-folder-cannot-move.md) | `PrivateFilesTest` |
+| [A HAVING on a key of instants or doubles counted only part of its group](having-on-a-key-counts-part-of-its-group.md) | `EqualValuesTest` |
+| [HAVING read an alias in place of the column](having-reads-an-alias-for-the-column.md) | `TrinoDialectTest` |
+| [IN (SELECT NULL) was refused for a number](in-of-a-null-subquery-is-refused.md) | `TrinoDialectTest` |
+| [An INSERT of a UNION dropped rows whose doubles round to the same REAL](insert-of-a-union-loses-rows-that-round-alike.md) | `ExactWritesTest` |
+| [A MERGE that only inserts made every pair of matching rows](insert-only-merge-pairs-every-match.md) | `ExactWritesTest` |
+| [A user who could only append overwrote any row](insert-right-overwrites-rows.md) | `HiddenValuesTest.noPartOfAStatementChangesTheRest` |
+| [Plain inserts made ALTER TABLE and COMMENT fail](inserts-make-alter-table-fail.md) | `ExactWritesTest` |
+| [IS NULL of a row failed if its first field was VARBINARY](is-null-of-a-row-with-bytes-fails.md) | `SurvivingRowsTest` |
+| [A Java function's TIMESTAMP(0) kept its fraction](java-time-keeps-digits-that-its-type-lacks.md) | `TermsTest` |
+| [A Java time was cut to microseconds with no error](java-times-lose-their-nanoseconds.md) | `TermsTest` |
+| [JDBC's query timeout, and a null decimal, failed sound statements](jdbc-timeout-and-null-decimal-are-refused.md) | `TrinoClientsTest.aQueryTimeoutEndsOnlyWhatOutlastsIt` |
+| [After a join on instants, one side's key had the other side's zone](join-gives-a-key-the-other-sides-zone.md) | `EqualValuesTest` |
+| [A repeat that joined a running job was not reported as one](joined-repeat-says-it-did-the-work.md) | `GatewayOutcomeTest` |
+| [A cast of parsed JSON to a nested type rounded its decimals](json-cast-to-decimals-loses-digits.md) | `TrinoDialectTest` |
+| [A table's key committed twice if the look for its mark reached an old disk](key-commits-twice-beside-an-old-disk.md) | `RestoresTest.aKeyWhoseLookAloneReachedAnOldDiskIsSoughtAgain` and `LateDeleteTest` |
+| [The key of a change of columns that a roll-back had undone was reported as a repeat](key-of-a-rolled-back-alter-still-repeats.md) | `ExactWritesTest` |
+| [A keyed file took its own expiry for another's change](keyed-file-takes-its-own-upkeep-for-anothers.md) | `KeyedFilesTest.aFilesOwnUpkeepDoesNotStopIt` |
+| [A dbt run that was killed and repeated stored a batch twice](killed-dbt-run-doubles-a-batch.md) | `check_killed_runs` |
+| [A dbt run that was killed during a change of type lost the column's values](killed-dbt-run-loses-a-column.md) | `check_features` |
+| [A sweep's late delete removed a published file from the disk that was put back](l1-late-sweep-reaches-the-current-disk.md) | `LateDeleteTest.aRequestThatPassedItsGateIsRefusedByADiskWithoutItsWitness` and `WitnessedWorkTest` |
+| [A roll-back of one insert also undid the inserts that shared its snapshot](l12-roll-back-undoes-a-shared-snapshot.md) | `OffersTest`, `GroupsTest` |
+| [A late deletion of a table's files damaged a restored backup](l2-late-delete-reaches-a-restored-table.md) | `LateDeleteTest.aRequestThatPassedItsGateIsRefusedByADiskWithoutItsWitness` and `WitnessedWorkTest` |
+| [Among three schedulers, an override was granted to an empty folder](l20-override-of-an-empty-disk-loses-a-job.md) | `OperatorTest.anEmptyFolderGetsNoOverrideButJoinsOnceTheThirdIsReplaced` |
+| [While storage was silent, `wait` reported success with no warning](l23-lost-result-shows-as-succeeded.md) | `LostHistoryTest.waitWarnsWhileStorageCannotConfirmAResult` |
+| [If an output's newest manifest was lost, readers took the version before it](l24-lost-manifest-brings-back-an-older-version.md) | `JobLifecycleTest.anOutputWhoseNewestManifestIsLostIsNotReadAsAnEarlierVersion` |
+| [Python's `read` and a query gave different rows for one folder](l38-python-and-sql-read-a-folder-differently.md) | `test_a_folder_outranks_a_stored_column_as_in_a_query` |
+| [A retry after midnight spent the old day's key on the new day's rows](l40-retry-after-midnight-spends-the-old-days-key.md) | `ClockTest` |
+| [Another build with older times ran the first one's cached classes](l44-older-build-runs-cached-classes.md) | `ScriptTest.aStartUpCacheIsUsedOnlyWithTheJarsThatItWasTrainedOn` |
+| [A thousand stray files turned a folder of outputs into a table of files](l50-stray-files-hide-a-folders-outputs.md) | `StoredOutputsTest` |
+| [The bytes that a query read told a value in a row that a view hides](l58-bytes-read-tell-a-hidden-rows-value.md) | `HiddenValuesTest.noAnswerDependsOnAHiddenValue` |
+| [A user kept his access after a REVOKE, through a grant that he had passed on](l59-revoke-leaves-passed-on-grants.md) | `PassedOnGrantsTest` |
+| [A resumed `INSERT OVERWRITE` deleted newer rows](l6-resumed-overwrite-undoes-newer-rows.md) | `NewerWorkTest` |
+| [A new user got the tables of a role, or of someone who had left](l60-new-user-inherits-a-names-rights.md) | `HiddenValuesTest.aNewUserTakesOverANameOnlyIfTheOperatorSaysSo` |
+| [A trusted user's profile could read every bucket of a shared MinIO](l62-a-profiles-key-reads-every-bucket.md) | `MinioNodesTest` (tests the finding of other buckets only; the command's refusal was not run) |
+| [Erased rows stayed in the bucket after an accepted loss or a lost copy](l63-erased-rows-stay-after-a-loss.md) | `ReleasesTest.anExpiryDeletesFilesOnBothSidesOfAMissingCopy` and `anAcceptedLossCancelsDeletionsUntilTheNextExpiry` |
+| [A reader's failed job kept erased rows in the bucket](l64-readers-failed-job-keeps-erased-rows.md) | `RunningRightsTest` |
+| [After a lost log, every spending cap was gone](l66-lost-log-drops-spending-caps.md) | `RestoresTest.theLatestCapsOutliveTheLogOrTheBucket` |
+| [A refresh stored nulls for a JSON key that no file had](l7-refresh-reads-a-missing-json-key-as-null.md) | `RefreshTest` |
+| [Roles served other machines without TLS](l70-tokens-cross-the-network-in-the-clear.md) | `GatewayLimitsTest.noRoleServesTheNetworkInTheClearUnlessItIsTrusted` |
+| [A query that was admitted after a refresh read the rows of a dropped table](l71-late-submit-reads-a-views-closed-rows.md) | `RowOriginsTest` |
+| [Tables that swapped names in mid-refresh swapped the rights on stored rows](l72-swapped-names-swap-the-rights-on-stored-rows.md) | `RowOriginsTest` |
+| [A materialized view of another showed a dropped table's rows](l73-outer-view-shows-a-dropped-tables-rows.md) | `RowOriginsTest` |
+| [A user with no rights spent the key of another user's load](l74-anyone-spends-anothers-key.md) | `SharedKeysTest` |
+| [One client's fast clock made every other change of a table fail](l78-one-fast-clock-blocks-a-tables-writers.md) | `HistoryTest` |
+| [Another engine's cut list of manifests read as a shorter table](l8-cut-list-of-manifests-reads-as-fewer-rows.md) | `OutsideTablesTest` |
+| [A scheduler's crash failed a queued job whose table had been dropped](l80-restart-fails-a-queued-reader-of-a-dropped-table.md) | `RunningRightsTest` |
+| [An exact number that met a DOUBLE on its way into a table was stored rounded](l9-integer-beside-a-double-is-stored-rounded.md) | `AssignmentsTest`, `ExactWritesTest` |
+| [A join of two wide decimals failed on a value that had no match](large-decimal-key-fails-a-join.md) | `GuardsTest` |
+| [A large join with one column in two equalities changed that column's values](large-join-on-a-repeated-key-changes-its-keys.md) | `CompactorTest`, `FastPathsTest` |
+| [A job's last sweep deleted a table's files from a better backup](last-sweep-deletes-a-better-backups-files.md) | `RestoresTest.aJobThatCommittedInBothHistoriesKeepsTheFilesOfTheOneThatCounts` |
+| [The copy of a commit on a losing branch spent its key](late-copy-of-a-lost-commit-spends-its-key.md) | `RestoresTest.aLateCopyOfALostCommitSpendsNoKey` |
+| [A second `wait` ran a statement that the first had settled](later-wait-runs-a-settled-statement.md) | `OneOutcomeTest` |
+| [An INSERT of least(x, cap) failed for the values that the cap replaces](least-refuses-a-value-that-it-does-not-store.md) | `AssignmentsTest` |
+| [A long IN list was tried on every file, value by value](long-in-list-is-tried-on-every-file.md) | `PruningTest` |
+| [Padding to 1 MB failed on 1,500 rows](long-texts-of-one-batch-fail-together.md) | `GuardsTest` |
+| [A materialized view gave all rows of one instant the same zone](materialized-view-merges-the-zones-of-an-instant.md) | `RefreshTest` |
+| [min and max of a row or an array moved its instants to UTC](max-of-a-row-loses-its-zones.md) | `EqualValuesTest` |
+| [A mended file could not go on under its key](mended-file-cannot-go-on-under-its-key.md) | `KeyedFilesTest` |
+| [to_milliseconds of two instants could be off by one](milliseconds-between-instants-round-twice.md) | `TrinoDialectTest` |
+| [`accept-loss` gave up commits unasked if the newest copies were the missing ones](missing-newest-copies-go-unnoticed.md) | `RestoresTest.aMarkShowsThatTheNewestCopyIsMissing` and `soDoesALogWhoseLastMarkerTheBucketHas` |
+| [A move to another cluster lost the commits that the old one confirmed meanwhile](move-to-a-new-cluster-loses-commits.md) | `TakeoverTest.whatTheOldClusterConfirmsAtAnyStepIsKept` |
+| [An adopted file's column read as null if its name had another letter case](name-mapping-needs-the-exact-case.md) | `OutsideTablesTest` |
+| [Eight plans within every limit filled the scheduler's heap](names-in-queued-plans-fill-the-schedulers-heap.md) | `RunningRightsTest.theNamesInAPlanCountAsMemory` |
+| [Each greatest or least around another doubled the time to plan](nested-greatest-never-finishes-planning.md) | `RepeatedOperandsTest` |
+| [Each nullif of doubles around another multiplied the time to plan](nested-nullif-never-finishes-planning.md) | `RepeatedOperandsTest` |
+| [A busy old cluster was not stopped by a takeover](old-cluster-outruns-a-takeover.md) | `TakeoverTest.anOldClusterThatWritesMarkersQuicklyIsStoppedToo` |
+| [Each comment on a column grew a table's head for good](old-schemas-grow-a-head-for-good.md) | `HistoryTest` |
+| [In ORDER BY, subqueries and named windows read the wrong one of a column and an alias](order-by-reads-names-in-the-wrong-scope.md) | `TrinoDialectTest`, `NamesAndLabelsTest` |
+| [A statement that waited for a worker blocked every other writer of its table](outranked-statement-blocks-a-tables-writers.md) | `CommitTurnsTest` |
+| [An overlapping refresh turned a view's clock back](overlapping-refresh-turns-the-clock-back.md) | `NewerWorkTest` |
+| [INSERT OVERWRITE ... PARTITION left the rows of a partition that a transform makes](overwrite-of-a-named-day-leaves-its-old-rows.md) | `ExactWritesTest` |
+| [INSERT OVERWRITE ... PARTITION refused some whole partitions](overwrite-refuses-some-whole-partitions.md) | `ExactWritesTest` |
+| [The planning of an overwrite told a table's values to a user with no SELECT](overwrite-tells-values-without-select.md) | `HiddenValuesTest.aReaderChangesNothing` |
+| [INSERT OVERWRITE of one day deleted every day once the partitioning was removed](overwrite-wipes-files-of-an-earlier-partitioning.md) | `ExactWritesTest` |
+| [The page's downloads did not read back as their rows](page-downloads-change-rows.md) | `AnalystsPageTest.aDownloadReadsBackAsItsRows` |
+| [The page showed a committed write as failed, forgot one, or ran one twice](page-misreports-a-write.md) | `AnalystsPageTest.withNoGatewayAWriteIsUnknownForAnyTimeAndTheSchedulersCancelIt` |
+| [An integer parameter in ORDER BY was read as the number of a column](parameter-is-read-as-a-column-number.md) | `TrinoClientsTest.aParameterIsNotTheNumberOfAColumn` |
+| [After a move to a new bucket, a put with an old profile succeeded and was lost](profile-of-the-old-bucket-is-vouched-for.md) | `CopiedBucketTest.aProfileThatNamesAnotherCopyOfTheBucketIsRefused` |
+| [datetime.date.min failed as a parameter](python-date-before-the-year-1000-is-refused.md) | `TrinoDialectTest` |
+| [Python's `Gateway` gave instants that were off by an hour](python-gateway-shifts-instants-by-an-hour.md) | `test_an_instant_is_the_same_in_any_zone` |
+| [A retried Python task that submits a Java append raised `KeyError`](python-retry-of-a-java-append-raises-keyerror.md) | `test_a_java_append_can_be_retried` |
+| [Python's `sql` returned an earlier statement's failed job as the query's](python-sql-returns-a-failed-earlier-step.md) | `test_a_failed_statement_before_a_query_is_raised` |
+| [A job whose cost limit was raised as it met a daily cap hung](raised-limit-at-a-cap-hangs-a-job-and-its-table.md) | `SpendingCapTest.aJobWhoseCostLimitIsRaisedAsItMeetsTheCapStillFails` |
+| [One missing copy made the rebuild go back past a deletion](rebuild-goes-back-past-a-deletion.md) | `RestoresTest.aSummaryStandsInForTheMissingCopyOfItsOwnCommit` |
+| [A refresh and a resume gave the rows of another engine's table that had been dropped](refresh-misses-a-rebuilt-iceberg-table.md) | `RefreshTest` |
+| [A refresh could reuse parts that workers of another build had computed](refresh-reuses-parts-of-another-workers-build.md) | `RefreshTest` |
+| [A relayed 503 had no `Retry-After`](relayed-503-has-no-retry-after.md) | `FollowerTest.aRelayedRefusalSaysWhenToAskAgain` |
+| [A key from before an earlier loss committed twice](remade-key-mark-is-ignored.md) | `RestoresTest.aMarkOfAnEarlierEraIsMadeAgain` |
+| [Removing one day's duplicates conflicted with the writers of another day](removing-a-days-duplicates-conflicts-with-other-days.md) | `ChangesTest` |
+| [A repeated `resume` failed while its statement committed](repeated-resume-fails-while-its-statement-commits.md) | `RacingDriversTest` |
+| [`--on-change rerun` of a file left the old result](rerun-of-a-file-skips-its-earlier-steps.md) | `KeyedFilesTest` |
+| [A restore dropped every grant on a table that had been replaced since the backup](restore-drops-grants-of-replaced-tables.md) | `RestoresTest.aTableThatWasReplacedKeepsTheGrantsThatNobodyRevoked` |
+| [A restore handed old rows to a later owner](restore-hands-old-rows-to-a-later-owner.md) | `RestoresTest.anEntryWhoseOwnerHasChangedSinceTheBackupBelongsToNeither` |
+| [The way back from a restored log of 0.4.0 lost every table](restored-log-of-0.4.0-loses-every-table.md) | `RestoresTest.aLogWithNoCatalogIsNoticedThoughItsMarkersAgree` |
+| [`resume` dropped a table that was created after the job failed](resume-drops-a-table-made-since.md) | `NewerWorkTest` |
+| [A resumed overwrite deleted rows that a roll-back had restored](resume-undoes-a-roll-back.md) | `NewerWorkTest.aResumeKeepsRowsThatARollBackHasRestored` |
+| [A resumed job undid a write that was confirmed while it ran](resume-undoes-a-write-made-while-it-runs.md) | `NewerWorkTest` |
+| [A retried file appended another day's staged rows](retried-file-loads-another-days-staged-rows.md) | `KeyedFilesTest` |
+| [A retried file renamed another day's rows into place](retried-file-renames-another-days-rows-into-place.md) | `KeyedFilesTest` |
+| [$files and $partitions failed once a partition column was replaced by one of the same name](reused-partition-name-breaks-files-and-partitions.md) | `HistoryTest` |
+| [A REVOKE missed a job whose table had been replaced](revoke-misses-a-job-whose-table-was-replaced.md) | `RunningRightsTest` |
+| [A table could not be rolled back once a partition column had taken an earlier column's name](roll-back-is-refused-after-a-column-was-replaced.md) | `HistoryTest` |
+| [A roll-back did not undo a DROP COLUMN](roll-back-leaves-a-dropped-column-dropped.md) | `HistoryTest` |
+| [A row's unquoted field names kept their capitals](row-fields-keep-their-capitals.md) | `TrinoDialectTest` |
+| [A ROW of sixty fields could be declared, but not written or selected](row-of-sixty-fields-cannot-be-written-or-read.md) | `SubmittedPlansTest` |
+| [A semicolon before BEGIN let any user run a transaction through a gateway](semicolon-lets-a-gateway-run-a-transaction.md) | `HiddenValuesTest.aGatewayRunsNoTransaction` |
+| [SET SESSION took NULL, or any other word, for its own text](set-session-takes-a-word-for-its-text.md) | `TrinoClientsTest.aPropertyDoesNotTakeAWordForItsText` |
+| [A time with over six digits of a second was cut or rounded as it was stored](seventh-digit-of-a-second-is-stored-inexactly.md) | `TypePairsTest` |
+| [CASE x compared each WHEN in a type of its own](simple-case-compares-in-several-types.md) | `TrinoDialectTest` |
+| [An expression of two grouping keys was refused as ungrouped](sound-groupings-are-refused-as-ungrouped.md) | `TrinoDialectTest` |
+| [After JOIN ... USING, t.* had a column that Trino leaves out](star-of-a-table-keeps-the-using-column.md) | `TrinoDialectTest` |
+| [A gateway ran one statement twice after a lost log](statement-runs-twice-after-a-lost-log.md) | `RestoresTest.aSubmitFromBeforeALostLogDoesNotRunAgain` |
+| [A query as of a past time answered differently when it was repeated](time-travel-answers-differently-when-repeated.md) | `ExactWritesTest` |
+| [After a roll-back and an expiry, FOR TIMESTAMP AS OF denied snapshots that were kept](time-travel-misses-a-kept-snapshot-after-a-roll-back.md) | `HistoryTest` |
+| [Time travel refused the parameters that drivers send](time-travel-refuses-a-parameter.md) | `StatementsTest` |
+| [FOR TIMESTAMP AS OF showed half of a transaction](time-travel-shows-half-a-transaction.md) | `HistoryTest` |
+| [The steps of a replacement with TLS left out the gateways](tls-replacement-leaves-gateways-behind.md) | `MemberTest.aReplacementThatNotAllHaveHeardOfGetsItsCertificateAndEveryStep` |
+| [A transaction could write 1,000 tables by the manual, but could not update 40](transaction-cannot-write-forty-tables.md) | `SubmittedPlansTest` |
+| [A transaction's later statements read only the folders that its first one needed](transaction-reads-only-its-first-statements-folders.md) | `RandomTransactionsTest` |
+| [TRY_CAST failed the query for the text 0000-00-00](try-cast-of-a-zero-date-fails.md) | `TrinoDialectTest` |
+| [Dataflow.union mixed columns that came in another order](union-mixes-columns-of-the-same-names.md) | `TermsTest` |
+| [UPDATE and MERGE gave rows the arrays of others, and DELETE removed the wrong rows](update-gives-rows-the-arrays-of-others.md) | `SurvivingRowsTest`, `FastPathsTest` |
+| [An expiry during a move left a table unreadable](upkeep-during-a-takeover-destroys-a-table.md) | `TakeoverTest.whatTheOldClusterConfirmsAtAnyStepIsKept` |
+| [An upsert that stored `now()` was not tried again](upsert-that-stamps-its-rows-is-not-tried-again.md) | `NewerWorkTest.aStatementThatStampsTheRowsThatItFindsIsTriedAgain` |
+| [A 65th nested view could be created, but not read](view-too-deep-to-read-is-created.md) | `ExactWritesTest` |
+| [`wait` made no next try for a detached Java append](wait-never-retries-a-detached-java-append.md) | `OneOutcomeTest` |
+| [`wait` reported a committed statement as failed](wait-says-failed-while-the-command-commits.md) | `OneOutcomeTest` |
+| [One user's views and waiting jobs made every GRANT freeze the scheduler](waiting-jobs-make-each-grant-freeze-the-scheduler.md) | `RightsTest.manyReadersShareOneWalkThroughTheViews` |
+| [UNNEST failed on rows that the WHERE drops](where-does-not-guard-unnest.md) | `GuardsTest` |
+| [Wide decimals with the same low word all hashed alike](wide-decimal-keys-all-hash-alike.md) | `LargeGroupsTest` |
+| [One wide query of a user with no rights stopped the gateway](wide-result-stops-the-gateway.md) | `ResultPagesTest.theFieldsOfAResultAreLimited` |
+| [A write exited with "the bucket is older", and committed later](write-refused-for-an-old-bucket-commits-later.md) | `OneOutcomeTest` |
 | [Another user's retry applied an append again](another-users-retry-appends-again.md) | `RetriedAppendTest.anotherUsersRetryDoesNotAppendAgain` |
 | [A resume reported another statement's success, or replaced a newer output](../resuming-failed-jobs.md#going-on-only-as-itself) | `ResumedJobsTest`, `ResumeModelTest` |
 | [A lost job of 0.3.0 showed as succeeded](better-backup-keeps-a-lost-job-succeeded.md) | `ChangedDiskTest.oneThatLeftNoReceiptIsUnverifiedOnceItsRivalWasPruned` |
