@@ -30,7 +30,11 @@ public final class WaitCommand extends FollowingCommand {
     if (!job.id().equals(id)) {
       terminal().note(JobText.goesOnAs(id, job));
     }
-    return await(client, job.id());
+    JobStatus ended = await(client, job.id());
+    if (ended.statementGoesOn()) {
+      terminal().note("job " + job.id() + " has met a conflict, so its statement is tried again");
+    }
+    return ended;
   }
 
   private void warnIfUnconfirmed(MayflyClient client) {
