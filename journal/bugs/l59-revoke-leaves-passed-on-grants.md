@@ -10,6 +10,9 @@
 owner, also through schemas and roles. A later change that could bring a lapsed grant back removes it first. [The options are with the
 design](../rights-over-time.md).
 
+**Still open.** A grant that was passed on before level 6 outlives its grantor's right.
+`PassedOnGrantsTest.aGrantPassedOnBeforeLevelSixEndsWithItsGrantors` shows this, and is marked as expected to fail.
+
 **Test.** `PassedOnGrantsTest`.
 
 **Cost.** It needs level 6. Earlier grants have no grantor, and stay until they are revoked by name.

@@ -13,6 +13,7 @@ missing copy along the catalog's chain, and takes a released file in that commit
 
 **Still open.** Files stay if the missing copy is the expiry's own, if their insert rode in that commit, or if their
 table was dropped.
+`ReleasesTest.anExpiryDeletesFilesThoughItsOwnCopyIsLost` shows the first case, and is marked as expected to fail.
 
 **Test.** `ReleasesTest.anExpiryDeletesFilesOnBothSidesOfAMissingCopy` and
 `anAcceptedLossCancelsDeletionsUntilTheNextExpiry`.

@@ -9,6 +9,9 @@
 **Fix.** An untrusted user's commit binds only those who share its work. For anyone else the key has a next turn, with a mark of its own.
 [The options are with the design](../rights-over-time.md).
 
+**Still open.** A statement waits while a stranger's job runs under its key.
+`SharedKeysTest.aStrangersRunningJobDoesNotDelayAStatement` shows this, and is marked as expected to fail.
+
 **Test.** `SharedKeysTest`.
 
 **Cost.** It needs level 6. A lookup takes one more mark for each stranger. A colleague's retry of a statement that had nothing to do, and

@@ -12,6 +12,7 @@ bucket's markers are no older than the log's.
 
 **Still open.** If the log is lost together with the copy of the last commit, and that commit had no key and no summary,
 nothing shows that it was made.
+`RestoresTest.aMissingNewestCopyIsNoticedWithNeitherKeyNorLog` shows this, and is marked as expected to fail.
 
 **Test.** `RestoresTest.aMarkShowsThatTheNewestCopyIsMissing` and `soDoesALogWhoseLastMarkerTheBucketHas`.
 

@@ -13,6 +13,7 @@ are followed one by one.
 
 **Still open.** An entry that the log has dropped comes back without its grants, which are printed. The log can't tell
 which of them were revoked first.
+`RestoresTest.aTableDroppedSinceTheBackupComesBackWithItsGrants` shows this, and is marked as expected to fail.
 
 **Test.** `RestoresTest.aTableThatWasReplacedKeepsTheGrantsThatNobodyRevoked`.
 

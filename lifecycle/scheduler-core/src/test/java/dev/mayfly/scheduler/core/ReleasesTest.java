@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,6 +110,22 @@ class ReleasesTest {
     assertThat(rig.objects)
         .doesNotContain(before.getFirst(), within.getFirst())
         .contains(before.getLast(), within.getLast());
+  }
+
+  @Test
+  void anExpiryDeletesFilesThoughItsOwnCopyIsLost() {
+    List<String> files = tables.insert("t", 2);
+    String erased = files.getFirst();
+    tables.expire("t", List.of(erased));
+
+    rig.lose(CatalogObjects.copyKey(tables.entry("t").getHeadFrom()));
+    rig.passSeconds(60);
+
+    assertThat(rig.objects).contains(files.getLast());
+    KnownBug.shows(
+        "l63-erased-rows-stay-after-a-loss",
+        "not to contain",
+        () -> assertThat(rig.objects).doesNotContain(erased));
   }
 
   @Test

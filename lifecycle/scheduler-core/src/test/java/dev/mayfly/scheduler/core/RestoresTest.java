@@ -24,6 +24,7 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -171,6 +172,23 @@ class RestoresTest {
   }
 
   @Test
+  void aMissingNewestCopyIsNoticedWithNeitherKeyNorLog() {
+    tables.define(ANA, creation("u"));
+    assertThat(tables.entry("u")).isNotNull();
+    rig.passSeconds(10);
+    rig.lose(lastCopy());
+    rig.loseLog();
+
+    Effect answer = tables.vouch(Kind.ACCEPT_LOSS);
+
+    assertThat(tables.entry("u")).isNull();
+    KnownBug.shows(
+        "missing-newest-copies-go-unnoticed",
+        "Vouched[",
+        () -> assertThat(answer).isInstanceOf(Effect.Refuse.class));
+  }
+
+  @Test
   void aLogWithNoCatalogIsNoticedThoughItsMarkersAgree() {
     Rig bare = new Rig(4);
     bare.objects = rig.objects;
@@ -263,6 +281,23 @@ class RestoresTest {
 
     assertThat(tables.entry("day")).isNull();
     assertThat(grantees()).containsExactly("bo");
+  }
+
+  @Test
+  void aTableDroppedSinceTheBackupComesBackWithItsGrants() {
+    tables.define(ANA, grant(Action.GRANT, "bo"));
+    assertThat(grantees()).containsExactly("bo");
+    Runnable backup = rig.backUpBucket();
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    backup.run();
+
+    accept();
+
+    List<String> restored = grantees();
+    KnownBug.shows(
+        "restore-drops-grants-of-replaced-tables",
+        "could not find",
+        () -> assertThat(restored).containsExactly("bo"));
   }
 
   @Test

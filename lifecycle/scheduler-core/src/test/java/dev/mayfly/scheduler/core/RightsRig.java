@@ -22,8 +22,17 @@ import java.util.List;
 final class RightsRig {
   static final Event.Caller CY = new Event.Caller("cy", false);
 
-  final TableRig tables = new TableRig();
-  final Rig rig = tables.rig;
+  final TableRig tables;
+  final Rig rig;
+
+  RightsRig() {
+    this(new TableRig());
+  }
+
+  RightsRig(TableRig tables) {
+    this.tables = tables;
+    this.rig = tables.rig;
+  }
 
   /** A name with {@code @} is a role's, and the empty one is the schema's. */
   WriteSpec.Builder write(Action action, String entry) {

@@ -14,6 +14,7 @@ import dev.mayfly.proto.Right;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.catalog.CommitStatus.Outcome;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,8 +66,36 @@ class SharedKeysTest {
     assertThat(send(ANA, "edited", "t")).isEqualTo(Outcome.KEY_SPENT);
   }
 
-  /** With no table, the statement has nothing to do. */
+  @Test
+  void aStrangersRunningJobDoesNotDelayAStatement() {
+    String strangers = start(CY, "other", "cys");
+    String own =
+        sql.tables.submit(
+            ANA, sql.reading().setKey("day").setStatementHash("load").addWrites(creation("u")));
+    sql.rig.passSeconds(10);
+    assertThat(sql.outcomeOf(strangers)).isNull();
+    Outcome meanwhile = sql.outcomeOf(own);
+
+    sql.tables.commit(strangers, 1, List.of());
+    sql.rig.passSeconds(10);
+
+    assertThat(sql.outcomeOf(own)).isEqualTo(Outcome.COMMITTED);
+    KnownBug.shows(
+        "l74-anyone-spends-anothers-key",
+        "but was: null",
+        () -> assertThat(meanwhile).isEqualTo(Outcome.COMMITTED));
+  }
+
   private Outcome send(Event.Caller user, String statement, String table) {
+    String job = start(user, statement, table);
+    if (sql.outcomeOf(job) == null) {
+      sql.tables.commit(job, 1, List.of());
+    }
+    return sql.outcomeOf(job);
+  }
+
+  /** With no table, the statement has nothing to do. */
+  private String start(Event.Caller user, String statement, String table) {
     TransactionSpec.Builder transaction = sql.reading().setKey("day").setStatementHash(statement);
     if (!table.isEmpty()) {
       transaction.addWrites(sql.write(COMMIT, table).addPrivileges(Right.INSERT));
@@ -77,9 +106,6 @@ class SharedKeysTest {
         job,
         JobSpec.newBuilder().setTransaction(transaction),
         table.isEmpty() ? Rig.stage(0) : Rig.stage(1).setCommits(true));
-    if (sql.outcomeOf(job) == null) {
-      sql.tables.commit(job, 1, List.of());
-    }
-    return sql.outcomeOf(job);
+    return job;
   }
 }

@@ -41,6 +41,18 @@ final class TableRig {
 
   TableRig() {
     this(new Rig(8));
+    createSchema();
+  }
+
+  /** For a cluster of the last release that has yet to raise its level. */
+  static TableRig beforeTheRaise() {
+    TableRig tables = new TableRig(new Rig(8));
+    tables.rig.beginBeforeTheRaise();
+    tables.createSchema();
+    return tables;
+  }
+
+  private void createSchema() {
     define(ANA, WriteSpec.newBuilder().setName(name("")).setKind(WriteSpec.Kind.SCHEMA));
   }
 
