@@ -325,3 +325,48 @@ These reproduce old faults, and no longer ran as written. Their changes were rea
 | `PeerRequestsTest` | Any thread that closed any log could end its wait | It waits for a thread that joins this log's own loader |
 | `ExactOutputTest.aNodeDiesAndComesBack` | It excused every attempt that a remedy ended, so a needless backup would pass | Tasks record their steps, and only an attempt that took none for 250 ms is excused. The cause of its one failure stays unproved, since those logs are gone |
 | `RollingUpgradeTest` | A new cluster now raises its own level | It requires exactly two raises, where it required one |
+
+## Changed with the fixes of 0.6.0
+
+Two testers read these changes, and ran none. They are models that wrote none of them.
+
+| Test or oracle | What changed | Verdict | Why |
+|---|---|---|---|
+| `SubmitKeysTest` | It was deleted with its class. | **Weaker** | Its rule moved to `StatementLine.hasStarted`. I found no test there for a job that succeeded though the log lost its submit. `journal/bugs/README.md` line 312 still names the deleted test. Move both cases into `StatementLineTest`. |
+| Simulation, `Upgrade.draw` | Until a level is in the log, or the upgrade is over, it draws only the old release. | **Weaker**, slightly | No invariant changed, and a real upgrade does begin on the old release. But a new member that founds a cluster beside old ones is no longer simulated. That case needs a test of its own. |
+| `trino-434-types.jsonl` | Seven self-joins, one for each type, became left joins and were recorded again. | **Weaker**, slightly | The answer for instants pinned a bug that Trino shares, so changing that one is right. The other six were sound: they gain a null row but lose their inner join. `EqualValuesTest` has no inner join on `=` either. Keep both forms for the six. |
+| `trino-434.jsonl` | The query with `HAVING hour(k) = 2` was removed. | As strict | It pinned a wrong answer of Trino's. `EqualValuesTest` now requires that such a filter keeps groups whole. |
+| Simulation, `TableChecks.accepted` | It passes over the steps `admit` and `conceal`. | As strict | Both are new, and all older steps are checked as before. The simulation checks nothing about the new ones. |
+| `RandomQueryTest`, `LargeGroupsTest` | DuckDB gets `CURRENT ROW` in place of `0 PRECEDING` and `0 FOLLOWING`. | As strict | They mean the same. Mayfly still gets the original text, and the seeds and sizes are unchanged. |
+| `ExactOutputTest`, with `Audit`, `Gates` and `CountingTask` | An overtaken worker is excused only if it stood still for over 250 ms. Each step now appends its time to a file. | Stricter | Every overtaken worker used to be excused. The comment there says a second, and the code 250 ms. |
+| `PeerRequestsTest` | It waits for the thread that joins its own loader, and not for any thread in `stopAndJoin`. | Stricter | Another test's thread can no longer end the wait early. |
+| `ChangedDiskTest` | It has a sixth place to cut, and expects "has not finished" only from the second change on. | As strict | The fence is one more write. A cut after the first must now recover with no second `accept-loss`, and the final assertions are the same. |
+| `ResumedJobsTest` | A retry reads the clock anew an hour later, where it was a day later. | As strict | The old case pinned L40. The assertions are the same, and `ClockTest` now covers the next day. |
+| `DefinitionsTest` | After a roll-back it expects `a, b` to be `1 x`, where `*` was `1 null`. | As strict | The old answer was the bug. With `SELECT *` it would also show that no other column is left. |
+| `OffersTest` | A group gives three snapshots, where it gave one. | Stricter | That is the fix. It also checks distinct times and a roll-back into the group. |
+| `RollingUpgradeTest` | It expects two raises of the level, where it expected one. | As strict | A new cluster records its own, and the count is still exact. |
+| `UpgradeTest` | It also upgrades from 0.5.0. | Stricter | The older releases are treated as before. |
+| `OtherTypesTest` | Its clock has nine digits, where it had six. | Stricter | The expected values are the same. |
+| `ScriptTest` | A cache must also be refused for an older build, and for other bytes of the same time. | Stricter | The old assertion stays. |
+| The scheduler's `Rig` | Log entries carry the cluster's level, and not a fixed format. | As strict | It follows the product. Tests on this rig now run at the new level, and reach the old one only through `beginBeforeTheRaise`. |
+| `UpkeepTest` | Its roll-back goes through a commit stage. | As strict | That is the product's path now, and the assertions are the same. |
+| `ReplicatedStorageTest` | The check for MinIO moved to `@BeforeAll`. | As strict | CI still fails without MinIO. |
+| `ResultPagesTest`, `HeadsTest`, `EvolutionTest`, `WritingTest`, `CommitsTest`, `MaterializedViewsTest`, `Lake`, `SparkTables`, `TableRig`, `Workflow`, `RawClient`, `Inserts` | They follow new signatures or share a helper. | As strict | No expected value or limit changed. |
+| Simulation, `ResumeChecks.expired`, with `ReleaseChecks` and `Oracle` | Kept work may now be dropped early, if a served commit has released a version that the job used. | **Weaker**, by design | It follows the narrower promise of 6348cf0a in resuming.md. The exception is narrow, and the oracle works it out itself. But any expiry of a table now ends the chance to resume its failed readers, and the oracle only permits the drop, without requiring it. |
+| Simulation, `Branch` and `TableLosses` | The branch `JOB_OF_UNKNOWN_FATE_FORGOTTEN` became `SUCCESS_LEARNT_BESIDE_SUMMARIES`, and three branches were added. | **Weaker**, slightly | The new branch is the better result. But the product still forgets such jobs if a copy is missing, and no branch now shows that a simulation gets there. `RebuildsTest` has one such case. |
+| `OperatorTest.anOverrideLetsTwoMembersRunWithoutTheThird` | It no longer empties member `a` before the override. | As strict | The old workload pinned the unsafe override of an empty folder. A new test keeps that workload, and requires both the refusal and a way out. |
+| Simulation, `OutputChecks` | Copies of spending caps may be put and deleted. | As strict | These objects are new, and the newest may not be deleted. Their content is not checked here. |
+| Simulation, `TableLosses`, the refusal | A refusal is also expected if a mark, or a log no newer than the disk, shows a later commit. | Stricter | It is still an equality, and more losses must be noticed. |
+| Simulation, `TableLosses`, the grants | An entry is looked up by name if the log lacks its id. | As strict | The old check demanded that a replaced table lose its grants, which was the bug. A replacement without grants still counts as a revocation. |
+| Simulation, `Simulation`, `LoneLeader` and `Statement` | Sequences of restores run after the old losses. | Stricter | They come last, so the old workload is as it was. |
+| `RebuildsTest.aJobThatCommittedBeforeThoseCopies…` | The job must now have succeeded, where it had to be forgotten. | Stricter | The files are checked as before, and a second case with a lost copy keeps the old assertion. |
+| `RunningRightsTest.aReadersFailedJobKeepsNoErasedRows` | An insert took the place of the `REVOKE`. | Stricter | The same assertions hold for a reader who still has the right. The case with a `REVOKE` is no longer run by this test, and would be cheap to keep. |
+| `TermsTest` | It expects "over 6 digits" in place of "finer than a microsecond". | As strict | The same values must be refused. Two tests were added. |
+| `OneOutcomeTest.aWriteThatCannotBeFollowed…` | A helper builds its refusal. | As strict | The reason, the message and the assertions are the same. |
+| `KeyedFilesTest.aFilesOwnUpkeepDoesNotStopIt` | Its file has one more `ALTER`, which does nothing. | Stricter | That was the trigger of a bug. |
+| `ReleasesTest` and `ReserveTest` | Existing tests have more assertions. | Stricter | None was removed. |
+| `AssignmentsTest`, `EqualValuesTest`, `OtherTypesTest`, `ParametersTest` and three `trino-434` recordings | They have more cases. | Stricter | No answer changed. The six inner joins that the first reading missed are back. |
+| `RetriedAppendTest` and `ExactWritesTest` | Each gains a test that is expected to fail, for L3 and L79. | As strict | No existing test was marked so. |
+
+Since then, the cases of `SubmitKeysTest` have come back as `SettledKeysTest`, and so have the six inner joins. `ThreeMembersTest` overrode two empty folders, which is now refused, so its members
+first run once and restart.

@@ -13,7 +13,7 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | What is left | What was tried | Test |
 |---|---|---|
 | [A MinIO node that Mayfly does not start believes an old disk](minio-node-on-an-old-disk-gives-a-wrong-count.md) | Mayfly marks the disks of its own nodes, and can't see others' | None |
-| [A folder can still change its kind in two rare ways](empty-export-turns-a-glob-into-an-output.md) | Marks, and a refusal of folders that have both kinds | None |
+| [A folder can still change its kind in one rare way](empty-export-turns-a-glob-into-an-output.md) | Marks, and a refusal of folders that have both kinds | None |
 | [Another user's retry of a forgotten append applies it again](another-users-retry-appends-again.md) | It is refused while the log has that result | None |
 | [Gaps in tables and rights](gaps-in-tables-and-rights.md) | See each | None |
 
@@ -32,7 +32,7 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A scheduler that is replaced under its own host name is never shut out](replacement-under-the-same-name-has-two-votes.md) | `TwoMajoritiesTest.aMemberThatWasReplacedAtItsOwnAddressIsKeptOut` |
 | [The simulator once evicted a healthy commit task](simulator-evicts-a-healthy-commit-task.md) | None |
 | [Time travel finds no nulls in a column that was later made required](time-travel-misses-nulls-of-a-column-made-required.md) | None |
-| [With TLS and two of five machines gone, a replacement stops the cluster](tls-replacement-of-two-of-five-stops-the-cluster.md) | `MemberTest.aReplacementThatNotAllHaveHeardOfGetsItsCertificateAndEveryStep` |
+| [With TLS and two of five machines gone, a replacement stops the cluster](tls-replacement-of-two-of-five-stops-the-cluster.md) | `MemberTest.aReplacementWithItsOwnCertificateFollowsBeforeTheOthersRestart` |
 
 ### Beyond any engine
 
@@ -506,7 +506,7 @@ An entry may name more tests than this one.
 | [Two nodes of a new MinIO store could not start alone, which failed a test](minio-first-start-leaves-disks-apart.md) | `MinioNodesTest` |
 | [A member that closed its log while it loaded a snapshot hung](a-close-during-a-snapshot-hangs.md) | `PeerRequestsTest` |
 | After `accept-loss`, a job whose commit had lost files stayed abandoned if an old log had ended it so. Two simulator seeds of 30,000 found it | `RebuildsTest`, `SimulationTest` |
-| After `accept-loss` on a log that held only a write's reservation, a gateway whose planner failed on a repeated request reported that committed write as failed | `SubmitKeysTest` |
+| After `accept-loss` on a log that held only a write's reservation, a gateway whose planner failed on a repeated request reported that committed write as failed | `SettledKeysTest` |
 | [After a replacement, an old profile never left a paused member](old-profile-hangs-on-a-paused-member.md) | `SchedulerApiTest.leavesAPausedMemberForALeaderThatTheProfileLacks` |
 | [An old manifest in braces or a glob read the newest version](old-version-in-a-glob-reads-the-newest.md) | `LocationsTest.anOldManifestIsThatVersion` |
 | [An old version in braces was read with the newest version's columns](old-version-in-braces-gets-the-newest-columns.md) | `TableColumnsTest.anOldVersionHasItsOwnColumnsHoweverItIsNamed` |

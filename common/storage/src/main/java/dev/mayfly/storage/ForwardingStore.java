@@ -65,6 +65,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public boolean has(String key, Gate gate) throws IOException {
+    return behind.has(key, gate);
+  }
+
+  @Override
   public OptionalLong checksumOnDisk(String key, long size) throws IOException {
     return behind.checksumOnDisk(key, size);
   }

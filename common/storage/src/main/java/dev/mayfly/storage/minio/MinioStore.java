@@ -195,11 +195,6 @@ public final class MinioStore extends ForwardingStore implements RemoteStore {
   }
 
   @Override
-  public boolean has(String key, Gate gate) throws IOException {
-    return behind.has(key, gate);
-  }
-
-  @Override
   public boolean deleteAgain(List<String> keys, Gate gate) throws IOException {
     return remove(keys, gate, true);
   }

@@ -94,6 +94,16 @@ class ThreeMembersTest {
   @Test
   void anAdministratorOverridesTheWaitAndReplacesAMember() throws Exception {
     try (Rig rig = new Rig(dir, 3, "--election-timeout=1s")) {
+      // An empty folder gets no override.
+      for (int member = 0; member < 3; member++) {
+        rig.start(member);
+      }
+      Rig.eventually(
+          "both have a log",
+          () -> rig.status(0).appliedIndex() > 0 && rig.status(1).appliedIndex() > 0);
+      for (int member = 0; member < 3; member++) {
+        rig.stop(member);
+      }
       rig.start(0);
       rig.start(1);
       assertThat(rig.status(0).waitingFor()).contains("s2");
