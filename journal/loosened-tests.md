@@ -370,3 +370,6 @@ Two testers read these changes, and ran none. They are models that wrote none of
 
 Since then, the cases of `SubmitKeysTest` have come back as `SettledKeysTest`, and so have the six inner joins. `ThreeMembersTest` overrode two empty folders, which is now refused, so its members
 first run once and restart.
+
+A third model found both of those as strict. It found `check_killed_runs` of the dbt example **weaker** than the tester's script, since nothing makes the killed write overlap the next run. That check should hold
+the workers, and assert that the write still runs.

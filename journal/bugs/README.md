@@ -23,6 +23,9 @@ Some of the fixed entries below also name a part that is left. The known issues 
 
 | Bug | Test |
 |---|---|
+| [Work on each element of an array takes time in the square of its length](element-of-a-long-array-costs-its-length.md) | None |
+| [One wrong clock fails waiting jobs if its scheduler starts first](l77-first-clock-after-an-outage-fails-jobs.md) | None |
+| [A function of a long constant fills the heap beside a dictionary](long-constant-beside-a-dictionary-fills-the-heap.md) | None |
 | [`accept-loss` does not name the commit whose own copy is lost](accept-loss-omits-the-commit-whose-copy-is-lost.md) | None |
 | [A filter misses old dates in adopted files of Spark 2](filter-misses-old-dates-of-migrated-files.md) | None |
 | [A fixed(n) column makes another engine's table look damaged](fixed-column-makes-a-sound-table-look-damaged.md) | None |
@@ -107,6 +110,8 @@ An entry may name more tests than this one.
 
 | Bug | Test |
 |---|---|
+| [On an old disk, a query blamed its table's metadata](old-disk-is-reported-as-damaged-metadata.md) | `FollowedPagesTest` |
+| [A query of no table hid its errors from its own user](query-of-no-table-is-concealed.md) | `TrinoClientsTest.aQueryTimeoutEndsOnlyWhatOutlastsIt` |
 | [A column that is a bare NULL became text](a-null-column-becomes-text.md) | `TrinoDialectTest` |
 | [A materialized view's head told which hidden files it had read](a-views-head-lists-its-parts.md) | `HiddenValuesTest.noAnswerDependsOnAHiddenValue`, `HeadsTest` |
 | [`accept-loss` expired snapshots that had been rolled back](accept-loss-expires-rolled-back-snapshots.md) | The tester's script, which needs a shifted clock |

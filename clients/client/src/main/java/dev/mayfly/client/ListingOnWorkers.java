@@ -10,6 +10,7 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.SubmitRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +35,9 @@ final class ListingOnWorkers implements ListingJobs, AutoCloseable {
   public List<Survey.Result> run(TaskGraph listing) throws IOException {
     String path = Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
     String id =
-        client.submit(Submission.of("list files", null, listing, path).limitedTo(limits)).id();
+        client
+            .submit(Submission.of(SubmitRequest.LISTING, null, listing, path).limitedTo(limits))
+            .id();
     notices.accept("a table has many files, so job " + id + " lists them first");
     JobStatus job = client.await(id);
     if (job.state() != JobState.SUCCEEDED) {

@@ -10,8 +10,10 @@ import dev.mayfly.client.bucket.RememberedListings;
 import dev.mayfly.client.bucket.Stamp;
 import dev.mayfly.client.put.PutJournal;
 import dev.mayfly.formats.listing.Likeness;
+import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +57,7 @@ final class BucketState extends RememberedListings {
   private final FutureTask<Start> start;
   private final Map<String, Watch> watches = new ConcurrentHashMap<>();
   private final Map<String, BucketState> others = new ConcurrentHashMap<>();
+  private volatile boolean missedAnObject;
 
   private BucketState(ObjectStore store) {
     super(store);
@@ -76,7 +79,8 @@ final class BucketState extends RememberedListings {
     for (int readings = 0; readings < Stamp.MOST_READINGS; readings++) {
       BucketState snapshot = new BucketState(store);
       HeldResult<T> attempt = HeldResult.of(() -> snapshot.runUntilSettled(work));
-      if (snapshot.extent() == 0 || snapshot.started().stamp().stands()) {
+      if ((snapshot.extent() == 0 && !snapshot.missedAnObject)
+          || snapshot.started().stamp().stands()) {
         return attempt.get();
       }
     }
@@ -94,6 +98,18 @@ final class BucketState extends RememberedListings {
       }
     }
     throw keptChanging();
+  }
+
+  /** A table's files are read with no listing, and a lost history may be why one is missing. */
+  @Override
+  public InputStream read(String key, long offset, long length, @Nullable String etag)
+      throws IOException {
+    try {
+      return super.read(key, offset, length, etag);
+    } catch (NoSuchObjectException e) {
+      missedAnObject = true;
+      throw e;
+    }
   }
 
   /** Declares a location that the work reads, before it does so. */

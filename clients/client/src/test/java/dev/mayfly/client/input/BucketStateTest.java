@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.client.LeaderChecks;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.bucket.ClusterBucket;
 import dev.mayfly.client.files.Uploads;
 import dev.mayfly.client.put.PutJournal;
 import dev.mayfly.manifest.Manifest;
@@ -16,6 +18,7 @@ import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -213,6 +216,23 @@ class BucketStateTest {
         };
     assertThatThrownBy(() -> Uploads.put(losing, folder("new.csv"), "t", Uploads.Others.DELETE))
         .hasMessageContaining("lost this put's change of t/new.csv");
+  }
+
+  @Test
+  void lostHistoryExplainsAMissingFileThatNoListingNamed() {
+    var stale =
+        (LeaderChecks)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {LeaderChecks.class},
+                (_, _, _) -> {
+                  throw new IOException("the bucket is older");
+                });
+    var catalog = new StoreCatalog(new ClusterBucket(store, stale), 1);
+
+    assertThatThrownBy(
+            () -> catalog.inOneState(state -> state.read(new InputFile("head", 1, ""), 0, 1)))
+        .hasMessageContaining("the bucket is older");
   }
 
   @Test

@@ -18,6 +18,9 @@ public record SubmitRequest(
     @Nullable JobLimits limits,
     @Nullable Transaction transaction,
     @Nullable Resumable resumable) {
+  /** The name of a job that lists a large table for a plan. */
+  public static final String LISTING = "list files";
+
   /** For a job that does not use the catalog. */
   public SubmitRequest(
       String name,

@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.SpendingStatus;
 import dev.mayfly.scheduler.api.StatementStatus;
+import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
@@ -33,8 +34,9 @@ record Secrecy(Driver driver) {
   /** Marks a plan if its user is not trusted, and may not read all of its tables directly. */
   JobSpec marked(Access access, JobSpec planned, @Nullable Transaction transaction) {
     if (transaction == null) {
-      // Such a job lists a table's files, and nothing shows whether a view hides that table.
-      return planned.toBuilder().setConfidential(!access.trusted()).build();
+      // Nothing shows whether a view hides the table that is listed. Any other such job reads none.
+      boolean lists = planned.getName().equals(SubmitRequest.LISTING);
+      return planned.toBuilder().setConfidential(lists && !access.trusted()).build();
     }
     JobSpec spec = atLevel(planned, access);
     if (access.trusted() || transaction.reads().stream().noneMatch(Read::indirect)) {
