@@ -25,6 +25,7 @@ The testers are models.
 | [what-the-features-cost](what-the-features-cost.md) | Tables and types against 0.4.0 |
 | [losing-machines-at-the-peak](losing-machines-at-the-peak.md) | Two of five schedulers and a tenth of the hosts are lost at the peak, on 500 machines |
 | [two-nights-of-forty-terabytes](two-nights-of-forty-terabytes.md) | A first night and a next one at 40 TB, into a table |
+| [checking-the-first-fixes-of-the-sixth-release](checking-the-first-fixes-of-the-sixth-release.md) | What the fixes cost, the scripts, the table checker, and the leads that are left |
 
 ## The log and the schedulers
 
