@@ -1,0 +1,110 @@
+"""Random statements. Low values of p and k are far more likely than high ones."""
+
+import itertools
+import random
+import signal
+from typing import Any
+
+from model import Fields
+
+numbers = itertools.count(1)
+
+
+def change(r: random.Random, t: str, op: str | None = None, p: int | None = None) -> Fields:
+    n, k = next(numbers), lambda: min(11, int(r.expovariate(0.35)))
+
+    def part() -> int:
+        return r.choice([0, 0, 0, 1, 1, 2]) if p is None else p
+
+    op = op or r.choice(
+        ["insert"] * 5
+        + ["update"] * 4
+        + ["merge"] * 3
+        + ["delete", "delete", "overwrite", "rewrite", "total"]
+        + ["absent", "absent", "total"] * (p is None)
+        + ["partition"] * (t in "ad")
+        + ["truncate"] * (p is None and r.random() < 0.1)
+    )
+    low = k()
+    w = r.choice(
+        [["p", part()], ["pk", part(), k()]]
+        + [
+            ["k", k()],
+            ["k", k()],
+            ["ks", low, low + 2],
+            ["v", 3, r.randrange(3)],
+            ["top"],
+            ["old", (n - 150) * 10],
+            ["rare", part(), r.randrange(3)],
+        ]
+        * (p is None)
+    )
+    s = dict(op=op, t=t, n=n)
+    if op in ("insert", "merge", "overwrite"):
+        s["rows"] = [
+            [n * 10 + i, part(), each, n]
+            for i, each in enumerate({k() for _ in range(r.randint(1, 5))})
+        ]
+    if op in ("update", "delete", "total", "rewrite"):
+        s["w"] = w
+    if op in ("total", "absent", "partition"):
+        s.update(p=part(), k=k())
+    if op == "update":
+        s["also"] = r.choice(["", "", "k"] + ["p"] * (p is None) + ["x", "x"] * (t == "c"))
+    if op == "merge":
+        s["p"] = p if p is not None else r.choice([None, None, part()])
+    return s
+
+
+def plain(op: str, **more: Any) -> Fields:
+    return dict(op=op, n=next(numbers), **more)
+
+
+def transaction(r: random.Random) -> Fields:
+    t, u = r.sample("abc", 2)
+    gone = change(r, t, "delete")
+    return plain(
+        "txn",
+        steps=r.choice(
+            [
+                [plain("copy", t=r.choice([u, "e"]), of=gone["w"], **{"from": t}), gone],
+                [change(r, t), change(r, u)],
+                [change(r, t), change(r, t, "insert"), change(r, "e", "insert")],
+                [change(r, "e", "insert"), change(r, "e", "insert")],
+                [change(r, "a"), right(r)],
+            ]
+        ),
+    )
+
+
+def right(r: random.Random) -> Fields:
+    right, to = r.choice(
+        [
+            (right, to)
+            for right in ("SELECT", "INSERT")
+            for to in ("eve", "eve", "ROLE guests", "PUBLIC")
+        ]
+        + [("guests", "eve")] * 2
+    )
+    return plain(
+        r.choice(["grant", "revoke"] + ["revoke", "revoke"] * (to == "PUBLIC")), right=right, to=to
+    )
+
+
+def mishap(r: random.Random, via: str = "gateway") -> Fields:
+    if r.random() > 0.15:
+        return {}
+    if via == "gateway":
+        return r.choice(
+            [
+                dict(cancel=r.randrange(3)),
+                dict(leave=r.randrange(1, 3)),
+                dict(deadline=f"{r.randrange(50, 1500)}ms"),
+            ]
+        )
+    return dict(
+        interrupt=(
+            r.uniform(0.5, 4),
+            int(r.choice([signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])),
+        )
+    )
