@@ -7,14 +7,14 @@ stayed for as long as that job could be resumed, which is 24 hours, and the owne
 
 **Cause.** A job that can be resumed pins the versions that it used.
 
-**Fix.** `KeptWorkWatch` gives up the work of a job that pins a released version. That also deletes the job's own copies of the rows. It
-spares a job whose own user dropped or replaced the table, since that is how an input is mended before a resume.
+**Fix.** `KeptWorkWatch` gives up the work of a job that holds up an erasure. That also deletes the job's own copies of the rows.
 
 The first version gave up the work only if its user had lost the right to read, which left every other reader able to delay an erasure.
-Another option was to let failed jobs pin nothing, since a resume plans on the present versions. That would lose no work, but it would
-weaken the rule that no file goes while a job that can go on has pinned it, and would leave the rows in that job's segments.
+The second gave it up at any expiry, which broke the promise of a resume, and the manual and the simulator's oracle were weakened to match.
+Now an expiry says which snapshots it leaves and whether it erases any row. [The options are with the design](../erasing-beside-kept-work.md).
 
-**Test.** `RunningRightsTest.aReadersFailedJobKeepsNoErasedRows`.
+**Test.** `RunningRightsTest.aReadersFailedJobKeepsNoErasedRows`, `KeptWorkAndExpiryTest`,
+`UpkeepTest.anExpirySaysWhichVersionsAndWhetherAllRowsSurvive` and `ResumedJobsTest.onlyAnExpiryThatErasesRowsOfItsSnapshotsEndsTheChanceToResume`.
 
-**Cost.** A routine expiry, a colleague's rebuild or a refresh now ends the chance to resume a job that used that table. A retry then starts
-from the beginning.
+**Cost.** New fields at level 6. An erasure that takes a job's snapshot, a colleague's rebuild and a refresh still end the chance to resume
+that job. A retry then starts from the beginning.

@@ -100,20 +100,44 @@ public interface TableCommit extends Serializable {
    *     needs. Every segment that no table names is deleted when the job ends
    * @param cached like {@code added}, but the table is whole even if storage loses them
    * @param releaseLists from {@link ReleaseLists#finish}, or empty if it releases nothing
+   * @param survivors what the release leaves, or null if nothing is known to be left
    */
   record NewHead(
-      StoredObject head, List<String> added, List<String> cached, List<String> releaseLists) {
+      StoredObject head,
+      List<String> added,
+      List<String> cached,
+      List<String> releaseLists,
+      @Nullable Survivors survivors) {
+    public NewHead(
+        StoredObject head, List<String> added, List<String> cached, List<String> releaseLists) {
+      this(head, added, cached, releaseLists, null);
+    }
+
     public NewHead(StoredObject head, List<String> added) {
       this(head, added, List.of(), List.of());
     }
 
     public NewHead caching(List<String> keys) {
-      return new NewHead(head, added, keys, releaseLists);
+      return new NewHead(head, added, keys, releaseLists, survivors);
     }
 
     /** Releases what the lists name, and all the table's earlier heads. The head must be new. */
     public NewHead releasing(List<String> lists) {
       return new NewHead(head, added, cached, lists);
     }
+
+    /** The same, and spares the failed jobs that have read only what survives. */
+    public NewHead releasing(List<String> lists, Survivors left) {
+      return new NewHead(head, added, cached, lists, left);
+    }
   }
+
+  /**
+   * What a release leaves of a table's history.
+   *
+   * @param fromVersion the snapshot that was current at this version stays, and so does that of
+   *     every later version
+   * @param allRows whether every row of the snapshots that go is also in one that stays
+   */
+  record Survivors(long fromVersion, boolean allRows) {}
 }

@@ -22,6 +22,7 @@ final class CommitRecords {
             .setId(base.id())
             .setVersion(base.version())
             .setNowMs(base.nowMs())
+            .setWantsSurvivors(true)
             .setOfferOnly(!base.hasTurn());
     // Each rider is named after its place.
     base.offers()
@@ -55,7 +56,12 @@ final class CommitRecords {
                         Objects.requireNonNull(segments.get(table.getHead())),
                         table.getAddedList(),
                         table.getCachedList(),
-                        table.getReleaseListsList()))
+                        table.getReleaseListsList(),
+                        table.hasSurvivors()
+                            ? new TableCommit.Survivors(
+                                table.getSurvivors().getFromVersion(),
+                                table.getSurvivors().getAllRows())
+                            : null))
             .toList(),
         staged.getRows(),
         staged.getRidersList().stream().map(rider -> Integer.valueOf(rider.getJob())).toList());

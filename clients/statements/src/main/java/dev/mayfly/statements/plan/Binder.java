@@ -83,11 +83,9 @@ final class Binder {
     return binder;
   }
 
-  /**
-   * Takes over what such a statement reads. A direct read needs the right that a view's does not.
-   */
+  /** Takes over what such a statement reads. */
   void alsoRead(List<Read> more) {
-    more.forEach(read -> reads.merge(read.id(), read, (old, _) -> old.indirect() ? read : old));
+    more.forEach(read -> reads.merge(read.id(), read, Read::and));
   }
 
   ParsedQuery parse(QueryText query) {
@@ -283,13 +281,11 @@ final class Binder {
         Objects.requireNonNull(names).find(ResolvedNames.entryName(name, table.place()));
     if (entry == null) {
       throw ResolvedNames.missing(name, table.place());
-    } else if (open.isEmpty()) {
-      reads.put(entry.id(), Read.of(entry));
-    } else {
-      reads.putIfAbsent(entry.id(), Read.throughView(entry));
     }
     catalog.storage().willRead(entry);
     String suffix = name.table().substring(entry.name().name().length());
+    Read read = open.isEmpty() ? Read.of(entry) : Read.throughView(entry);
+    alsoRead(List.of(table.asOf() == null && suffix.isEmpty() ? read : read.ofThePast()));
     StoredDefinition external =
         entry.kind() == EntryKind.EXTERNAL ? catalog.definition(entry) : null;
     if (external != null && external.isIceberg() && suffix.isEmpty()) {

@@ -98,6 +98,28 @@ class UpkeepTest {
     assertThat(rows()).containsExactly("1", "3", "4", "5", "6", "7");
   }
 
+  private TableCommit.Survivors survivors(int last) throws IOException {
+    var result =
+        lake.attempt("t", Upkeep.expire(lake.table("t"), new Retention(Duration.ZERO, last)));
+    return ((TableCommit.NewHeads) result).tables().getFirst().survivors();
+  }
+
+  @Test
+  void anExpirySaysWhichVersionsAndWhetherAllRowsSurvive() throws IOException {
+    createWithSixFiles();
+    assertThat(survivors(9)).isEqualTo(new TableCommit.Survivors(2, true));
+    lake.commit("t", compacting().orElseThrow());
+    lake.commit("t", lake.deleting("t", "id = 1"));
+
+    assertThat(survivors(2)).isEqualTo(new TableCommit.Survivors(5, true));
+    assertThat(survivors(1)).isEqualTo(new TableCommit.Survivors(6, false));
+
+    long snapshot = lake.described("t", "snapshots").getFirst().getLong("snapshot_id");
+    lake.insert("t", "VALUES (8, 8)");
+    lake.alter("t", new TableChange.RollBack(snapshot));
+    assertThat(survivors(1)).isEqualTo(new TableCommit.Survivors(10, false));
+  }
+
   @Test
   void expiredHistoryIsAConflictForAllButAnAppend() throws IOException {
     createWithSixFiles();

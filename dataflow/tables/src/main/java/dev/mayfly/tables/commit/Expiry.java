@@ -1,7 +1,6 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.ReleaseLists;
-import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.metadata.History;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -45,23 +45,65 @@ final class Expiry {
   }
 
   static TableCommit.NewHead ofHead(
-      TaskContext context, String bucket, StoredObject stored, Retention retention)
+      TaskContext context, String bucket, TableCommit.Base base, Retention retention)
       throws IOException {
     MetadataFiles storage = MetadataFiles.writtenBy(context, bucket);
-    TableMetadata head = storage.readHead(stored, bucket);
+    TableMetadata head = storage.readHead(Objects.requireNonNull(base.head()), bucket);
     Set<String> released = new HashSet<>(History.archivesOf(head));
-    TableMetadata next =
-        new Expiry(History.whole(head, storage), storage).expire(retention, released);
+    Expiry expiry = new Expiry(History.whole(head, storage), storage);
+    Set<Long> staying = expiry.staying(retention);
+    TableMetadata next = expiry.expire(staying, released);
     ReleaseLists lists = new ReleaseLists(context);
     for (String location : released) {
       lists.add(MetadataFiles.keyOf(location));
     }
     return Heads.store(context, storage, next, Heads.newMetadata(next, storage))
-        .releasing(lists.finish());
+        .releasing(
+            lists.finish(),
+            new TableCommit.Survivors(
+                expiry.intactFrom(staying, base.version()), expiry.keepsAllRows(staying)));
   }
 
-  private TableMetadata expire(Retention retention, Set<String> released) throws IOException {
-    Set<Long> staying = staying(retention);
+  /**
+   * A roll-back only goes to an ancestor, so no version after an ancestor had an older snapshot.
+   */
+  private long intactFrom(Set<Long> staying, long version) {
+    long lastExpired =
+        table.snapshots().stream()
+            .filter(each -> !staying.contains(each.snapshotId()))
+            .mapToLong(Expiry::currentFrom)
+            .max()
+            .orElse(0);
+    long from = version;
+    for (Snapshot each = table.currentSnapshot();
+        each != null && currentFrom(each) > lastExpired;
+        each = each.parentId() == null ? null : table.snapshot(each.parentId())) {
+      from = currentFrom(each);
+    }
+    return from;
+  }
+
+  /** A compaction bears the version whose rows it has, which is the one before its own. */
+  private static long currentFrom(Snapshot snapshot) {
+    return Conflicts.versionOf(snapshot)
+        + (snapshot.operation().equals(DataOperations.REPLACE) ? 1 : 0);
+  }
+
+  /** An append and a compaction have all the rows of the snapshot that they follow. */
+  private boolean keepsAllRows(Set<Long> staying) {
+    Set<Long> covered = parentsOf(DataOperations.APPEND, DataOperations.REPLACE);
+    covered.addAll(staying);
+    return table.snapshots().stream().map(Snapshot::snapshotId).allMatch(covered::contains);
+  }
+
+  private Set<Long> parentsOf(String... operations) {
+    return table.snapshots().stream()
+        .filter(each -> List.of(operations).contains(each.operation()))
+        .map(Snapshot::parentId)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private TableMetadata expire(Set<Long> staying, Set<String> released) throws IOException {
     Predicate<Snapshot> stays = snapshot -> staying.contains(snapshot.snapshotId());
     List<Snapshot> kept = table.snapshots().stream().filter(stays).toList();
     List<Snapshot> expired = table.snapshots().stream().filter(stays.negate()).toList();
@@ -86,11 +128,7 @@ final class Expiry {
 
   private void release(List<Snapshot> expired, Set<ManifestFile> needed, Set<String> released) {
     // All files of a snapshot that an append follows are in that one too.
-    Set<Long> appendedTo =
-        table.snapshots().stream()
-            .filter(each -> each.operation().equals(DataOperations.APPEND))
-            .map(Snapshot::parentId)
-            .collect(Collectors.toCollection(HashSet::new));
+    Set<Long> appendedTo = parentsOf(DataOperations.APPEND);
     Set<ManifestFile> lastToHaveFiles = new HashSet<>();
     for (Iterator<Listed> each = listed(expired).iterator(); each.hasNext(); ) {
       Listed next = each.next();

@@ -15,6 +15,7 @@ import dev.mayfly.proto.Offer;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
+import dev.mayfly.proto.Survivors;
 import dev.mayfly.proto.TableBase;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.UploadSpec;
@@ -137,6 +138,10 @@ final class TableRig {
    * Plays a commit stage that takes every offer, or makes one, and returns the keys of its files.
    */
   List<String> commit(String job, int files, List<List<String>> releaseLists) {
+    return commit(job, files, releaseLists, null);
+  }
+
+  List<String> commit(String job, int files, List<List<String>> releaseLists, Survivors survivors) {
     ScriptedWorker worker = workerOf(job);
     TableBase base = worker.grant.getBases(0);
     Commit.Builder result = worker.prepare(Commit.Kind.FINISHED, worker.grant.getEnd());
@@ -148,6 +153,9 @@ final class TableRig {
     for (List<String> keys : releaseLists) {
       table.addReleaseLists(
           store(checkpoint, CatalogObjects.RELEASE_LIST_HEADING + "\n" + String.join("\n", keys)));
+    }
+    if (survivors != null && base.getWantsSurvivors()) {
+      table.setSurvivors(survivors);
     }
     checkpoint.setStaged(
         base.getOfferOnly()

@@ -7,6 +7,7 @@ import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Offer;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
+import dev.mayfly.proto.Survivors;
 import dev.mayfly.protocol.Limits;
 import java.util.List;
 
@@ -65,6 +66,12 @@ final class StagedCommits {
               .addAllAdded(head.added())
               .addAllCached(head.cached())
               .addAllReleaseLists(head.releaseLists());
+          if (head.survivors() instanceof TableCommit.Survivors(long from, boolean allRows)
+              && grant.getBases(i).getWantsSurvivors()) {
+            tables
+                .get(i)
+                .setSurvivors(Survivors.newBuilder().setFromVersion(from).setAllRows(allRows));
+          }
         }
         taken.forEach(
             place -> staged.addRiders(grant.getBases(0).getRiders(place).toBuilder().clearOffer()));

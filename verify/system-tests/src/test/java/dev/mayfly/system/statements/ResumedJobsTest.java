@@ -122,6 +122,38 @@ class ResumedJobsTest {
   }
 
   @Test
+  void onlyAnExpiryThatErasesRowsOfItsSnapshotsEndsTheChanceToResume() throws Exception {
+    Analyst sql = withABadRate("upkeep");
+    String expiry = "ALTER TABLE uses EXECUTE expire_snapshots(retention_threshold => '0s')";
+    sql.run("INSERT INTO uses VALUES (9, 9)");
+    String snapshot =
+        sql.rows("SELECT snapshot_id FROM \"uses$snapshots\" WHERE parent_id IS NOT NULL")
+            .getFirst();
+    String before = failureOf(sql, "CREATE TABLE due AS " + QUERY);
+    sql.run("DELETE FROM uses WHERE k = 9");
+    String past =
+        failureOf(
+            sql,
+            "CREATE TABLE due AS " + QUERY.replace("uses", "uses FOR VERSION AS OF " + snapshot));
+    String after = failureOf(sql, "CREATE TABLE due AS " + QUERY);
+
+    sql.run(expiry);
+    Eventually.until(
+        "the readers of the erased row to lose their work",
+        () -> !status(before).canBeResumed() && !status(past).canBeResumed());
+    String heir = PreparedResume.of(cluster.client(), after).run().id();
+    assertThat(inheritedStages(status(heir))).contains("uses");
+
+    sql.run("INSERT INTO uses VALUES (3, 0)");
+    sql.run("ALTER TABLE uses EXECUTE optimize");
+    sql.run(expiry);
+    cluster.crashAndRestart(TestCluster.SCHEDULER);
+    setRate("upkeep", "3");
+    assertThat(PreparedResume.of(cluster.client(), heir).run().resume().from()).isEqualTo(heir);
+    assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrderElementsOf(DUE);
+  }
+
+  @Test
   void aTableThatHasMovedIsReadAgain() throws Exception {
     Analyst sql = withABadRate("moved");
     String failed = failureOf(sql, "CREATE TABLE due AS " + QUERY);

@@ -7,8 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indirect whether the statement reaches it only through views
  * @param name the name that it had then. Without one, it counts as read by the name that it has
+ * @param past whether it may read snapshots before that version's current one
  */
-public record Read(String id, long version, boolean indirect, @Nullable EntryName name) {
+public record Read(
+    String id, long version, boolean indirect, @Nullable EntryName name, boolean past) {
+  public Read(String id, long version, boolean indirect, @Nullable EntryName name) {
+    this(id, version, indirect, name, false);
+  }
+
   public Read(String id, long version, boolean indirect) {
     this(id, version, indirect, null);
   }
@@ -22,6 +28,16 @@ public record Read(String id, long version, boolean indirect, @Nullable EntryNam
   }
 
   public Read directly() {
-    return new Read(id, version, false, name);
+    return new Read(id, version, false, name, past);
+  }
+
+  public Read ofThePast() {
+    return new Read(id, version, indirect, name, true);
+  }
+
+  /** One read for two of the same entry. A direct read needs the right that a view's does not. */
+  public Read and(Read other) {
+    Read either = indirect ? other : this;
+    return past || other.past ? either.ofThePast() : either;
   }
 }

@@ -58,7 +58,8 @@ public final class ApiForms {
                         read.getId(),
                         read.getVersion(),
                         read.getIndirect(),
-                        read.hasName() ? of(read.getName()) : null))
+                        read.hasName() ? of(read.getName()) : null,
+                        read.getPast()))
             .toList(),
         spec.getWritesList().stream().map(ApiForms::of).toList(),
         spec.getKey().isEmpty() ? null : new CommitKey(spec.getKey(), spec.getStatementHash()));
@@ -127,7 +128,8 @@ public final class ApiForms {
           ReadSpec.newBuilder()
               .setId(read.id())
               .setVersion(read.version())
-              .setIndirect(read.indirect());
+              .setIndirect(read.indirect())
+              .setPast(read.past());
       Optional.ofNullable(read.name()).ifPresent(name -> logged.setName(logged(name)));
       spec.addReads(logged);
     }

@@ -7,6 +7,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.KeptWork;
 import dev.mayfly.scheduler.core.state.Pins;
+import dev.mayfly.scheduler.core.state.catalog.Releases;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -30,21 +31,22 @@ final class KeptWorkWatch {
   }
 
   /**
-   * Whether a deletion of a table's files waits for it. A user who replaces a table to mend their
-   * own job's input keeps the work, and can give it up themselves.
+   * Whether rows that a table has lost for good stay in the bucket for it. A user who replaces a
+   * table to mend their own job's input keeps the work, and can give it up themselves.
    */
   private boolean delaysErasure(Job job, KeptWork work) {
-    return Pins.of(work.spec().getTransaction())
+    Releases releases = context.state.catalog().releases();
+    return Pins.of(work, releases)
         .anyMatch(
             pin -> {
-              EntryRelease release = context.state.catalog().releases().of(pin.getId());
-              return pin.getVersion() < release.getReleased()
+              EntryRelease release = releases.of(pin.getId());
+              return Math.max(pin.getVersion(), release.getDeleted())
+                      < Releases.erasedBelow(release)
                   && !release.getPayer().equals(job.analyst());
             });
   }
 
   void review() {
-
     dropping.removeIf(job -> job.resumableWork().isEmpty());
     List<Job> newestFirst =
         context.state.resumableJobs().stream()

@@ -43,7 +43,10 @@ public final class Groups {
    * rows.
    */
   public static boolean appends(Job job) {
-    TransactionSpec transaction = job.transaction();
+    return appends(job.transaction());
+  }
+
+  static boolean appends(TransactionSpec transaction) {
     if (transaction.getWritesCount() != 1) {
       return false;
     }

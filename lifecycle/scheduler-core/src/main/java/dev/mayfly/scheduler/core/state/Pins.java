@@ -1,7 +1,9 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.EntryRelease;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.scheduler.core.state.catalog.Releases;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -14,14 +16,36 @@ public final class Pins {
   private final Map<String, Long> oldest = new HashMap<>();
 
   public Pins(State state) {
-    state.activeJobs().forEach(job -> pin(job.transaction()));
+    state.activeJobs().forEach(job -> of(job.transaction()).forEach(this::pin));
     for (Job job : state.resumableJobs()) {
-      job.resumableWork().ifPresent(work -> pin(work.spec.getTransaction()));
+      job.resumableWork()
+          .ifPresent(work -> of(work, state.catalog().releases()).forEach(this::pin));
     }
   }
 
+  /**
+   * What kept work pins. A resume is planned on the heads of its own time, so the work pins only
+   * the snapshots that it has read, and one that every expiry has left holds up no deletion.
+   */
+  public static Stream<ReadSpec> of(KeptWork work, Releases releases) {
+    TransactionSpec transaction = work.spec.getTransaction();
+    return of(transaction)
+        .filter(
+            pin -> {
+              EntryRelease release = releases.of(pin.getId());
+              return !release.hasIntactFrom()
+                  || pin.getPast()
+                  || (pin.getVersion() < release.getIntactFrom()
+                      && !onlyAppendsTo(transaction, pin.getId()));
+            });
+  }
+
+  private static boolean onlyAppendsTo(TransactionSpec transaction, String id) {
+    return Groups.appends(transaction) && transaction.getWrites(0).getId().equals(id);
+  }
+
   /** The oldest version of each entry that a job needs. */
-  public static Stream<ReadSpec> of(TransactionSpec transaction) {
+  private static Stream<ReadSpec> of(TransactionSpec transaction) {
     // Its commit stage reads the metadata of some later version.
     return Stream.concat(
         transaction.getReadsList().stream(),
@@ -34,8 +58,8 @@ public final class Pins {
                         .build()));
   }
 
-  private void pin(TransactionSpec transaction) {
-    of(transaction).forEach(pin -> oldest.merge(pin.getId(), pin.getVersion(), Math::min));
+  private void pin(ReadSpec pin) {
+    oldest.merge(pin.getId(), pin.getVersion(), Math::min);
   }
 
   /** No job needs a version of the entry below this. */

@@ -64,7 +64,7 @@ record Secrecy(Driver driver) {
       planned
           .getTransaction()
           .getReadsList()
-          .forEach(read -> logged.addReads(read.toBuilder().clearName()));
+          .forEach(read -> logged.addReads(read.toBuilder().clearName().clearPast()));
     }
     return planned.toBuilder().setTransaction(logged).build();
   }

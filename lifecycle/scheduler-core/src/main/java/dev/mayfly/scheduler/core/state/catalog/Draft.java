@@ -92,6 +92,7 @@ public final class Draft {
   }
 
   private CatalogCommit complete(List<Proposal> riders) throws Obstacle {
+    nameGrantors();
     removeLapsedGrants();
     TransactionSpec transaction = proposal.transaction();
     for (int index = 0; index < transaction.getWritesCount(); index++) {
@@ -110,12 +111,22 @@ public final class Draft {
     return commit.setSummary(summary).addAllChanged(changed.values()).build();
   }
 
+  private void nameGrantors() {
+    for (CatalogRecord traced : seal.getTraced().getEntriesList()) {
+      CatalogRecord entry = base.byId(traced.getId());
+      if (entry != null) {
+        put(entry.toBuilder().clearGrants().addAllGrants(traced.getGrantsList()).build());
+      }
+    }
+  }
+
   private void removeLapsedGrants() {
     Set<LapsedGrants> lapsed = Set.copyOf(seal.getLapsedList());
     seal.getLapsedList().stream()
         .map(LapsedGrants::getId)
         .distinct()
-        .flatMap(id -> Stream.ofNullable(base.byId(id)))
+        .flatMap(
+            id -> Stream.ofNullable(base.byId(id)).map(entry -> changed.getOrDefault(id, entry)))
         .forEach(entry -> put(GrantLists.without(entry, lapsed)));
   }
 
@@ -316,6 +327,9 @@ public final class Draft {
         .addAllReleaseLists(unseen(table.getReleaseListsList(), seen))
         .addAllObjects(unseen(table.getAddedList(), seen))
         .addAllCached(unseen(table.getCachedList(), seen));
+    if (table.hasSurvivors()) {
+      added.setSurvivors(table.getSurvivors());
+    }
   }
 
   private List<ObjectRef> unseen(List<String> keys, Set<String> seen) throws Obstacle {

@@ -71,7 +71,7 @@ public final class Releases {
     List<EntryObjects> expiries =
         commit.getAddedList().stream().filter(added -> added.getReleaseListsCount() > 0).toList();
     for (EntryObjects expiry : expiries) {
-      put(renewed(expiry.getId(), id).setReleased(expiry.getVersion()).setHeadFrom(id).build());
+      put(after(expiry, id));
     }
     // A dropped entry has no expiry of its own to wait for.
     if (!expiries.isEmpty() && dropped.total() > 0) {
@@ -94,8 +94,32 @@ public final class Releases {
     }
   }
 
+  private EntryRelease after(EntryObjects expiry, CommitId id) {
+    EntryRelease before = of(expiry.getId());
+    EntryRelease.Builder after =
+        renewed(expiry.getId(), id).setReleased(expiry.getVersion()).setHeadFrom(id);
+    if (expiry.hasSurvivors()) {
+      long intactFrom = before.hasIntactFrom() ? before.getIntactFrom() : before.getReleased();
+      after
+          .setIntactFrom(Math.max(intactFrom, expiry.getSurvivors().getFromVersion()))
+          .setErasedBelow(
+              expiry.getSurvivors().getAllRows() ? erasedBelow(before) : expiry.getVersion());
+    }
+    return after.build();
+  }
+
+  /** What only the versions below this one need may hold rows that are to be erased. */
+  public static long erasedBelow(EntryRelease release) {
+    return release.hasErasedBelow() ? release.getErasedBelow() : release.getReleased();
+  }
+
   private EntryRelease.Builder renewed(String entry, CommitId by) {
-    return of(entry).toBuilder().setId(entry).setBy(by).setCancelled(false);
+    return of(entry).toBuilder()
+        .setId(entry)
+        .setBy(by)
+        .setCancelled(false)
+        .clearIntactFrom()
+        .clearErasedBelow();
   }
 
   /** Returns false if the versions below this one are not released. */
