@@ -30,6 +30,19 @@ A test found that a `REVOKE` which changes no present entry did not make the lea
 | Count a grant only while its grantor may make it | One rule covers all of those. But a lapsed grant would come back with its grantor's option |
 | **The same, and the leader lists lapsed grants for removal in any seal that could revive them** | Chosen. It costs a pass over the catalog's entries for each grant, rename and change of owner |
 
+The grants that 0.5.0 stored name no grantor.
+
+| Option for those | |
+|---|---|
+| Count them as the owner's | This came first, and left the hole open in every upgraded cluster |
+| End all that the revoked user could have made | It would take away the owner's own grants |
+| Refuse the `REVOKE` until the owner has sorted them | The owner can't know either, and the option can be lost in other ways |
+| Replay every copy from the first | Exact, but it must read all of them, in an order that only a walk backwards can vouch for |
+| **Walk the copies back until each grant's first commit is found** | Chosen. It holds only the grants, and reads nothing unless someone has an option |
+
+A copy names its user, but does not say whether that was an administrator. The first version asked whether the maker holds the option now. A test showed that a user who had passed the option to `PUBLIC` then
+made the administrator's own grant look passed on, in a cycle. So the grants are now judged in the order in which they were made.
+
 ## Keys
 
 | Option | |

@@ -10,9 +10,12 @@
 owner, also through schemas and roles. A later change that could bring a lapsed grant back removes it first. [The options are with the
 design](../rights-over-time.md).
 
-**Still open.** A grant that was passed on before level 6 outlives its grantor's right.
-`PassedOnGrantsTest.aGrantPassedOnBeforeLevelSixEndsWithItsGrantors` shows this, and is marked as expected to fail.
+A grant from before level 6 has no grantor, and at first outlived the `REVOKE`. Now the leader reads the commits' copies back until it
+has found who made each, and the next seal records that.
 
-**Test.** `PassedOnGrantsTest`.
+**Test.** `PassedOnGrantsTest` and `EarlierGrantsTest`.
 
-**Cost.** It needs level 6. Earlier grants have no grantor, and stay until they are revoked by name.
+**Cost.** It needs level 6. If anyone holds a grant option, then after the level is raised, and after an accepted loss, statements that can
+change a right wait until the leader has read the copies, eight at a time. An earlier grant stays the owner's if its copy is lost, or if its
+maker lost the option before the raise. A copy does not show a grant that changed nothing, so an owner's repeat of an earlier grant
+that another user had passed on ends with that user's option.

@@ -10,10 +10,7 @@ import static dev.mayfly.scheduler.core.TableRig.ROOT;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.proto.LogRecord;
-import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.scheduler.api.catalog.CommitStatus.Outcome;
-import dev.mayfly.testports.KnownBug;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,24 +72,6 @@ class PassedOnGrantsTest {
     assertThat(readers()).containsExactly(CY);
     assertThat(sql.outcomeOf(sql.tables.define(CY, sql.right(GRANT, "t", "bo"))))
         .isEqualTo(Outcome.DENIED);
-  }
-
-  @Test
-  void aGrantPassedOnBeforeLevelSixEndsWithItsGrantors() {
-    RightsRig old = new RightsRig(TableRig.beforeTheRaise());
-    old.run(ANA, creation("t"));
-    old.run(ANA, old.right(GRANT, "t", "bo").setGrantOption(true));
-    old.run(BO, old.right(GRANT, "t", "cy"));
-    old.rig.apply(LogRecord.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(6)));
-    assertThat(old.rig.core.state().level()).isEqualTo(6);
-
-    old.run(ANA, old.right(REVOKE, "t", "bo"));
-
-    assertThat(old.mayRead(BO, "t")).isFalse();
-    KnownBug.shows(
-        "l59-revoke-leaves-passed-on-grants",
-        "cy may read",
-        () -> assertThat(old.mayRead(CY, "t")).as("cy may read").isFalse());
   }
 
   private Stream<Event.Caller> readers() {

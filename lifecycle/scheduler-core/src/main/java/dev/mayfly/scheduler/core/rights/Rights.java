@@ -116,6 +116,12 @@ public final class Rights {
         .flatMap(closure -> denied(explain(view, closure.stale())));
   }
 
+  /** Whether the user may grant a privilege on an entry that they do not own. */
+  public boolean mayPassOn(Privilege privilege, String id) {
+    CatalogEntry entry = catalog.byId(id);
+    return entry != null && !user.controls(entry) && user.has(privilege, entry, true);
+  }
+
   /** Whether a write grants what the user does not own. */
   public boolean passesOn(Write write) {
     CatalogEntry entry = entryOf(write);

@@ -184,6 +184,9 @@ final class CommitRules {
       state.departed().follow(proposal, commit, catalog, reads, seal.getMaxBytes());
     }
     catalog.seal(notingOutputs(group, commit).setPrevious(previous).build());
+    if (seal.hasTraced()) {
+      catalog.noteGrantorsKnown();
+    }
     for (int index = 0; index < group.size(); index++) {
       Job member = group.get(index);
       String folder = Layout.jobFolder(member.id());

@@ -57,9 +57,11 @@ public final class Transactions {
   private final Copies copies;
   private final Summaries summaries;
   private final Deletions deletions;
+  private final GrantorTrace grantors;
   private final CommitTurns turns = new CommitTurns();
   private final Set<Job> admitted = new HashSet<>();
   private final Set<Job> awaitingKey = new LinkedHashSet<>();
+  private final Set<Job> awaitingGrantors = new LinkedHashSet<>();
 
   /** Jobs that a commit is in the way of, until it is served. */
   private final Set<Job> awaitingRival = new LinkedHashSet<>();
@@ -84,6 +86,7 @@ public final class Transactions {
     copies = new Copies(context, chores, vouching);
     summaries = new Summaries(context, chores, vouching);
     deletions = new Deletions(context, chores, vouching, summaries);
+    grantors = new GrantorTrace(context, chores, vouching);
     if (catalog().rightsChanged() > catalog().lastServed().getSequence()) {
       judgeRunningJobs();
     }
@@ -92,6 +95,9 @@ public final class Transactions {
 
   public void tick() {
     deletions.tick();
+    if (grantors.advance()) {
+      wake(awaitingGrantors);
+    }
     turns.review(context.nowMs()).forEach(proceed);
   }
 
@@ -251,7 +257,10 @@ public final class Transactions {
 
   /** What a job's commit stage is told. */
   public List<TableBase> basesOf(Job job) {
-    List<TableBase> bases = job.intent().basesIn(catalog().sealed());
+    List<TableBase> bases =
+        job.intent().basesIn(catalog().sealed()).stream()
+            .map(base -> base.toBuilder().setWantsSurvivors(keepsOrigins()).build())
+            .toList();
     // A table may have gone since the stage was opened. The stage is then opened again, and waits.
     if (obstacleIn(catalog().sealed(), job).isPresent()) {
       return bases.stream().map(base -> base.toBuilder().setOfferOnly(true).build()).toList();
@@ -278,8 +287,11 @@ public final class Transactions {
     return !doomed;
   }
 
-  /** Which other job this one waits for, in words. */
+  /** What this job waits for, in words. */
   public Optional<String> waitOf(Job job) {
+    if (awaitingGrantors.contains(job)) {
+      return Optional.of("the leader to find who made the grants from before level 6");
+    }
     return awaitingKey.contains(job)
         ? Optional.of("another job with its key to end")
         : turns
@@ -300,7 +312,6 @@ public final class Transactions {
       var _ = rejectIfDenied(rider);
     }
     if (!rejectIfDenied(job)) {
-      sealing.put(job, unbroken);
       SealCommit.Builder seal =
           SealCommit.newBuilder()
               .setEpoch(job.epoch())
@@ -310,7 +321,12 @@ public final class Transactions {
       if (keepsOrigins()) {
         asSealed().noteGrants(job, seal.setKeepsOrigins(true));
       }
-      propose(job, CatalogStep.newBuilder().setSeal(seal));
+      if (grantors.complete(job, seal)) {
+        sealing.put(job, unbroken);
+        propose(job, CatalogStep.newBuilder().setSeal(seal));
+      } else {
+        awaitingGrantors.add(job);
+      }
     }
   }
 
@@ -320,12 +336,16 @@ public final class Transactions {
     if (step.hasSeal() && job != null) {
       context.serve(job, () -> sealDecided(job, step.getSeal()));
     } else if (step.hasPublish()) {
-      List<Job> waiting = List.copyOf(awaitingRival);
-      awaitingRival.clear();
-      waiting.forEach(proceed);
+      wake(awaitingRival);
       summaries.advance();
     }
     copies.advance();
+  }
+
+  private void wake(Set<Job> awaiting) {
+    List<Job> jobs = List.copyOf(awaiting);
+    awaiting.clear();
+    jobs.forEach(proceed);
   }
 
   /**
@@ -380,6 +400,7 @@ public final class Transactions {
     admitted.remove(job);
     awaitingKey.remove(job);
     awaitingRival.remove(job);
+    awaitingGrantors.remove(job);
     sealing.remove(job);
     turns.leave(job).forEach(proceed);
     List<Job> holders = awaitingKey.stream().filter(Job::holdsKey).toList();

@@ -25,6 +25,7 @@ public final class Catalog {
   private final Releases releases;
   private CommitId lastServed;
   private long rightsChanged;
+  private boolean grantorsKnown;
 
   public Catalog(SavedCatalog saved) {
     served = new Entries(saved.getEntriesList());
@@ -35,6 +36,7 @@ public final class Catalog {
     releases = new Releases(saved.getReleasesList());
     saved.getPendingList().forEach(this::seal);
     rightsChanged = saved.getRightsChanged();
+    grantorsKnown = saved.getGrantorsKnown();
   }
 
   public SavedCatalog save() {
@@ -46,6 +48,7 @@ public final class Catalog {
         .setEra(era)
         .addAllReleases(releases.all())
         .setRightsChanged(rightsChanged)
+        .setGrantorsKnown(grantorsKnown)
         .build();
   }
 
@@ -77,6 +80,15 @@ public final class Catalog {
   /** The number of the last commit that may have taken a right away. */
   public long rightsChanged() {
     return rightsChanged;
+  }
+
+  /** Whether a seal has said who passed on the grants that were made before level 6. */
+  public boolean grantorsKnown() {
+    return grantorsKnown;
+  }
+
+  public void noteGrantorsKnown() {
+    grantorsKnown = true;
   }
 
   /** The number of the commit that accepted the last loss, or zero. */

@@ -1,0 +1,122 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.proto.WriteSpec.Action.CREATE;
+import static dev.mayfly.proto.WriteSpec.Action.GRANT;
+import static dev.mayfly.proto.WriteSpec.Action.REVOKE;
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.RightsRig.CY;
+import static dev.mayfly.scheduler.core.TableRig.ROOT;
+import static dev.mayfly.scheduler.core.TableRig.creation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.RaiseLevel;
+import dev.mayfly.protocol.CatalogObjects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Grants that were passed on before level 6, when none named its grantor. */
+class EarlierGrantsTest {
+  private final RightsRig sql = new RightsRig(TableRig.beforeTheRaise());
+
+  @BeforeEach
+  void create() {
+    sql.run(ANA, creation("t"));
+    sql.run(ROOT, sql.write(CREATE, "@team"));
+    sql.run(ANA, sql.right(GRANT, "t", "team").setGrantOption(true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "t, t, public",
+    "t, t, cy",
+    "'', '', public",
+    "'', t, cy",
+    "@team, t, public",
+    "@team, @team, cy"
+  })
+  void theyEndWithTheirGrantorsRight(String held, String passed, String to) {
+    sql.run(ROOT, sql.right(GRANT, held, "bo").setGrantOption(true));
+    sql.run(BO, sql.right(GRANT, passed, to).setGrantOption(true));
+    sql.run(ANA, creation("t").setId(sql.tables.entry("t").getId()));
+    sql.run(ANA, sql.right(GRANT, "t", "di"));
+    raise();
+    sql.run(ANA, creation("other"));
+    assertThat(readers()).containsExactly("bo", "cy", "di");
+
+    sql.run(ROOT, sql.right(REVOKE, held, "bo"));
+
+    assertThat(readers()).containsExactly("di");
+  }
+
+  @Test
+  void aRevokeRightAfterTheRaiseWaitsForTheirGrantors() {
+    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(BO, sql.right(GRANT, "t", "cy"));
+
+    raiseAndRevokeFromBo();
+
+    assertThat(readers()).isEmpty();
+  }
+
+  @Test
+  void anOwnersGrantStaysIfAnotherOnlyAddedTheOption() {
+    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(ANA, sql.right(GRANT, "t", "cy"));
+    sql.run(BO, sql.right(GRANT, "t", "cy").setGrantOption(true));
+    sql.run(CY, sql.right(GRANT, "t", "di"));
+
+    raiseAndRevokeFromBo();
+
+    assertThat(readers()).containsExactly("cy");
+  }
+
+  @Test
+  void theRaiseItselfTakesNoRightAway() {
+    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(BO, sql.right(GRANT, "t", "cy").setGrantOption(true));
+    sql.run(ANA, sql.right(REVOKE, "t", "bo"));
+    sql.run(CY, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(ROOT, sql.right(GRANT, "t", "di"));
+
+    raise();
+    sql.rig.passSeconds(1);
+    sql.run(ANA, creation("other"));
+
+    assertThat(sql.rig.core.state().catalog().grantorsKnown()).isTrue();
+    assertThat(readers()).containsExactly("bo", "cy", "di");
+  }
+
+  @Test
+  void aGrantWhoseCopyIsLostIsNotPutDownToTheNextCommit() {
+    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(ANA, sql.right(GRANT, "t", "cy"));
+    String copy = CatalogObjects.copyKey(sql.rig.core.state().catalog().lastServed());
+    sql.run(BO, sql.right(GRANT, "t", "di"));
+    assertThat(sql.rig.objects.remove(copy)).isTrue();
+
+    raiseAndRevokeFromBo();
+
+    assertThat(readers()).contains("cy").doesNotContain("bo");
+  }
+
+  private void raise() {
+    sql.rig.apply(LogRecord.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(6)));
+    assertThat(sql.rig.core.state().level()).isEqualTo(6);
+  }
+
+  private void raiseAndRevokeFromBo() {
+    raise();
+    sql.tables.define(ANA, sql.right(REVOKE, "t", "bo"));
+    sql.rig.passSeconds(1);
+  }
+
+  private Stream<String> readers() {
+    return Stream.of("bo", "cy", "di")
+        .filter(user -> sql.mayRead(new Event.Caller(user, false), "t"));
+  }
+}
