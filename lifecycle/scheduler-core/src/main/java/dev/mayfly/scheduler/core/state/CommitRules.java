@@ -182,6 +182,7 @@ final class CommitRules {
       Stream<ReadSpec> reads =
           state.activeJobs().stream().flatMap(each -> each.transaction().getReadsList().stream());
       state.departed().follow(proposal, commit, catalog, reads, seal.getMaxBytes());
+      catalog.dropped().follow(commit, catalog.sealed());
     }
     catalog.seal(notingOutputs(group, commit).setPrevious(previous).build());
     if (seal.hasTraced()) {

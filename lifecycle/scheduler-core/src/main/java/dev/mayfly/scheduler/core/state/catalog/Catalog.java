@@ -23,6 +23,7 @@ public final class Catalog {
   private final List<Span> earlierEras;
   private final long era;
   private final Releases releases;
+  private final DroppedRights dropped;
   private CommitId lastServed;
   private long rightsChanged;
   private boolean grantorsKnown;
@@ -34,6 +35,7 @@ public final class Catalog {
     earlierEras = saved.getEarlierErasList();
     era = saved.getEra();
     releases = new Releases(saved.getReleasesList());
+    dropped = new DroppedRights(saved.getDroppedRightsList());
     saved.getPendingList().forEach(this::seal);
     rightsChanged = saved.getRightsChanged();
     grantorsKnown = saved.getGrantorsKnown();
@@ -47,6 +49,7 @@ public final class Catalog {
         .addAllEarlierEras(earlierEras)
         .setEra(era)
         .addAllReleases(releases.all())
+        .addAllDroppedRights(dropped.all())
         .setRightsChanged(rightsChanged)
         .setGrantorsKnown(grantorsKnown)
         .build();
@@ -62,6 +65,10 @@ public final class Catalog {
 
   public Releases releases() {
     return releases;
+  }
+
+  public DroppedRights dropped() {
+    return dropped;
   }
 
   public CommitId lastServed() {
