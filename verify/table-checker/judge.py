@@ -120,14 +120,12 @@ class Judge:
             self.commits.append(commit)
             self.of_send[first["tag"]].append(commit)
         self.by_job = {commit["job"]: commit for commit in self.commits}
-        # State i follows the first i commits. It can't exist before each of their sends has begun.
-        self.born = list(
-            itertools.accumulate((commit["send"]["start"] for commit in self.commits), max)
-        )
 
     def replay(self) -> None:
         self.states = [model.first_state()]
-        for commit in self.commits:
+        for at in range(len(self.commits)):
+            self.order_group(at)
+            commit = self.commits[at]
             s, state, snapshot = commit["s"], self.states[-1], None
             if s["op"] == "rollback":
                 commit["to"] = self.states_of_snapshot(commit)
@@ -151,19 +149,59 @@ class Judge:
                     f"commit {commit['at']} has {commit['rows']}, right {commit['count']}; {self.show(commit['send'])}",
                 )
             self.states.append(state)
+        # State i follows the first i commits. It can't exist before each of their sends has begun.
+        self.born = list(
+            itertools.accumulate((commit["send"]["start"] for commit in self.commits), max)
+        )
+
+    def number(self, commit: Fields) -> int | None:
+        return self.record["sequences"].get(commit["job"])
+
+    def order_group(self, start: int) -> None:
+        """The log gives the inserts of one commit no order, so take it from their snapshots."""
+        number = self.number(self.commits[start])
+        if number is None or (start and self.number(self.commits[start - 1]) == number):
+            return
+        group = list(itertools.takewhile(lambda c: self.number(c) == number, self.commits[start:]))
+        if len(group) == 1:
+            return
+        state, t = self.states[-1], model.steps(group[0]["s"])[0]["t"]
+        added = {
+            c["job"]: base([row for step in model.steps(c["s"]) for row in step.get("rows", [])])
+            for c in group
+        }
+        snapshots_with = collections.Counter()
+        for event in self.events["read"]:
+            if event["what"] == "travel" and event["outcome"] == "ok" and event["names"] == [t]:
+                seen = base(event["rows"])
+                jobs = [job for job, rows in added.items() if set(rows) <= set(seen)]
+                if seen == base([*state[t]["rows"], *(row for job in jobs for row in added[job])]):
+                    snapshots_with.update(jobs)
+        group.sort(key=lambda c: -snapshots_with[c["job"]])
+        for at, commit in enumerate(group, start):
+            self.commits[at], commit["at"] = commit, at + 1
 
     def states_of_snapshot(self, commit: Fields) -> list[int]:
-        """The states that a roll-back's snapshot may be. Its manifests lie in the folder of a job, which names its commit."""
+        """The states that a roll-back's snapshot may be.
+
+        Its list of manifests lies in the folder of a job of its commit, unless an expiry rewrote it.
+        """
         s, numbers = commit["s"], self.record["sequences"]
         alike = [
             at for at, old in enumerate(self.states) if base(old[s["t"]]["rows"]) == base(s["seen"])
         ]
         if s["maker"] in numbers:
-            alike = [
-                at
-                for at in alike
-                if at and numbers.get(self.commits[at - 1]["job"]) == numbers[s["maker"]]
-            ]
+            maker, commits = self.by_job[s["maker"]], [self.commits[at - 1] for at in alike if at]
+            if maker["s"]["op"] == "expire":
+                alike = [
+                    c["at"]
+                    for c in commits
+                    if c["at"] < maker["at"]
+                    and (c["count"] is not None or c["s"]["op"] == "optimize")
+                    and any(step.get("t") == s["t"] for step in model.steps(c["s"]))
+                ]
+            else:
+                alike = [c["at"] for c in commits if self.number(c) == self.number(maker)]
         if not alike:
             self.broke(
                 "TB23", "a snapshot does not have the rows of its commit", self.show(commit["send"])
