@@ -105,6 +105,7 @@ final class CommitRules {
                           .setAdmitted(true)
                           .setKeyTurn(step.getAdmit())));
       case CONCEAL -> note(job, spec -> spec.setConfidential(true));
+      case TAKE_KEY_FROM -> takeKey(job, state.job(step.getTakeKeyFrom()));
       case STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
@@ -117,6 +118,20 @@ final class CommitRules {
     JobSpec.Builder spec = job.spec.toBuilder();
     change.accept(spec);
     job.spec = spec.build();
+    return Verdict.DONE;
+  }
+
+  private static Verdict takeKey(@Nullable Job job, @Nullable Job holder) {
+    if (job == null
+        || holder == null
+        || job.state != JobState.RUNNING
+        || holder.state != JobState.RUNNING
+        || !holder.holdsKey
+        || holder.readyToSeal()) {
+      return Verdict.REFUSED;
+    }
+    holder.holdsKey = false;
+    job.holdsKey = true;
     return Verdict.DONE;
   }
 
