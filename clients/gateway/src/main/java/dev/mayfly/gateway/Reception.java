@@ -6,6 +6,7 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.gateway.flow.User;
+import dev.mayfly.gateway.planning.Budget;
 import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;

@@ -23,8 +23,31 @@ import java.util.zip.CRC32C;
 
 /** Answers with a table's head as it is stored. Thread-safe. */
 final class Heads {
-  /** For all the heads that are being read. Further requests wait their turn. */
   private static final int MOST_BYTES = 48 << 20;
+  private static final int SMALL_BYTES = 1 << 20;
+
+  /** Memory for the heads that are being read. A user holds, or waits for, only a share of it. */
+  private record Lane(Semaphore memory, int share, Map<String, Semaphore> shares) {
+    Lane(int share, int users) {
+      this(new Semaphore(share * users, true), share, new ConcurrentHashMap<>());
+    }
+
+    Response holding(String user, int bytes, Parallel.Call<Response> read)
+        throws IOException, InterruptedException {
+      Semaphore own = shares.computeIfAbsent(user, _ -> new Semaphore(share, true));
+      own.acquire(bytes);
+      try {
+        memory.acquire(bytes);
+        try {
+          return read.run();
+        } finally {
+          memory.release(bytes);
+        }
+      } finally {
+        own.release(bytes);
+      }
+    }
+  }
 
   /**
    * A materialized view has a part for each file that it read, which may be behind another's view.
@@ -35,8 +58,8 @@ final class Heads {
               .formatted(
                   Pattern.quote(ViewProperties.INDEX), Pattern.quote(ViewProperties.OBJECTS)));
 
-  private final Semaphore memory = new Semaphore(MOST_BYTES, true);
-  private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
+  private final Lane small = new Lane(SMALL_BYTES, 32);
+  private final Lane large = new Lane(MOST_BYTES, 2);
   private final ObjectStore store;
   private final String bucket;
 
@@ -48,28 +71,28 @@ final class Heads {
   /** No job pins the head, so it may expire or be dropped before it is read. */
   Response loadCurrent(String user, boolean trusted, Parallel.Call<Head> current)
       throws IOException, InterruptedException {
-    // With two places each in the queue for memory, no user can fill it.
-    Semaphore turn = turns.computeIfAbsent(user, _ -> new Semaphore(2, true));
-    turn.acquire();
     try {
-      return load(current.run(), trusted);
+      return load(user, current.run(), trusted);
     } catch (RestError perhapsExpired) {
-      return load(current.run(), trusted);
-    } finally {
-      turn.release();
+      return load(user, current.run(), trusted);
     }
   }
 
-  private Response load(Head head, boolean trusted) throws IOException, InterruptedException {
+  private Response load(String user, Head head, boolean trusted)
+      throws IOException, InterruptedException {
     if (head.size() > MOST_BYTES) {
       throw unusable(head, "has over " + (MOST_BYTES >> 20) + " MiB; expire some snapshots");
     }
+    return (head.size() <= SMALL_BYTES ? small : large)
+        .holding(user, (int) head.size(), () -> read(head, trusted));
+  }
+
+  private Response read(Head head, boolean trusted) throws IOException {
     int size = (int) head.size();
     byte[] front =
         "{\"metadata-location\":%s,\"metadata\":"
             .formatted(Json.MAPPER.writeValueAsString(new BucketKey(bucket, head.key()).toString()))
             .getBytes(UTF_8);
-    memory.acquire(size);
     try (InputStream in = store.read(head.key(), 0, size, null)) {
       byte[] body = Arrays.copyOf(front, front.length + size + 1);
       CRC32C crc = new CRC32C();
@@ -88,8 +111,6 @@ final class Heads {
                   .getBytes(ISO_8859_1));
     } catch (NoSuchObjectException | ObjectChangedException e) {
       throw unusable(head, "is missing or cut short");
-    } finally {
-      memory.release(size);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.mayfly.gateway.planning;
 
 import dev.mayfly.client.Parallel;
-import dev.mayfly.gateway.protocol.Content;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -23,14 +21,6 @@ import java.util.concurrent.TimeoutException;
  */
 public final class Planners {
   private static final Duration WAIT = Duration.ofSeconds(1);
-  private static final Duration KEEP_ANSWER = Duration.ofSeconds(30);
-
-  /**
-   * An answer with rows can be large, so few may wait. A client that comes later has it made again.
-   */
-  private static final Duration KEEP_ROWS = Duration.ofSeconds(2);
-
-  private static final int SMALL_ANSWER = 64 << 10;
 
   private final List<String> command;
   private final int count;
@@ -38,8 +28,7 @@ public final class Planners {
   private final Semaphore free;
   private final Map<String, Semaphore> shares = new ConcurrentHashMap<>();
 
-  /** By submit key. It only saves work, since planning a try twice starts one job. */
-  private final Map<String, CompletableFuture<PlanAnswer>> underWay = new ConcurrentHashMap<>();
+  private final WaitingAnswers answers = new WaitingAnswers(256 << 20);
 
   /** The last one used comes first, since its code is the best compiled. */
   private final Deque<PlannerProcess> idle = new ArrayDeque<>();
@@ -58,7 +47,7 @@ public final class Planners {
   public Optional<PlanAnswer> answer(
       String user, String submitKey, Parallel.Call<PlanRequest> request)
       throws IOException, InterruptedException {
-    CompletableFuture<PlanAnswer> answer = underWay.get(submitKey);
+    CompletableFuture<PlanAnswer> answer = answers.find(submitKey);
     if (answer == null) {
       Semaphore share =
           shares.computeIfAbsent(user, _ -> new Semaphore(Math.max(1, count / 2), true));
@@ -69,7 +58,8 @@ public final class Planners {
         share.release();
         return Optional.empty();
       }
-      answer = begin(submitKey, request, share);
+      answer = answers.expect(user, submitKey);
+      begin(answer, request, share);
     }
     try {
       return Optional.of(answer.get(WAIT.toMillis(), TimeUnit.MILLISECONDS));
@@ -79,14 +69,12 @@ public final class Planners {
     } catch (ExecutionException e) {
       throw Parallel.rethrown(e);
     } finally {
-      underWay.remove(submitKey, answer);
+      answers.taken(submitKey, answer);
     }
   }
 
-  private CompletableFuture<PlanAnswer> begin(
-      String submitKey, Parallel.Call<PlanRequest> request, Semaphore share) {
-    var answer = new CompletableFuture<PlanAnswer>();
-    underWay.put(submitKey, answer);
+  private void begin(
+      CompletableFuture<PlanAnswer> answer, Parallel.Call<PlanRequest> request, Semaphore share) {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -96,21 +84,8 @@ public final class Planners {
           } finally {
             free.release();
             share.release();
-            CompletableFuture.delayedExecutor(
-                    (isLarge(answer) ? KEEP_ROWS : KEEP_ANSWER).toMillis(), TimeUnit.MILLISECONDS)
-                .execute(
-                    () ->
-                        underWay.computeIfPresent(
-                            submitKey, (_, kept) -> kept.isDone() ? null : kept));
           }
         });
-    return answer;
-  }
-
-  private static boolean isLarge(CompletableFuture<PlanAnswer> answer) {
-    return answer.state() == Future.State.SUCCESS
-        && answer.resultNow() instanceof PlanAnswer.Done(Content content)
-        && content.columns().length() + String.valueOf(content.rows()).length() > SMALL_ANSWER;
   }
 
   private PlanAnswer plan(PlanRequest request) throws IOException {

@@ -16,6 +16,8 @@ import java.util.concurrent.FutureTask;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeadsTest {
   private final MemoryStore store = new MemoryStore();
@@ -40,9 +42,10 @@ class HeadsTest {
         .isEqualTo("{\"metadata-location\":\"s3://lake/new\",\"metadata\":{}}");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {16, 48})
   @Timeout(120)
-  void oneUsersSlowHeadsLeaveRoomForOthers() throws Exception {
+  void oneUsersSlowHeadsLeaveRoomForOthers(int megabytes) throws Exception {
     store.put("head", "{}".getBytes(UTF_8));
     var storageAnswers = new CompletableFuture<Void>();
     var shared =
@@ -63,13 +66,17 @@ class HeadsTest {
         Thread reader =
             Thread.startVirtualThread(
                 new FutureTask<>(
-                    () -> shared.loadCurrent("ana", false, () -> new Head("slow", 16 << 20, 0))));
+                    () ->
+                        shared.loadCurrent(
+                            "ana", false, () -> new Head("slow", megabytes << 20, 0))));
         while (reader.getState() != Thread.State.WAITING) {
           Thread.sleep(1);
         }
       }
       assertThat(shared.loadCurrent("bo", false, () -> emptyObjectAt("head")).status())
           .isEqualTo(200);
+      assertThatThrownBy(() -> shared.loadCurrent("bo", false, () -> new Head("gone", 48 << 20, 0)))
+          .hasMessageContaining("is missing");
     } finally {
       storageAnswers.complete(null);
     }

@@ -1,19 +1,19 @@
-package dev.mayfly.gateway;
+package dev.mayfly.gateway.planning;
 
 import java.util.HashMap;
 import java.util.Map;
 
 /** Bytes of memory, of which one user may hold an eighth. Thread-safe. */
-final class Budget {
+public final class Budget {
   private final long total;
   private final Map<String, Long> held = new HashMap<>();
   private long used;
 
-  Budget(long total) {
+  public Budget(long total) {
     this.total = total;
   }
 
-  synchronized boolean tryTake(String user, long bytes) {
+  public synchronized boolean tryTake(String user, long bytes) {
     boolean fits = used + bytes <= total && held.getOrDefault(user, 0L) + bytes <= total / 8;
     if (fits) {
       used += bytes;
@@ -22,7 +22,7 @@ final class Budget {
     return fits;
   }
 
-  synchronized void giveBack(String user, long bytes) {
+  public synchronized void giveBack(String user, long bytes) {
     used -= bytes;
     held.merge(user, -bytes, Long::sum);
   }
