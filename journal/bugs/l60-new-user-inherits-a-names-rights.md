@@ -10,9 +10,12 @@
 `user-names`. That file is needed as well because jobs and results go by name too, and because the cluster may be down. A line can be added
 to `users` by hand, so the scheduler gives no rights to a user who has a role's name, and refuses a role that has a user's.
 
-Ids for users would also cover a leaver's name that is added by hand. They lost because every stored owner, grant and key has only the name.
+A leaver's name could still be added by hand. So each scheduler now notes which tokens a name had and whether it has left, and refuses any other
+token under such a name unless its line says `# inherits`. An old copy of the file, or half of one, harms nobody, since a known token brings its user back.
+Ids for users lost because every stored owner, grant and key has only the name. A record in the log lost because members judge tokens before they have caught up.
+A name that left under 0.5.0 is not noted, and a line that is replaced in one edit is a change of token.
 
-**Test.** `HiddenValuesTest.aNewUserTakesOverANameOnlyIfTheOperatorSaysSo` and `aUserAndARoleShareNoName`.
+**Test.** `HiddenValuesTest.aNewUserTakesOverANameOnlyIfTheOperatorSaysSo` and `aUserAndARoleShareNoName`, and `LeaversTest`.
 
 **Cost.** Whoever grants first and adds the user afterwards needs `--inherit`, since nothing tells that from a leaver's grants. `user add`
 waits up to 10 s for schedulers that don't answer.

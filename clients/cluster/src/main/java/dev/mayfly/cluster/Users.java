@@ -65,7 +65,13 @@ public final class Users {
   }
 
   /** Adds a user, and returns the token, which is not kept. */
-  public static synchronized String add(Path folder, String name, Trust trust) throws IOException {
+  public static String add(Path folder, String name, Trust trust) throws IOException {
+    return add(folder, name, trust, false);
+  }
+
+  /** The same. Unless it inherits, schedulers refuse a user with the name of one who has left. */
+  public static synchronized String add(Path folder, String name, Trust trust, boolean inherits)
+      throws IOException {
     if (!name.matches("\\w[\\w.@-]{0,63}")) {
       throw new IllegalArgumentException(
           "a user's name has up to 64 ASCII letters, digits and . _ @ -, unlike '" + name + "'");
@@ -92,7 +98,7 @@ public final class Users {
           folder.resolve(NAMES_FILE), (String.join("\n", names) + "\n").getBytes(ISO_8859_1));
       String token = Secrets.random();
       String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
-      String line = name + " " + hash + trust.suffix;
+      String line = name + " " + hash + trust.suffix + (inherits ? " # inherits" : "");
       PrivateFiles.write(file, (users + "\n" + line + "\n").getBytes(ISO_8859_1));
       return token;
     }

@@ -152,7 +152,7 @@ public final class UserCommand {
       }
       Users.Trust trust =
           admin ? Users.Trust.ADMIN : trusted ? Users.Trust.TRUSTED : Users.Trust.UNTRUSTED;
-      String token = Users.add(folder(), name, trust);
+      String token = Users.add(folder(), name, trust, inherits);
       // Nothing can show the token again, so it is printed before anything else can fail.
       report(Map.of("name", name, "token", token), List.of(token));
       if (profileFolder != null) {

@@ -39,9 +39,12 @@ public final class Users {
       Pattern.compile(
           "(\\S{1,64})\\s+(\\p{XDigit}{64})(?:\\s+(admin|untrusted))?(?:\\s+#.*)?", Pattern.DOTALL);
 
+  private static final Pattern INHERITS = Pattern.compile("\\s#\\s*inherits\\b");
   private static final String NOT_UTF_8 = "\uFFFD";
 
   private final Path file;
+  private final Leavers leavers;
+  private Map<String, Access> newcomers = Map.of();
   private final byte[] gatewaySecret;
   private Map<String, Access> byTokenHash = Map.of();
   private boolean isWellFormed;
@@ -54,6 +57,7 @@ public final class Users {
   public Users(Path file, String gatewaySecret) throws IOException {
     this.gatewaySecret = gatewaySecret.getBytes(UTF_8);
     this.file = file;
+    leavers = new Leavers(file);
     List<String> problems;
     try {
       problems = loadIfChanged();
@@ -75,6 +79,12 @@ public final class Users {
     }
     reread();
     String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
+    if (newcomers.get(hash) instanceof Access newcomer) {
+      throw new RefusedException(
+          Reason.FORBIDDEN,
+          "the name %s was an earlier user's; an operator must choose another, or end its line in the users file with '# inherits'"
+              .formatted(newcomer.caller().analyst()));
+    }
     return Optional.ofNullable(byTokenHash.get(hash))
         .map(user -> new Access(user.caller(), user.trusted(), gateway != null));
   }
@@ -148,6 +158,7 @@ public final class Users {
     }
     Map<String, Access> users = new HashMap<>();
     List<String> problems = new ArrayList<>();
+    List<Leavers.Line> sound = new ArrayList<>();
     List<String> lines = new String(bytes, UTF_8).lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).replace("\uFEFF", "").strip();
@@ -166,10 +177,22 @@ public final class Users {
                   false))
           != null) {
         problems.add(file + " line " + (i + 1) + " repeats an earlier line's token");
+      } else {
+        sound.add(
+            new Leavers.Line(
+                user.group(1),
+                user.group(2).toLowerCase(Locale.ROOT),
+                INHERITS.matcher(line).find()));
       }
     }
-    byTokenHash = users;
     isWellFormed = problems.isEmpty() && !users.isEmpty();
+    Set<String> takenOver = leavers.takenOverIn(sound, isWellFormed);
+    newcomers = new HashMap<>(users);
+    newcomers
+        .values()
+        .removeIf(user -> !takenOver.contains(user.caller().analyst().toLowerCase(Locale.ROOT)));
+    users.keySet().removeAll(newcomers.keySet());
+    byTokenHash = users;
     trust().forEach((name, now) -> highest.merge(name, now, Math::max));
     loaded = bytes;
     return problems;
