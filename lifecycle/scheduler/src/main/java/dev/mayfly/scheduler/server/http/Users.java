@@ -124,6 +124,14 @@ public final class Users {
             .noneMatch(user -> user.caller().equals(new Caller(name, true)));
   }
 
+  synchronized List<String> administrators() {
+    return byTokenHash.values().stream()
+        .map(Access::caller)
+        .filter(Caller::admin)
+        .map(Caller::analyst)
+        .toList();
+  }
+
   private Map<String, Integer> trust() {
     return byTokenHash.values().stream()
         .collect(
