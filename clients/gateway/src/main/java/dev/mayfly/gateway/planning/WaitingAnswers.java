@@ -58,7 +58,8 @@ final class WaitingAnswers {
   }
 
   private synchronized void expire(String key, long number) {
-    if (byKey.get(key) instanceof Kept kept && kept.number() == number) {
+    Kept kept = byKey.get(key);
+    if (kept != null && kept.number() == number) {
       giveBack(byKey.remove(key));
     }
   }

@@ -79,7 +79,8 @@ public final class Users {
     }
     reread();
     String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
-    if (newcomers.get(hash) instanceof Access newcomer) {
+    Access newcomer = newcomers.get(hash);
+    if (newcomer != null) {
       throw new RefusedException(
           Reason.FORBIDDEN,
           "the name %s was an earlier user's; an operator must choose another, or end its line in the users file with '# inherits'"
