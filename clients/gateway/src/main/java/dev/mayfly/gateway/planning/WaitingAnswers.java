@@ -41,8 +41,9 @@ final class WaitingAnswers {
   }
 
   /** Call once a client has the answer. */
+  @SuppressWarnings("ReferenceEquality") // A later try under the same key has another.
   synchronized void taken(String key, @Nullable CompletableFuture<PlanAnswer> answer) {
-    if (answer != null && answer.equals(find(key))) {
+    if (answer != null && answer == find(key)) {
       giveBack(byKey.remove(key));
     }
   }
