@@ -134,7 +134,7 @@ class AssignmentsTest {
       assertThat(stored(query, "CAST(7 AS BIGINT)", "BIGINT", dialect)).contains("7");
       for (String type : List.of("BIGINT", "DOUBLE")) {
         assertThatThrownBy(() -> stored(query, "9007199254740993", type, dialect), "%s", dialect)
-            .hasMessageContainingAll("9007199254740993", "would be rounded");
+            .hasMessageContaining("the column c would be rounded to 9.007199254740992E15");
       }
     }
   }
@@ -175,5 +175,52 @@ class AssignmentsTest {
     for (Dialect dialect : Dialect.values()) {
       assertThat(stored(query, "9007199254740993", "BIGINT", dialect)).contains("9007199254740992");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT min(x) FROM u",
+        "SELECT -max(-x) FROM u",
+        "SELECT min_by(x, k) FROM u",
+        "SELECT min(x, 2)[1] FROM u",
+        "SELECT ARRAY[min(k), max(k), 0e0][1] FROM u",
+        "SELECT array_agg(x ORDER BY k)[1] FROM u",
+        "SELECT map_agg(k, x)[min(k)] FROM u",
+        "SELECT array_min(array_agg(x)) FROM u",
+        "SELECT min(ARRAY[x])[1] FROM u",
+        "SELECT filter(array_agg(x), v -> v < 1e17)[1] FROM u",
+        "SELECT x FROM (SELECT x FROM u ORDER BY 1 LIMIT 2) WHERE x < 1e17",
+        "SELECT DISTINCT x FROM u ORDER BY 1 LIMIT 1",
+        "SELECT a[1] FROM (SELECT DISTINCT ARRAY[x] AS a FROM u) ORDER BY 1 LIMIT 1",
+        "SELECT x FROM u GROUP BY x HAVING max(k) < 1e17",
+        "SELECT x FROM u EXCEPT SELECT x FROM u WHERE x > 1e17",
+        "SELECT a.x FROM u a JOIN u b ON a.x < b.x",
+        "SELECT b.x FROM u a JOIN u b ON a.x > b.x",
+        "SELECT x FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE b.x > a.x)",
+        "SELECT DISTINCT first_value(x) OVER (ORDER BY k) FROM u",
+        "SELECT x FROM (SELECT x, row_number() OVER (ORDER BY k) AS r FROM u) WHERE r = 1",
+        "SELECT v FROM u, UNNEST(ARRAY[k, 1e18]) AS e (v) WHERE v < 1e17"
+      })
+  void onlyANumberThatIsStoredFailsAWrite(String select) throws IOException {
+    String query =
+        ", u AS (SELECT k, coalesce(k, 0e0) AS x FROM (VALUES (#), (900719925474099301)) AS v (k)) "
+            + select;
+    for (Dialect dialect : Dialect.values()) {
+      assertThat(stored(query, "7", "BIGINT", dialect)).containsExactly("7");
+      assertThat(stored(query, "7", "DOUBLE", dialect)).containsExactly("7.0");
+      for (String sign : List.of("", "-")) {
+        assertThatThrownBy(() -> stored(query, sign + "9007199254740993", "BIGINT", dialect))
+            .hasMessageContaining("would be rounded to " + sign + "9.007199254740992E15");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-"})
+  void aRoundedKeyDoesNotHideBehindAnExactOne(String sign) {
+    String query = "SELECT n FROM t UNION SELECT " + sign + "9007199254740992e0";
+    assertThatThrownBy(() -> stored(query, sign + "9007199254740993", "BIGINT", Dialect.MAYFLY))
+        .hasMessageContaining("would be rounded");
   }
 }

@@ -3,15 +3,8 @@ package dev.mayfly.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Type;
-import dev.mayfly.api.plan.Expr;
-import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.plan.Roundings;
-import dev.mayfly.operators.expression.Assignments;
-import dev.mayfly.operators.planner.StoredRoundings;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
 import dev.mayfly.testports.KnownBug;
@@ -38,15 +31,6 @@ final class OpenQueryBugsTest {
 
   private List<String> run(String script) throws IOException {
     return lines(plan(script));
-  }
-
-  /** The rows of a query, if they were for a table with one BIGINT column. */
-  private List<String> stored(String query) throws IOException {
-    Plan rows = Roundings.beingMarked().call(() -> plan(query));
-    Expr value =
-        Assignments.of(
-            Exprs.column(rows.schema(), 0), new Schema.Column("c", Type.parse("BIGINT")));
-    return lines(StoredRoundings.refuse(new Plan.Project(rows, List.of(value), List.of("c"))));
   }
 
   @Test
@@ -103,23 +87,6 @@ final class OpenQueryBugsTest {
         () ->
             assertThatThrownBy(() -> run(script.replace("#", "contry")))
                 .hasMessageContaining("contry"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT min(coalesce(n, 0e0)) FROM t",
-        "SELECT ARRAY[min(n), max(n), 0e0][1] FROM t",
-        "SELECT x FROM (SELECT coalesce(n, 0e0) AS x FROM t ORDER BY 1 LIMIT 2) WHERE x < 8"
-      })
-  void aRoundedNumberThatIsDroppedDoesNotFailAWrite(String select) throws IOException {
-    String query = "WITH t (n) AS (VALUES BIGINT '7', #) " + select;
-    assertThat(stored(query.replace("#", "9"))).containsExactly("7");
-
-    KnownBug.shows(
-        "least-refuses-a-value-that-it-does-not-store",
-        "would be rounded",
-        () -> assertThat(stored(query.replace("#", "9007199254740993"))).containsExactly("7"));
   }
 
   @ParameterizedTest

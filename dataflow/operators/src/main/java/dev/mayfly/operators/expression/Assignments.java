@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -28,8 +29,11 @@ public final class Assignments {
   /** The function, of a value, its column's name and the key of the session's zone. */
   public static final String NAME = "assign to";
 
-  /** The function of {@link #onTheWay}. */
-  public static final String ON_THE_WAY = "convert unchanged";
+  /** The function of {@link #witness}. */
+  public static final String WITNESS = "witness of rounding";
+
+  /** The function that fails for a rounded value. It also takes the column's name. */
+  public static final String ROUNDED = "refuse rounded";
 
   private static final Pattern SEVENTH_DIGIT = Pattern.compile("[.,]\\d{6}0*+[1-9]");
 
@@ -48,6 +52,9 @@ public final class Assignments {
       return this == AGREE || this == other ? other : other == AGREE ? this : MIXED;
     }
   }
+
+  /** Tells whether a conversion has kept a number, and otherwise takes the vector of results. */
+  private record NumberCheck(BiPredicate<Object, Object> isKept, Consumer<Vector> otherwise) {}
 
   private Assignments() {}
 
@@ -123,23 +130,33 @@ public final class Assignments {
   }
 
   /**
-   * Converts a value that is on its way to a column, and fails where that would change it.
+   * Converts a value that is on its way to a column. Where that changes a number, it gives the next
+   * one from zero instead, and where it changes a time, it fails.
    *
    * @param toExact whether the column holds exact numbers, so that the digits must come back
    */
-  public static Expr onTheWay(Expr value, Type type, boolean toExact, Expr zone) {
-    return new Expr.Call(ON_THE_WAY, List.of(value, Exprs.literal(toExact), zone), type);
+  public static Expr witness(Expr value, Type type, boolean toExact, Expr zone) {
+    return new Expr.Call(WITNESS, List.of(value, Exprs.literal(toExact), zone), type);
+  }
+
+  /** A value for a column, which fails where it differs from its {@link #witness}. */
+  public static Expr unlessRounded(Expr value, Expr witness, Expr column) {
+    return new Expr.Case(
+        new Expr.Compare(Expr.Comparison.NOT_DISTINCT, value, witness),
+        value,
+        new Expr.Call(ROUNDED, List.of(value, column), value.type()));
   }
 
   /** Whether this constant is one of the {@link Roundings}, and changes its operand. */
   public static boolean roundsUnasked(Expr constant) {
     if (constant instanceof Expr.Call call && call.name().equals(Roundings.UNASKED)) {
+      Expr witness =
+          witness(call.arguments().getFirst(), call.type(), true, call.arguments().getLast());
       try {
-        var _ =
-            Evaluator.of(
-                    onTheWay(
-                        call.arguments().getFirst(), call.type(), true, call.arguments().getLast()))
-                .evaluate(new Batch(new Vector[0], 1));
+        return Evaluator.of(new Expr.Compare(Expr.Comparison.NOT_DISTINCT, call, witness))
+                .evaluate(new Batch(new Vector[0], 1))
+                .getLong(0)
+            == 0;
       } catch (ArithmeticException e) {
         return true;
       }
@@ -151,54 +168,72 @@ public final class Assignments {
   public static ScalarFunction bind(Expr.Call call) {
     return checked(
         call,
-        Assignments::isSameNumber,
+        new NumberCheck(Assignments::isSameNumber, _ -> require(false)),
         (column, value) ->
             Reason.INVALID_CAST_ARGUMENT.because(
                 "The column %s is %s, which can't hold %s exactly"
                     .formatted(column, call.type(), value)));
   }
 
-  /** The code for a call of {@link #ON_THE_WAY}. No {@code try} may turn its failure into null. */
-  public static ScalarFunction bindOnTheWay(Expr.Call call) {
+  /** The code for a call of {@link #WITNESS}. No {@code try} may turn its failure into null. */
+  public static ScalarFunction bindWitness(Expr.Call call) {
+    boolean toExact = call.arguments().get(1).equals(Exprs.TRUE);
     return checked(
         call,
-        call.arguments().get(1).equals(Exprs.TRUE)
-            ? Assignments::comesBack
-            : Assignments::isSameNumber,
+        new NumberCheck(
+            toExact ? Assignments::comesBack : Assignments::isSameNumber,
+            Assignments::stepFromZero),
         (_, value) ->
             new UnsupportedValueException(
                 "%s would be rounded on its way into the table, where it becomes a %s; if that is meant, write a CAST of it"
                     .formatted(value, call.type())));
   }
 
+  /** The code for a call of {@link #ROUNDED}. */
+  public static void refuseRounded(Vector[] in, int row, Vector out) {
+    throw new UnsupportedValueException(
+        "A value for the column %s would be rounded to %s on its way into the table, where it becomes a %s; if that is meant, write a CAST of it"
+            .formatted(in[1].getString(row), textOf(in, row), out.type()));
+  }
+
+  private static String textOf(Vector[] in, int row) {
+    Vector text = new Vector(Type.VARCHAR);
+    Casts.ofRow(in[0].type(), Type.VARCHAR).apply(in, row, text);
+    return text.getString(0);
+  }
+
+  /** Moves the last value. All steps go one way, so that no two can cancel out in an extreme. */
+  private static void stepFromZero(Vector numbers) {
+    int last = numbers.size() - 1;
+    require(numbers.type().isFloating() && Double.isFinite(numbers.getDouble(last)));
+    double value = numbers.getDouble(last);
+    double step = numbers.type().equals(Type.REAL) ? Math.ulp((float) value) : Math.ulp(value);
+    numbers.longs()[last] = Double.doubleToLongBits(value + Math.copySign(step, value));
+  }
+
   /** The failure is given the call's second operand, and the text of the value. */
   private static ScalarFunction checked(
-      Expr.Call call,
-      BiPredicate<Object, Object> same,
-      BiFunction<String, String, ArithmeticException> failure) {
+      Expr.Call call, NumberCheck check, BiFunction<String, String, ArithmeticException> failure) {
     Type from = call.arguments().getFirst().type();
-    ScalarFunction.OfRow conversion = exactly(from, call.type(), Casts.zoneOf(call), same);
+    ScalarFunction.OfRow conversion = exactly(from, call.type(), Casts.zoneOf(call), check);
     return ScalarFunction.strict(
         (in, row, out) -> {
           try {
             conversion.apply(in, row, out);
           } catch (ArithmeticException e) {
-            Vector text = new Vector(Type.VARCHAR);
-            Casts.ofRow(from, Type.VARCHAR).apply(in, row, text);
-            throw failure.apply(String.valueOf(in[1].get(row)), text.getString(0));
+            throw failure.apply(String.valueOf(in[1].get(row)), textOf(in, row));
           }
         });
   }
 
-  private static ScalarFunction.OfRow exactly(
-      Type from, Type to, int zone, BiPredicate<Object, Object> same) {
+  private static ScalarFunction.OfRow exactly(Type from, Type to, int zone, NumberCheck check) {
     if (to.isNested()) {
       return from.isNested()
           ? NestedCasts.byMember(
-              from, to, sources(from, to), (member, target) -> exactly(member, target, zone, same))
+              from, to, sources(from, to), (member, target) -> exactly(member, target, zone, check))
           : (_, _, _) -> require(false);
     }
-    ScalarFunction.OfRow flat = ofFlat(from, to, zone, same);
+    ScalarFunction.OfRow flat = ofFlat(from, to, zone, check);
     if (from.equals(Type.VARCHAR) && (to.hasDate() || to.kind().hasSeconds())) {
       return (in, row, out) -> {
         require(!SEVENTH_DIGIT.matcher(in[0].getString(row)).find());
@@ -208,8 +243,7 @@ public final class Assignments {
     return flat;
   }
 
-  private static ScalarFunction.OfRow ofFlat(
-      Type from, Type to, int zone, BiPredicate<Object, Object> same) {
+  private static ScalarFunction.OfRow ofFlat(Type from, Type to, int zone, NumberCheck check) {
     ScalarFunction.OfRow cast = Casts.ofRow(from, to, zone);
     if (to.equals(Type.DATE) && !from.equals(to)) {
       ScalarFunction.OfRow toTime = Casts.ofRow(from, Type.TIMESTAMP);
@@ -231,10 +265,13 @@ public final class Assignments {
     } else if (to.isNumeric() && !from.equals(to)) {
       return (in, row, out) -> {
         cast.apply(in, row, out);
-        require(
-            same.test(
+        if (!check
+            .isKept()
+            .test(
                 Objects.requireNonNull(in[0].get(row)),
-                Objects.requireNonNull(out.get(out.size() - 1))));
+                Objects.requireNonNull(out.get(out.size() - 1)))) {
+          check.otherwise().accept(out);
+        }
       };
     }
     return cast;

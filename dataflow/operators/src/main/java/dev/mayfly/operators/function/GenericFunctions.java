@@ -52,7 +52,8 @@ public final class GenericFunctions {
       case "concat_ws" -> TextFunctions::joinTexts;
       case Attempts.RESULT -> Attempts::takeResults;
       case Assignments.NAME -> Assignments.bind(call);
-      case Assignments.ON_THE_WAY -> Assignments.bindOnTheWay(call);
+      case Assignments.WITNESS -> Assignments.bindWitness(call);
+      case Assignments.ROUNDED -> ScalarFunction.strict(Assignments::refuseRounded);
       case Formats.FORMAT -> Formats::format;
       case JsonCasts.TO_JSON -> ScalarFunction.strict(JsonCasts::toJson);
       case JsonCasts.MEMBERS -> ScalarFunction.strict(JsonCasts.members(call.type()));

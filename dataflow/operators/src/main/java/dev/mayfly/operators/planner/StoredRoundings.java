@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
@@ -7,47 +8,45 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.api.plan.WindowCall;
-import dev.mayfly.operators.expression.AnyValue;
-import dev.mayfly.operators.expression.Assignments;
-import dev.mayfly.operators.expression.Attempts;
-import dev.mayfly.operators.expression.Try;
-import dev.mayfly.operators.function.GenericFunctions;
-import dev.mayfly.operators.nested.Canonical;
+import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Follows a table's new values back through the steps that only choose or move values, and makes
- * the {@link Roundings} on that way fail where they would change one. A rounding that only feeds a
- * condition, a sum or other arithmetic stays, since nobody takes that result for the original.
+ * Fails a write that would store a value which one of the {@link Roundings} has changed. Each
+ * column that such a value can reach travels with its {@linkplain Witnesses witness}, and the two
+ * are compared only in the rows that are stored. The planner later drops the witnesses that nothing
+ * reads.
  */
 public final class StoredRoundings {
-  /** The functions of flat values that yield one of their operands. */
-  private static final Set<String> CHOICES =
-      Set.of(
-          GenericFunctions.COALESCE,
-          GenericFunctions.NULL_IF,
-          "only value",
-          "pack pair",
-          "unpack pair",
-          AnyValue.CANDIDATE,
-          AnyValue.CHOSEN,
-          Attempts.OR_NULL,
-          Attempts.RESULT,
-          Assignments.NAME);
+  /** Has a step's own columns, and then their witnesses. */
+  private record Rows(Plan plan, Witnesses witnesses) {
+    List<Expr> columns() {
+      List<Expr> all = Plans.identity(plan.schema().types());
+      return all.subList(0, all.size() - witnesses.ofColumns().size());
+    }
 
-  private final boolean forExactColumns;
+    /** The witness of each column. */
+    List<Expr> witnessed() {
+      return columns().stream().map(witnesses::of).toList();
+    }
 
-  /** For each step, the columns whose values may be stored as they are. */
-  private final IdentityHashMap<Plan, BitSet> stored = new IdentityHashMap<>();
+    Plan alone() {
+      return Plans.select(plan, IntStream.range(0, columns().size()).boxed().toList());
+    }
+  }
+
+  private final Witnesses none;
+  private final IdentityHashMap<Plan, Rows> done = new IdentityHashMap<>();
 
   private StoredRoundings(boolean forExactColumns) {
-    this.forExactColumns = forExactColumns;
+    none = new Witnesses(Map.of(), forExactColumns);
   }
 
   /** Takes rows that have their table's types. */
@@ -55,179 +54,204 @@ public final class StoredRoundings {
     return new StoredRoundings(false).apply(new StoredRoundings(true).apply(rows));
   }
 
-  private Plan apply(Plan rows) {
-    List<Type> types = rows.schema().types();
-    IntStream.range(0, types.size())
-        .filter(at -> Canonical.holds(types.get(at), Type::isExact) == forExactColumns)
-        .forEach(storedOf(rows)::set);
-    List<Plan> steps = Plans.steps(rows);
-    IdentityHashMap<Plan, Plan> changed = new IdentityHashMap<>();
-    steps.reversed().forEach(step -> changed.put(step, follow(step)));
-    for (Plan step : steps) {
-      changed.put(
-          step,
-          Plans.mapInputs(
-              changed.getOrDefault(step, step), input -> changed.getOrDefault(input, input)));
+  private Plan apply(Plan plan) {
+    Plans.steps(plan).forEach(step -> done.put(step, rewrite(step)));
+    Rows rows = of(plan);
+    List<String> names = Plans.names(plan.schema());
+    List<Expr> stored = new ArrayList<>();
+    for (Expr column : rows.columns()) {
+      stored.add(
+          rows.witnesses().checked(column, column.type(), Exprs.literal(names.get(stored.size()))));
     }
-    return changed.getOrDefault(rows, rows);
+    return stored.equals(rows.columns())
+        ? rows.alone()
+        : new Plan.Project(rows.plan(), stored, names);
   }
 
-  private BitSet storedOf(Plan step) {
-    return stored.computeIfAbsent(step, _ -> new BitSet());
+  private Rows of(Plan step) {
+    return Objects.requireNonNull(done.get(step));
   }
 
-  /** Checks a step's own roundings, and notes which columns of its inputs are stored. */
-  private Plan follow(Plan step) {
-    BitSet own = storedOf(step);
-    switch (step) {
-      case Plan.Project project -> {
-        return new Plan.Project(
-            project.input(),
-            mapSome(project.exprs(), own, 0, each -> follow(each, storedOf(project.input()))),
-            project.names());
+  private Rows rewrite(Plan step) {
+    return switch (step) {
+      case Plan.Project project -> project(project, of(project.input()));
+      case Plan.Aggregate groups -> aggregate(groups, of(groups.input()));
+      case Plan.Window window -> window(window, of(window.input()));
+      case Plan.Join join -> join(join, of(join.left()), of(join.right()));
+      case Plan.Unnest unnest -> unnest(unnest, of(unnest.input()));
+      case Plan.UnionAll union -> union(union, union.inputs().stream().map(this::of).toList());
+      case Plan.Filter _, Plan.Sort _ ->
+          new Rows(
+              Plans.mapInputs(step, input -> of(input).plan()),
+              of(Plans.inputs(step).getFirst()).witnesses());
+      default -> new Rows(Plans.mapInputs(step, input -> of(input).alone()), none);
+    };
+  }
+
+  /** The rows of a step, given each of its columns and their witnesses over another plan. */
+  private Rows arrange(Plan step, Plan source, List<Expr> columns, List<Expr> witnessed) {
+    List<Expr> all = new ArrayList<>(columns);
+    Map<Integer, Expr> places = new HashMap<>();
+    for (int at = 0; at < columns.size(); at++) {
+      if (!witnessed.get(at).equals(columns.get(at))) {
+        places.put(at, new Expr.Column(all.size(), columns.get(at).type()));
+        all.add(witnessed.get(at));
       }
-      case Plan.Aggregate groups -> {
-        BitSet below = storedOf(groups.input());
-        return new Plan.Aggregate(
-            groups.input(),
-            mapSome(groups.keys(), own, 0, key -> follow(key, below)),
-            mapSome(groups.aggregations(), own, groups.keys().size(), each -> follow(each, below)),
-            groups.names());
-      }
-      case Plan.Window window -> {
-        int width = window.input().schema().size();
-        BitSet below = storedOf(window.input());
-        below.or(own.get(0, width));
-        own.stream()
-            .filter(at -> at >= width)
-            .forEach(at -> follow(window.calls().get(at - width), below));
-      }
-      case Plan.Join join -> {
-        int width = join.left().schema().size();
-        storedOf(join.left()).or(own.get(0, width));
-        storedOf(join.right()).or(own.get(width, Math.max(width, own.length())));
-      }
-      case Plan.Unnest unnest ->
-          storedOf(unnest.input()).or(own.get(0, unnest.input().schema().size()));
-      case Plan.Filter _, Plan.Sort _, Plan.UnionAll _ ->
-          Plans.inputs(step).forEach(input -> storedOf(input).or(own));
-      default -> {}
     }
-    return step;
+    boolean inPlace =
+        !(step instanceof Plan.Project) && all.equals(Plans.identity(source.schema().types()));
+    return new Rows(
+        inPlace ? source : new Plan.Project(source, all, names(step, all.size())),
+        new Witnesses(places, none.forExactColumns()));
   }
 
-  private static <T> List<T> mapSome(
-      List<T> all, BitSet chosen, int first, UnaryOperator<T> change) {
-    return IntStream.range(0, all.size())
-        .mapToObj(at -> chosen.get(first + at) ? change.apply(all.get(at)) : all.get(at))
-        .toList();
+  private static List<String> names(Plan step, int width) {
+    List<String> own = Plans.names(step.schema());
+    return Plans.concat(own, Collections.nCopies(width - own.size(), "witness"));
   }
 
-  private Aggregation follow(Aggregation call, BitSet below) {
+  private Rows project(Plan.Project project, Rows input) {
+    List<Expr> values =
+        project.exprs().stream().map(input.witnesses()::withCheckedAssignments).toList();
+    return arrange(
+        project, input.plan(), values, values.stream().map(input.witnesses()::of).toList());
+  }
+
+  private Rows aggregate(Plan.Aggregate groups, Rows input) {
+    int keys = groups.keys().size();
+    List<Expr> columns = Plans.identity(groups.schema().types());
+    List<Expr> witnessed = new ArrayList<>(columns);
+    List<Aggregation> calls = new ArrayList<>(groups.aggregations());
+    for (int at = 0; at < keys; at++) {
+      Expr witness = input.witnesses().of(groups.keys().get(at));
+      if (!witness.equals(groups.keys().get(at))) {
+        // A key stands for all rows of its group, so one rounded row is enough.
+        Expr least = new Expr.Column(keys + calls.size(), witness.type());
+        Expr greatest = new Expr.Column(keys + calls.size() + 1, witness.type());
+        calls.add(Aggregation.of(Aggregation.Function.MIN, witness));
+        calls.add(Aggregation.of(Aggregation.Function.MAX, witness));
+        Expr isKey = new Expr.Compare(Expr.Comparison.NOT_DISTINCT, least, columns.get(at));
+        witnessed.set(at, new Expr.Case(isKey, greatest, least));
+      }
+    }
+    for (int at = keys; at < columns.size(); at++) {
+      Aggregation witness = witnessOf(calls.get(at - keys), input.witnesses());
+      if (!witness.equals(calls.get(at - keys))) {
+        witnessed.set(at, new Expr.Column(keys + calls.size(), witness.type()));
+        calls.add(witness);
+      }
+    }
+    var wide =
+        new Plan.Aggregate(input.plan(), groups.keys(), calls, names(groups, keys + calls.size()));
+    return arrange(groups, wide, columns, witnessed);
+  }
+
+  private static Aggregation witnessOf(Aggregation call, Witnesses input) {
     return switch (call.function()) {
       case MIN, MAX, GREATEST_FEW, LEAST_FEW, PERCENTILE ->
-          new Aggregation(
-              call.function(), follow(call.argument(), below), call.type(), call.detail());
+          call.withArgument(input.of(call.argument()));
       default -> call;
     };
   }
 
-  private void follow(WindowCall call, BitSet below) {
-    switch (call) {
-      case WindowCall.Pick pick -> below.set(pick.column());
-      case WindowCall.PickNotNull pick -> below.set(pick.column());
-      case WindowCall.Concatenation all -> below.set(all.column());
-      case WindowCall.Aggregate ofColumn -> {
-        var _ = follow(ofColumn.aggregation(), below);
+  private Rows window(Plan.Window window, Rows input) {
+    int first = input.plan().schema().size();
+    List<Expr> columns = new ArrayList<>(input.columns());
+    List<Expr> witnessed = new ArrayList<>(input.witnessed());
+    List<WindowCall> calls = new ArrayList<>(window.calls());
+    for (int at = 0; at < window.calls().size(); at++) {
+      WindowCall witness = witnessOf(calls.get(at), input.witnesses());
+      columns.add(new Expr.Column(first + at, witness.type()));
+      if (witness.equals(calls.get(at))) {
+        witnessed.add(columns.getLast());
+      } else {
+        witnessed.add(new Expr.Column(first + calls.size(), witness.type()));
+        calls.add(witness);
       }
-      default -> {}
     }
+    var wide =
+        new Plan.Window(
+            input.plan(), window.keys(), window.order(), window.ties(), calls, window.origin());
+    return arrange(window, wide, columns, witnessed);
   }
 
-  private Expr follow(Expr value, BitSet below) {
-    return switch (value) {
-      case Expr.Column column -> {
-        below.set(column.index());
-        yield column;
-      }
-      case Expr.Case choice ->
-          new Expr.Case(
-              choice.condition(), follow(choice.then(), below), follow(choice.otherwise(), below));
-      case Expr.Call call when call.name().equals(Roundings.UNASKED) ->
-          Assignments.onTheWay(
-              follow(call.arguments().getFirst(), below),
-              call.type(),
-              forExactColumns,
-              call.arguments().getLast());
-      case Expr.Call call when call.name().matches("greatest|least") -> followChosen(call, below);
-      case Expr.Call call when passesOn(call) -> followOperands(call, below);
-      default -> keepsDigits(value) ? Exprs.mapChildren(value, each -> follow(each, below)) : value;
+  private static WindowCall witnessOf(WindowCall call, Witnesses input) {
+    return switch (call) {
+      case WindowCall.Pick(var frame, int column, var type, long position) ->
+          new WindowCall.Pick(frame, input.placeOf(column), type, position);
+      case WindowCall.PickNotNull(var frame, int column, var type, boolean last) ->
+          new WindowCall.PickNotNull(frame, input.placeOf(column), type, last);
+      case WindowCall.Concatenation all ->
+          new WindowCall.Concatenation(
+              all.frame(), input.placeOf(all.column()), all.type(), all.separator(), all.once());
+      case WindowCall.Aggregate(var frame, var aggregation) ->
+          new WindowCall.Aggregate(frame, witnessOf(aggregation, input));
+      default -> call;
     };
   }
 
-  /**
-   * An operand is checked only in the rows where it is the result. The test for null only runs that
-   * check.
-   */
-  private Expr followChosen(Expr.Call extreme, BitSet below) {
-    Expr result = extreme;
-    for (Expr operand : extreme.arguments()) {
-      Expr checked = follow(operand, below);
-      if (!checked.equals(operand)) {
-        Expr isChosen = new Expr.Compare(Expr.Comparison.NOT_DISTINCT, operand, extreme);
-        Expr isNull = new Expr.Case(isChosen, new Expr.IsNull(checked), Exprs.literal(false));
-        result = new Expr.Case(isNull, new Expr.Literal(null, extreme.type()), result);
-      }
+  private Rows join(Plan.Join join, Rows left, Rows right) {
+    int own = left.columns().size();
+    int width = left.plan().schema().size();
+    Expr condition = Plans.renumber(join.condition(), at -> at < own ? at : at - own + width);
+    var wide =
+        new Plan.Join(
+            left.plan(), right.plan(), join.kind(), join.keys(), condition, join.strategy());
+    return join.kind().yieldsRight()
+        ? arrange(
+            join,
+            wide,
+            Plans.concat(left.columns(), shifted(right.columns(), width)),
+            Plans.concat(left.witnessed(), shifted(right.witnessed(), width)))
+        : new Rows(wide, left.witnesses());
+  }
+
+  private static List<Expr> shifted(List<Expr> columns, int by) {
+    return columns.stream().map(column -> Plans.renumber(column, at -> at + by)).toList();
+  }
+
+  /** An array is zipped with its witness, so that each element keeps its own. */
+  private Rows unnest(Plan.Unnest unnest, Rows input) {
+    List<Expr> columns = new ArrayList<>(input.columns());
+    List<Expr> witnessed = new ArrayList<>(input.witnessed());
+    Plan arrays = input.plan();
+    Type type = columns.getFirst().type();
+    if (type.isNested() && !witnessed.getFirst().equals(columns.getFirst())) {
+      Type pair = Type.row(Collections.nCopies(2, new Schema.Column("", type.field(0))));
+      List<Expr> zipped = new ArrayList<>(Plans.identity(arrays.schema().types()));
+      zipped.set(
+          0, NestedFunction.ZIP.call(Type.array(pair), columns.getFirst(), witnessed.getFirst()));
+      arrays = new Plan.Project(arrays, zipped, Plans.names(arrays.schema()));
+      Expr member = new Expr.Column(0, pair);
+      columns.set(0, NestedFunction.FIELD.call(type.field(0), member, Exprs.literal(0)));
+      witnessed.set(0, NestedFunction.FIELD.call(type.field(0), member, Exprs.literal(1)));
+    } else {
+      witnessed.set(0, columns.getFirst());
     }
-    return result;
+    Plan wide = new Plan.Unnest(arrays, unnest.keepsEmpty());
+    Expr number = Plans.identity(wide.schema().types()).getLast();
+    columns.add(number);
+    witnessed.add(number);
+    return arrange(unnest, wide, columns, witnessed);
   }
 
-  private Expr followOperands(Expr.Call call, BitSet below) {
-    List<Expr> operands = new ArrayList<>(call.arguments());
-    for (int at = 0; at < operands.size(); at++) {
-      if (operands.get(at) instanceof Expr.Lambda lambda) {
-        operands.set(at, new Expr.Lambda(lambda.parameters(), follow(lambda.body(), new BitSet())));
-      } else if (!isOnlyCompared(call, at)) {
-        operands.set(at, follow(operands.get(at), below));
-      }
+  private Rows union(Plan.UnionAll union, List<Rows> inputs) {
+    List<Integer> reached =
+        inputs.stream()
+            .flatMap(input -> input.witnesses().ofColumns().keySet().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    List<Plan> parts = new ArrayList<>();
+    for (Rows input : inputs) {
+      IntStream own = IntStream.range(0, input.columns().size());
+      IntStream witnesses = reached.stream().mapToInt(input.witnesses()::placeOf);
+      parts.add(Plans.select(input.plan(), IntStream.concat(own, witnesses).boxed().toList()));
     }
-    return new Expr.Call(call.name(), operands, call.type());
-  }
-
-  private static boolean isOnlyCompared(Expr.Call call, int operand) {
-    return call.name().equals(operand == 0 ? "pack pair" : GenericFunctions.NULL_IF);
-  }
-
-  private static boolean passesOn(Expr.Call call) {
-    return CHOICES.contains(call.name())
-        || Try.isCalledBy(call)
-        || (Canonical.holds(call.type(), type -> type.isFloating() || type.kind().hasSeconds())
-            && (call.type().isNested()
-                || call.arguments().stream().anyMatch(each -> each.type().isNested())));
-  }
-
-  /**
-   * A cast to the same or a narrower type asks for a rounding. Trino's {@code greatest} negates
-   * twice.
-   */
-  private static boolean keepsDigits(Expr value) {
-    return switch (value) {
-      case Expr.Cast cast ->
-          !cast.operand().type().equals(cast.type()) && widens(cast.operand().type(), cast.type());
-      case Expr.Arithmetic product ->
-          product.operator() == Expr.Operator.MULTIPLY
-              && product.right().equals(Exprs.literal(-1.0));
-      default -> false;
-    };
-  }
-
-  private static boolean widens(Type from, Type to) {
-    if (from.isNested() && from.kind() == to.kind()) {
-      return IntStream.range(0, to.fields().size())
-          .anyMatch(at -> widens(from.field(at), to.field(at)));
-    }
-    return from.isFloating()
-        ? to.equals(from) || to.equals(Type.DOUBLE)
-        : from.kind().hasSeconds() && to.kind().hasSeconds() && to.precision() >= from.precision();
+    Schema schema = union.schema();
+    Map<Integer, Expr> places = new HashMap<>();
+    reached.forEach(
+        at -> places.put(at, new Expr.Column(schema.size() + places.size(), schema.type(at))));
+    return new Rows(new Plan.UnionAll(parts), new Witnesses(places, none.forExactColumns()));
   }
 }

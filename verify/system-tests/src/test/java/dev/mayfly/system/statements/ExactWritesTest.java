@@ -79,7 +79,7 @@ class ExactWritesTest {
             "BEGIN; UPDATE t SET id = greatest(id, 0e0); INSERT INTO t VALUES 1; COMMIT",
             "MERGE INTO t USING v ON id = 1 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT"
                 + " VALUES (x)")) {
-      sql.assertRefused(change, "9007199254740993 would be rounded");
+      sql.assertRefused(change, "id would be rounded to 9.007199254740992E15");
     }
     sql.run("UPDATE t SET id = id + 2 WHERE coalesce(id, 0e0) > 0");
     assertThat(sql.rows("SELECT * FROM t")).containsExactly("9007199254740995");
@@ -100,7 +100,7 @@ class ExactWritesTest {
     copy("a", "b").assertSucceeded();
     copy("a", "c").assertFailedWith("fields of other names");
     sql.run("UPDATE a SET id = 9007199254740993");
-    copy("a", "b").assertFailedWith("9007199254740993 would be rounded");
+    copy("a", "b").assertFailedWith("id would be rounded to 9.007199254740992E15");
     assertThat(sql.rows("SELECT id, spots[1].lat, spots[1].lon FROM b")).containsExactly("1 59 10");
   }
 

@@ -1,0 +1,136 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Roundings;
+import dev.mayfly.operators.expression.AnyValue;
+import dev.mayfly.operators.expression.Assignments;
+import dev.mayfly.operators.expression.Attempts;
+import dev.mayfly.operators.expression.Try;
+import dev.mayfly.operators.function.GenericFunctions;
+import dev.mayfly.operators.nested.Canonical;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * A value's witness is computed as the value is, except that a number which one of the {@link
+ * Roundings} changes lies one step further from zero. So the two differ where such a number has
+ * only been chosen or moved. A rounding that feeds a condition, a sum or other arithmetic leaves no
+ * trace, since nobody takes that result for the original.
+ *
+ * @param ofColumns the witnesses of the input's columns, except those that are their own
+ * @param forExactColumns whether the table's column holds exact numbers
+ */
+record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
+  /** The functions of flat values that yield one of their operands. */
+  private static final Set<String> CHOICES =
+      Set.of(
+          GenericFunctions.COALESCE,
+          GenericFunctions.NULL_IF,
+          "greatest",
+          "least",
+          "only value",
+          "pack pair",
+          "unpack pair",
+          AnyValue.CANDIDATE,
+          AnyValue.CHOSEN,
+          Attempts.OR_NULL,
+          Attempts.RESULT);
+
+  /** The witness, which is the value itself if no rounding reaches that. */
+  Expr of(Expr value) {
+    return switch (value) {
+      case Expr.Column column -> ofColumns.getOrDefault(column.index(), column);
+      case Expr.Case choice ->
+          new Expr.Case(choice.condition(), of(choice.then()), of(choice.otherwise()));
+      case Expr.Lambda lambda ->
+          new Expr.Lambda(
+              lambda.parameters(), new Witnesses(Map.of(), forExactColumns).of(lambda.body()));
+      case Expr.Call call when call.name().equals(Roundings.UNASKED) ->
+          Assignments.witness(
+              of(call.arguments().getFirst()),
+              call.type(),
+              forExactColumns,
+              call.arguments().getLast());
+      case Expr.Call call when passesOn(call) -> ofOperands(call);
+      default -> keepsDigits(value) ? Exprs.mapChildren(value, this::of) : value;
+    };
+  }
+
+  /** Where the input has the witness of a column. */
+  int placeOf(int column) {
+    return ofColumns.get(column) instanceof Expr.Column witness ? witness.index() : column;
+  }
+
+  /** A value for a table's column, which fails where its witness differs. */
+  Expr checked(Expr value, Type columnType, Expr columnName) {
+    Expr witness = of(value);
+    return witness.equals(value) || Canonical.holds(columnType, Type::isExact) != forExactColumns
+        ? value
+        : Assignments.unlessRounded(value, witness, columnName);
+  }
+
+  /** Checks each value that an expression converts for a column, which could hide a difference. */
+  Expr withCheckedAssignments(Expr expr) {
+    if (expr instanceof Expr.Call call && call.name().equals(Assignments.NAME)) {
+      List<Expr> operands = new ArrayList<>(call.arguments());
+      operands.set(0, checked(operands.getFirst(), call.type(), operands.get(1)));
+      return new Expr.Call(call.name(), operands, call.type());
+    }
+    return Exprs.mapChildren(expr, this::withCheckedAssignments);
+  }
+
+  private Expr ofOperands(Expr.Call call) {
+    List<Expr> operands = new ArrayList<>(call.arguments());
+    for (int at = 0; at < operands.size(); at++) {
+      if (!isOnlyCompared(call, at)) {
+        operands.set(at, of(operands.get(at)));
+      }
+    }
+    return new Expr.Call(call.name(), operands, call.type());
+  }
+
+  private static boolean isOnlyCompared(Expr.Call call, int operand) {
+    return call.name().equals(operand == 0 ? "pack pair" : GenericFunctions.NULL_IF);
+  }
+
+  private static boolean passesOn(Expr.Call call) {
+    if (call.name().equals(Assignments.NAME) || call.name().equals(Assignments.ROUNDED)) {
+      return false;
+    }
+    return CHOICES.contains(call.name())
+        || Try.isCalledBy(call)
+        || (Canonical.holds(call.type(), type -> type.isFloating() || type.kind().hasSeconds())
+            && (call.type().isNested()
+                || call.arguments().stream().anyMatch(each -> each.type().isNested())));
+  }
+
+  /**
+   * A cast to the same or a narrower type asks for a rounding. Trino's {@code greatest} negates
+   * twice.
+   */
+  private static boolean keepsDigits(Expr value) {
+    return switch (value) {
+      case Expr.Cast cast ->
+          !cast.operand().type().equals(cast.type()) && widens(cast.operand().type(), cast.type());
+      case Expr.Arithmetic product ->
+          product.operator() == Expr.Operator.MULTIPLY
+              && product.right().equals(Exprs.literal(-1.0));
+      default -> false;
+    };
+  }
+
+  private static boolean widens(Type from, Type to) {
+    if (from.isNested() && from.kind() == to.kind()) {
+      return IntStream.range(0, to.fields().size())
+          .anyMatch(at -> widens(from.field(at), to.field(at)));
+    }
+    return from.isFloating()
+        ? to.equals(from) || to.equals(Type.DOUBLE)
+        : from.kind().hasSeconds() && to.kind().hasSeconds() && to.precision() >= from.precision();
+  }
+}
