@@ -8,10 +8,9 @@ no totals.
 **Cause.** A list that is cut between two blocks is a sound list. Only the totals can show the cut, and without them, or
 without counts in the list, nothing was checked.
 
-**Fix.** Manifests with no counts are counted. A snapshot with no totals is refused, unless its table has
-`missing_totals 'trust'`. Nothing else can tell the two cases apart: the parent snapshot may have expired, and writers
-choose the sizes of blocks freely.
+**Fix.** Manifests with no counts are counted. For a snapshot with no totals, `OtherManifests` looks for the manifest that a cut would have left behind.
+[Lists without totals](../lists-without-totals.md) has the design. The first fix refused every such snapshot, and so also sound tables that 0.5.0 had read.
 
-**Test.** `OutsideTablesTest.aSnapshotWithoutATotalIsReadOnlyOnTrust`.
+**Test.** `OutsideTablesTest.everySnapshotIsReadWithoutATotal` and `aListMayNotBeCutBetweenItsBlocks`, and `OddOutsideTablesTest.aCutListShowsWithoutTotals`.
 
-**Cost.** A sound table whose writer states no totals needs the option. Spark and PyIceberg state them.
+**Cost.** Planning a scan of such a snapshot lists its metadata folder, and reads each Avro file there. Spark and PyIceberg state totals, so their tables pay nothing.

@@ -7,8 +7,10 @@ import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads objects that some metadata names, with no listing. Thread-safe. */
+/** Reads objects that some metadata names. Thread-safe. */
 public record WholeObjects(MayflyClient client) {
   /**
    * Opens a key of the cluster's bucket, or {@code s3://BUCKET/KEY}.
@@ -17,7 +19,7 @@ public record WholeObjects(MayflyClient client) {
    */
   public InputStream open(String name) throws IOException {
     BucketKey other = BucketKey.parse(name);
-    ObjectStore bucket = other == null ? client.store() : client.store().bucket(other.bucket());
+    ObjectStore bucket = bucketOf(other);
     try {
       ObjectInfo object =
           bucket
@@ -25,10 +27,31 @@ public record WholeObjects(MayflyClient client) {
               .orElseThrow(() -> new BadInputException(name + " is missing."));
       return bucket.read(object.key(), 0, object.size(), object.etag());
     } catch (IOException e) {
-      if (S3Store.isDenial(e)) {
-        throw new BadInputException("The cluster's keys may not read " + name + ".", e);
-      }
-      throw e;
+      throw unlessDenied(e, "read " + name);
     }
+  }
+
+  /** Lists the names that start with a prefix, spelled as {@link #open} takes them. */
+  public List<String> list(String prefix) throws IOException {
+    BucketKey other = BucketKey.parse(prefix);
+    String start = other == null ? prefix : other.key();
+    try {
+      List<ObjectInfo> objects = bucketOf(other).list(start);
+      bucketOf(other).verifyListing(start, objects);
+      return objects.stream().map(each -> prefix + each.key().substring(start.length())).toList();
+    } catch (IOException e) {
+      throw unlessDenied(e, "list " + prefix);
+    }
+  }
+
+  private ObjectStore bucketOf(@Nullable BucketKey other) throws IOException {
+    return other == null ? client.store() : client.store().bucket(other.bucket());
+  }
+
+  private static IOException unlessDenied(IOException failure, String action) {
+    if (S3Store.isDenial(failure)) {
+      throw new BadInputException("The cluster's keys may not " + action + ".", failure);
+    }
+    return failure;
   }
 }

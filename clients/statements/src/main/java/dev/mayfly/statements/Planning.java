@@ -37,7 +37,7 @@ record Planning(MayflyClient client, SystemTables system, InstantSource clock, Z
               entries,
               storage,
               client.bucket(),
-              new WholeObjects(client)::open,
+              new WholeObjects(client),
               system,
               client.api()::me);
       AtomicReference<@Nullable Instant> now = new AtomicReference<>();

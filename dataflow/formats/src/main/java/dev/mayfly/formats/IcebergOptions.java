@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * and shown. docs/reference/other-engines.md describes each.
  *
  * @param catalog a REST catalog, or null if the table's location is a metadata file
- * @param needsTotals whether to refuse a snapshot that does not say how many files it has
+ * @param checksUncounted whether to look for lost manifests if a snapshot does not say how many
+ *     files it has
  */
 public record IcebergOptions(
     @Nullable URI catalog,
@@ -22,7 +23,7 @@ public record IcebergOptions(
     @Nullable String credentialFile,
     @Nullable URI oauthServer,
     @Nullable String scope,
-    boolean needsTotals) {
+    boolean checksUncounted) {
   private static final List<String> NAMES =
       List.of(
           "format",
@@ -62,9 +63,9 @@ public record IcebergOptions(
     if (tokenFile != null && credentialFile != null) {
       throw new BadInputException("Give the table option token_file or credential_file, not both.");
     }
-    String missingTotals = options.getOrDefault("missing_totals", "error");
-    if (!missingTotals.matches("(?i)error|trust")) {
-      throw new BadInputException("The table option missing_totals must be error or trust.");
+    String missingTotals = options.getOrDefault("missing_totals", "check");
+    if (!missingTotals.matches("(?i)check|trust")) {
+      throw new BadInputException("The table option missing_totals must be check or trust.");
     }
     boolean sendsSecret = tokenFile != null || credentialFile != null;
     return new IcebergOptions(
@@ -74,7 +75,7 @@ public record IcebergOptions(
         credentialFile,
         url(options, "oauth_server", sendsSecret),
         options.get("scope"),
-        missingTotals.equalsIgnoreCase("error"));
+        missingTotals.equalsIgnoreCase("check"));
   }
 
   private static @Nullable URI url(Map<String, String> options, String name, boolean sendsSecret) {

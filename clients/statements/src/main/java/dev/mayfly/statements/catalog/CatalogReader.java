@@ -5,6 +5,7 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.WholeObjects;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.formats.TableOptions;
@@ -65,14 +66,14 @@ public final class CatalogReader {
       Entries entries,
       StoreCatalog storage,
       String bucket,
-      OutsideFiles.Store objects,
+      WholeObjects objects,
       SystemTables system,
       Parallel.Call<SignedIn> user) {
     this.user = user;
     this.entries = entries;
     this.storage = storage;
     this.bucket = bucket;
-    this.outside = new OutsideFiles(objects, bucket);
+    this.outside = new OutsideFiles(objects::open, objects::list, bucket);
     this.system = system;
   }
 

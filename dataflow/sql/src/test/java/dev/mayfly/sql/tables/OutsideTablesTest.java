@@ -15,7 +15,6 @@ import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.RowFilter;
 import dev.mayfly.formats.Scan;
@@ -42,6 +41,7 @@ import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadataParser;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -292,9 +292,17 @@ class OutsideTablesTest {
 
   /** Nothing records a list's length, and one that lacks whole blocks is valid Avro. */
   @ParameterizedTest
-  @ValueSource(strings = {"positions", "equality", "evolved"})
-  void aListMayNotBeCutBetweenItsBlocks(String name) throws IOException {
+  @CsvSource({
+    "positions, true",
+    "equality, true",
+    "evolved, true",
+    "positions, false",
+    "equality, false",
+    "evolved, false"
+  })
+  void aListMayNotBeCutBetweenItsBlocks(String name, boolean hasTotals) throws IOException {
     List<String> whole = spark.rows(spark.table(name).scan());
+    change(name, "total-", hasTotals ? "total-" : "unknown-");
     String key =
         TableMetadataParser.fromJson(spark.metadata(name))
             .currentSnapshot()
@@ -326,15 +334,15 @@ class OutsideTablesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"total-data-files", "total-delete-files"})
-  void aSnapshotWithoutATotalIsReadOnlyOnTrust(String total) throws IOException {
-    List<String> whole = spark.rows(spark.table("positions").scan());
-    change("positions", total, "unknown");
-    isRefused(() -> filesOf(spark.table("positions").scan()), total, "missing_totals");
-    var trusting = IcebergOptions.parse(Map.of("format", "iceberg", "missing_totals", "trust"));
-    assertThat(
-            spark.rows(
-                OutsideTable.open(SparkTables.headOf("positions"), trusting, spark.files).scan()))
-        .isEqualTo(whole);
+  void everySnapshotIsReadWithoutATotal(String total) throws IOException {
+    for (String name : List.of("evolved", "positions", "equality", "nested_key", "adopted")) {
+      OutsideTable counted = spark.table(name);
+      change(name, total, "unknown");
+      for (Snapshot each : TableMetadataParser.fromJson(spark.metadata(name)).snapshots()) {
+        assertThat(filesOf(spark.table(name).scanVersion(each.snapshotId())))
+            .hasSameSizeAs(filesOf(counted.scanVersion(each.snapshotId())));
+      }
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.avro.file.DataFileConstants;
@@ -36,12 +37,21 @@ public final class OutsideFiles implements FileIO {
     InputStream open(String key) throws IOException;
   }
 
+  /** Lists objects. */
+  @FunctionalInterface
+  public interface Lister {
+    /** Gives every key that starts with a prefix, which is spelled as a key is. */
+    List<String> list(String prefix) throws IOException;
+  }
+
   private final transient Store store;
+  private final transient Lister lister;
   private final String bucket;
 
   /** The bucket is the cluster's. */
-  public OutsideFiles(Store store, String bucket) {
+  public OutsideFiles(Store store, Lister lister, String bucket) {
     this.store = store;
+    this.lister = lister;
     this.bucket = bucket;
   }
 
@@ -73,6 +83,10 @@ public final class OutsideFiles implements FileIO {
     }
   }
 
+  List<String> keysUnder(String prefix) throws IOException {
+    return lister.list(prefix);
+  }
+
   static byte[] bounded(InputStream in, String name) throws IOException {
     byte[] bytes = in.readNBytes(MOST_BYTES);
     if (in.read() >= 0) {
@@ -86,15 +100,19 @@ public final class OutsideFiles implements FileIO {
     return newInputFile(location, 0);
   }
 
-  /** Avro's reader would take a file that is cut off for one with fewer entries. */
   @Override
   public InputFile newInputFile(String location, long length) {
+    return new InMemoryInputFile(location, readAvro(location, length));
+  }
+
+  /** Avro's reader would take a file that is cut off for one with fewer entries. */
+  byte[] readAvro(String location, long leastLength) {
     try {
       byte[] bytes = read(location);
-      if (bytes.length < length || !endsWithABlock(bytes)) {
+      if (bytes.length < leastLength || !endsWithABlock(bytes)) {
         throw new BadInputException(location + " is damaged: it is cut off, or is not Avro.");
       }
-      return new InMemoryInputFile(location, bytes);
+      return bytes;
     } catch (IOException e) {
       throw new StorageFault(e);
     }

@@ -38,19 +38,19 @@ public final class OutsideTable implements Snapshots {
   private final TableMetadata metadata;
   private final OutsideFiles files;
   private final @Nullable Schema listed;
-  private final boolean needsTotals;
+  private final boolean checksUncounted;
 
   private OutsideTable(
       String name,
       TableMetadata metadata,
       OutsideFiles files,
       @Nullable Schema listed,
-      boolean needsTotals) {
+      boolean checksUncounted) {
     this.name = name;
     this.metadata = metadata;
     this.files = files;
     this.listed = listed;
-    this.needsTotals = needsTotals;
+    this.checksUncounted = checksUncounted;
   }
 
   /** Reads a metadata file, or what a catalog has under a name. */
@@ -62,7 +62,7 @@ public final class OutsideTable implements Snapshots {
           reading(location, () -> parse(fetch(location, options, files))),
           files,
           null,
-          options.needsTotals());
+          options.checksUncounted());
     } catch (OutsideFiles.StorageFault e) {
       throw e.getCause();
     }
@@ -125,7 +125,7 @@ public final class OutsideTable implements Snapshots {
 
   /** The same table, with only these of its columns. */
   public OutsideTable withColumns(Schema columns) {
-    return new OutsideTable(name, metadata, files, columns, needsTotals);
+    return new OutsideTable(name, metadata, files, columns, checksUncounted);
   }
 
   /** Differs between any two versions of tables whose rows may differ. */
@@ -182,7 +182,7 @@ public final class OutsideTable implements Snapshots {
                         name,
                         () ->
                             new ScannedFiles(metadata, files, fields, columns)
-                                .in(snapshot, wanted, needsTotals)));
+                                .in(snapshot, wanted, checksUncounted)));
     return new Plan.Scan(name, IcebergTypes.schemaOf(columns), Map.of("format", "parquet"))
         .withIndex(index);
   }

@@ -70,8 +70,8 @@ final class ScannedFiles {
     this.scopes = PartitionMap.create(table.specsById());
   }
 
-  List<InputFile> in(Snapshot snapshot, Wanted rows, boolean needsTotals) throws IOException {
-    new SnapshotTotals(table, snapshot, files, needsTotals).requireAllFiles();
+  List<InputFile> in(Snapshot snapshot, Wanted rows, boolean checksUncounted) throws IOException {
+    new SnapshotTotals(table, snapshot, files, checksUncounted).requireAllFiles();
     // Filters use today's names, and with useSnapshot the library would bind them to older ones.
     @SuppressWarnings("serial")
     BaseTable asOfSnapshot =
@@ -87,7 +87,7 @@ final class ScannedFiles {
         CloseableIterable<FileScanTask> tasks =
             asOfSnapshot
                 .newScan()
-                .filter(Filters.anyOf(List.of(rows), table))
+                .filter(Filters.ofOutside(rows, table))
                 // Or an equality delete could be pruned by a column that is not in its key.
                 .ignoreResiduals()
                 .planWith(threads)

@@ -11,30 +11,36 @@ import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * A list of manifests has no recorded length, so only its snapshot's totals show a cut between two
- * of its blocks.
+ * A list of manifests has no recorded length, and one that is cut between two blocks is valid. Its
+ * snapshot's totals show such a cut. They are optional, and without them {@link OtherManifests}
+ * does.
  *
- * @param needed whether to refuse a snapshot that has none, as the format allows
+ * @param checksUncounted whether to check a snapshot that has no totals too
  */
-record SnapshotTotals(TableMetadata table, Snapshot snapshot, OutsideFiles files, boolean needed) {
+record SnapshotTotals(
+    TableMetadata table, Snapshot snapshot, OutsideFiles files, boolean checksUncounted) {
   void requireAllFiles() throws IOException {
-    requireAll(SnapshotSummary.TOTAL_DATA_FILES_PROP, snapshot.dataManifests(files));
+    boolean counted = count(SnapshotSummary.TOTAL_DATA_FILES_PROP, snapshot.dataManifests(files));
     // A snapshot of format version 1 has no sequence number, and no delete files.
     if (snapshot.sequenceNumber() > 0) {
-      requireAll(SnapshotSummary.TOTAL_DELETE_FILES_PROP, snapshot.deleteManifests(files));
+      counted &= count(SnapshotSummary.TOTAL_DELETE_FILES_PROP, snapshot.deleteManifests(files));
+    }
+    // With no list, the manifests are named in the table's metadata, in which a cut shows.
+    if (!counted && checksUncounted && snapshot.manifestListLocation() != null) {
+      String lost = new OtherManifests(table, snapshot, files).findLost();
+      if (lost != null) {
+        throw new BadInputException(
+            "%s may be cut off: it leaves out the files of %s, and its snapshot states no totals. If that manifest is left over, have the table's engine remove it, or set the table option missing_totals = 'trust'."
+                .formatted(snapshot.manifestListLocation(), lost));
+      }
     }
   }
 
-  private void requireAll(String total, List<ManifestFile> manifests) throws IOException {
+  /** Requires as many files as a total says, or returns false if the snapshot lacks it. */
+  private boolean count(String total, List<ManifestFile> manifests) throws IOException {
     String stated = snapshot.summary() == null ? null : snapshot.summary().get(total);
     if (stated == null) {
-      // With no list, the manifests are named in the table's metadata, in which a cut shows.
-      if (needed && snapshot.manifestListLocation() != null) {
-        throw new BadInputException(
-            "Its snapshot states no %s, so nothing would show if %s were cut off. To read it all the same, set the table option missing_totals = 'trust'."
-                .formatted(total, snapshot.manifestListLocation()));
-      }
-      return;
+      return false;
     }
     long listed = 0;
     for (ManifestFile manifest : manifests) {
@@ -45,6 +51,7 @@ record SnapshotTotals(TableMetadata table, Snapshot snapshot, OutsideFiles files
           "Its metadata is damaged: the snapshot's %s is %s, but %s lists %d. That list is cut off, or the total is wrong."
               .formatted(total, stated, snapshot.manifestListLocation(), listed));
     }
+    return true;
   }
 
   /** A list of format version 1 need not have the counts. */

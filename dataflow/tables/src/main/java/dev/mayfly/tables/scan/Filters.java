@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,10 @@ public final class Filters {
 
   private final TableMetadata table;
   private final List<StoredField> fields;
+  private final boolean oldCalendar;
 
-  private Filters(TableMetadata table, List<StoredField> fields) {
+  private Filters(TableMetadata table, List<StoredField> fields, boolean oldCalendar) {
+    this.oldCalendar = oldCalendar;
     this.table = table;
     this.fields = fields;
   }
@@ -38,15 +41,21 @@ public final class Filters {
         wanted.stream()
             .map(
                 each ->
-                    new Filters(table, each.fields())
+                    new Filters(table, each.fields(), false)
                         .mayBe(true, ValueLists.searched(each.condition())))
             .toList(),
         true);
   }
 
+  /** The same for another engine's table, which may have adopted files in the old calendar. */
+  public static Expression ofOutside(Wanted wanted, TableMetadata table) {
+    return new Filters(table, wanted.fields(), true)
+        .mayBe(true, ValueLists.searched(wanted.condition()));
+  }
+
   /** Passes every row that is not wanted. So all rows of a file that it rules out are wanted. */
   public static Expression allBut(Wanted wanted, TableMetadata table) {
-    Filters filters = new Filters(table, wanted.fields());
+    Filters filters = new Filters(table, wanted.fields(), false);
     return Expressions.or(
         filters.mayBe(false, ValueLists.searched(wanted.condition())),
         filters.mayBeNull(wanted.condition()));
@@ -123,7 +132,17 @@ public final class Filters {
   private Optional<OrderedTerm> term(Expr expr) {
     return OrderedTerm.columnOf(expr)
         .map(column -> table.schema().findField(fields.get(column.index()).id()))
-        .map(field -> new OrderedTerm(expr, field.name(), truncationOf(field.fieldId())));
+        .map(
+            field ->
+                new OrderedTerm(
+                    expr, field, truncationOf(field.fieldId()), hidesNulls(field), oldCalendar));
+  }
+
+  private boolean hidesNulls(NestedField field) {
+    return field.isRequired()
+        && table.schemas().stream()
+            .map(schema -> schema.findField(field.fieldId()))
+            .anyMatch(earlier -> earlier == null || earlier.isOptional());
   }
 
   private long truncationOf(int fieldId) {

@@ -17,21 +17,29 @@ import java.time.LocalDate;
 import java.util.Optional;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 
 /**
  * A column, or a function of one that never falls as the column rises and is null only where it is.
  * Comparing it with a constant picks ranges of the column, whose ends it finds by bisection. So
  * {@code year(time) = 2027} prunes, and no rule of rounding is written a second time.
  *
- * @param name the column's, for Iceberg
+ * @param field the column's, as it is today
  * @param truncation the widest unit to which partitions round the column down, or zero
+ * @param hidesNulls whether the column was not always required, as the library takes it to be
+ * @param oldCalendar whether some file's bounds may count days in the calendar of Spark 2 and Hive
  */
-record OrderedTerm(Expr expr, String name, long truncation) {
+record OrderedTerm(
+    Expr expr, NestedField field, long truncation, boolean hidesNulls, boolean oldCalendar) {
   /** The library would overflow in truncating a number that is this near its type's least. */
   private static final long WIDEST_TRUNCATION = 1 << 30;
 
   private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
   private static final long LAST_DAY = LocalDate.of(10_000, 1, 1).toEpochDay();
+
+  /** From here on, a time is the same in the old calendar, in any zone. */
+  private static final long FIRST_COMMON_DAY = LocalDate.of(1900, 1, 3).toEpochDay();
 
   /** Which values are wanted, by where they lie from a constant. */
   record Sides(boolean below, boolean equal, boolean above) {}
@@ -51,11 +59,11 @@ record OrderedTerm(Expr expr, String name, long truncation) {
   }
 
   Expression isNull() {
-    return Expressions.isNull(name);
+    return hidesNulls ? Expressions.alwaysTrue() : Expressions.isNull(field.name());
   }
 
   Expression notNull() {
-    return Expressions.notNull(name);
+    return Expressions.notNull(field.name());
   }
 
   /** Passes every row in which the term is on one of these sides of a constant that is not null. */
@@ -64,12 +72,18 @@ record OrderedTerm(Expr expr, String name, long truncation) {
       return switch (columnType().kind()) {
         case VARCHAR -> around(constant.getString(0), sides);
         case BOOLEAN -> around(constant.getLong(0) != 0, sides);
-        case VARBINARY -> around(ByteBuffer.wrap(constant.getBytes(0)), sides);
+        case VARBINARY -> aroundBytes(constant.getBytes(0), sides);
         // The library orders UUIDs as signed numbers, unlike the bounds that writers store.
         case UUID -> notNull();
         case DOUBLE, REAL -> aroundDouble(constant.getDouble(0), sides);
         case INTEGER, BIGINT ->
             Expressions.or(aroundCounted(constant, sides), wrappedAround(constant, sides));
+        case DATE ->
+            Expressions.or(aroundCounted(constant, sides), shifted(constant, FIRST_COMMON_DAY));
+        case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE ->
+            Expressions.or(
+                aroundCounted(constant, sides),
+                shifted(constant, FIRST_COMMON_DAY * Times.MICROS_PER_DAY));
         default -> aroundCounted(constant, sides);
       };
     } catch (ArithmeticException | BadInputException e) {
@@ -85,9 +99,16 @@ record OrderedTerm(Expr expr, String name, long truncation) {
   private Expression around(Object value, Sides sides) {
     return any(
         sides,
-        Expressions.lessThan(name, value),
-        Expressions.equal(name, value),
-        Expressions.greaterThan(name, value));
+        Expressions.lessThan(field.name(), value),
+        Expressions.equal(field.name(), value),
+        Expressions.greaterThan(field.name(), value));
+  }
+
+  /** The library takes only constants of a fixed column's own length. */
+  private Expression aroundBytes(byte[] value, Sides sides) {
+    return field.type() instanceof Types.FixedType fixed && fixed.length() != value.length
+        ? notNull()
+        : around(ByteBuffer.wrap(value), sides);
   }
 
   private static Expression any(Sides sides, Expression below, Expression equal, Expression above) {
@@ -100,7 +121,7 @@ record OrderedTerm(Expr expr, String name, long truncation) {
   /** In Mayfly the two zeros are equal, and NaN exceeds all else. Bounds know neither. */
   private Expression aroundDouble(double value, Sides sides) {
     if (Double.isNaN(value)) {
-      return sides.below() ? notNull() : Expressions.isNaN(name);
+      return sides.below() ? notNull() : Expressions.isNaN(field.name());
     }
     if (columnType().equals(Type.REAL) && (float) value != value) {
       return aroundDouble((float) value, new Sides(sides.below(), true, sides.above()));
@@ -109,7 +130,7 @@ record OrderedTerm(Expr expr, String name, long truncation) {
         value == 0
             ? Expressions.or(around(floating(0.0), sides), around(floating(-0.0), sides))
             : around(floating(value), sides);
-    return sides.above() ? Expressions.or(numbers, Expressions.isNaN(name)) : numbers;
+    return sides.above() ? Expressions.or(numbers, Expressions.isNaN(field.name())) : numbers;
   }
 
   /**
@@ -128,7 +149,7 @@ record OrderedTerm(Expr expr, String name, long truncation) {
     long firstAbove = first(constant, 1);
     Expression equal =
         firstAbove == firstEqual + 1 && firstEqual > least() && firstAbove <= most()
-            ? Expressions.equal(name, literal(firstEqual))
+            ? Expressions.equal(field.name(), literal(firstEqual))
             : Expressions.and(from(firstEqual), before(firstAbove));
     return any(sides, before(firstEqual), equal, from(firstAbove));
   }
@@ -141,44 +162,63 @@ record OrderedTerm(Expr expr, String name, long truncation) {
     if (truncation == 0 || !(sides.below() || constant.getHigh(0) < 0)) {
       return Expressions.alwaysFalse();
     }
-    Expression fromNearIntegers = Expressions.greaterThan(name, Integer.MAX_VALUE - truncation);
+    Expression fromNearIntegers =
+        Expressions.greaterThan(field.name(), Integer.MAX_VALUE - truncation);
     return columnType().equals(Type.INTEGER)
         ? fromNearIntegers
         : Expressions.or(
             Expressions.and(
                 fromNearIntegers,
-                Expressions.lessThanOrEqual(name, Integer.MAX_VALUE + truncation)),
-            Expressions.greaterThan(name, Long.MAX_VALUE - truncation));
+                Expressions.lessThanOrEqual(field.name(), Integer.MAX_VALUE + truncation)),
+            Expressions.greaterThan(field.name(), Long.MAX_VALUE - truncation));
+  }
+
+  /**
+   * A reader shifts the old calendar's values, so early bounds say nothing of an early constant.
+   */
+  private Expression shifted(Vector constant, long firstCommon) {
+    return oldCalendar && orderAt(firstCommon, evaluator(), constant) >= 0
+        ? before(firstCommon)
+        : Expressions.alwaysFalse();
   }
 
   private Expression from(long start) {
-    return start == least() ? notNull() : Expressions.greaterThanOrEqual(name, literal(start));
+    return start == least()
+        ? notNull()
+        : Expressions.greaterThanOrEqual(field.name(), literal(start));
   }
 
   private Expression before(long end) {
-    return end > most() ? notNull() : Expressions.lessThan(name, literal(end));
+    return end > most() ? notNull() : Expressions.lessThan(field.name(), literal(end));
   }
 
   /**
    * The least value at which the term's order from the constant reaches this, or one past the most.
    */
   private long first(Vector constant, int order) {
-    Evaluator term = Evaluator.of(Plans.renumber(expr, _ -> 0));
-    Vector probe = new Vector(columnType());
+    Evaluator term = evaluator();
     long low = least();
     long high = most() + 1;
     while (low < high) {
       long middle = low + ((high - low) >>> 1);
-      probe.clear();
-      probe.appendLong(middle);
-      Vector result = term.evaluate(new Batch(new Vector[] {probe}, 1));
-      if (Comparing.compare(result, 0, constant, 0) >= order) {
+      if (orderAt(middle, term, constant) >= order) {
         high = middle;
       } else {
         low = middle + 1;
       }
     }
     return low;
+  }
+
+  private Evaluator evaluator() {
+    return Evaluator.of(Plans.renumber(expr, _ -> 0));
+  }
+
+  /** The term's order from a constant, at one value of the column. */
+  private int orderAt(long value, Evaluator term, Vector constant) {
+    Vector probe = new Vector(columnType());
+    probe.appendLong(value);
+    return Comparing.compare(term.evaluate(new Batch(new Vector[] {probe}, 1)), 0, constant, 0);
   }
 
   private long least() {
