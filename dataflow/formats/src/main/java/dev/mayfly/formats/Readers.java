@@ -65,6 +65,9 @@ final class Readers {
         findings.found(format.declared().name(column));
       }
     }
+    if (syntax == Syntax.PARQUET) {
+      findings.foundEveryField();
+    }
     RowReader reader = stored.apply(folders.rest());
     return folders.addTo(
         format.options().maxBadRecords().isShare() ? counting(reader, range, findings) : reader);

@@ -76,7 +76,7 @@ public final class CsvReader extends TextReader {
   private CsvReader(FileRange range, TableFormat format, Findings findings) {
     super(range, format, findings);
     this.options = format.options();
-    this.parsers = ValueParser.forNeeded(format, false, _ -> null);
+    this.parsers = ValueParser.forNeeded(format, findings, false, _ -> null);
     this.nullText = options.nullText() == null ? new byte[0] : options.nullText().getBytes(UTF_8);
     this.published = range.file().isPublished();
     this.atStart = range.isAtStart();
@@ -125,7 +125,9 @@ public final class CsvReader extends TextReader {
     }
     use(found);
     requireAField();
-    parsers = ValueParser.forNeeded(format, false, column -> head.typeOf(found.fields()[column]));
+    parsers =
+        ValueParser.forNeeded(
+            format, findings, false, column -> head.typeOf(found.fields()[column]));
     nullText = new byte[0];
     asWritten = true;
     return true;

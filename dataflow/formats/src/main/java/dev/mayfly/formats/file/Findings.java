@@ -5,7 +5,6 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.TableFormat;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +17,7 @@ public final class Findings {
   private static final int LONGEST_PROBLEM = 200;
 
   private final TableFormat format;
+  private final Set<String> fields;
   private final Set<String> found = new HashSet<>();
   private final Set<String> absent = new HashSet<>();
   private final Set<List<String>> units = new HashSet<>();
@@ -28,6 +28,7 @@ public final class Findings {
 
   public Findings(TableFormat format) {
     this.format = format;
+    this.fields = UsedFields.of(format);
   }
 
   /** Notes that some input has a column. */
@@ -37,12 +38,29 @@ public final class Findings {
     }
   }
 
-  /** Whether no needed column can be one that the table's files lack. */
+  /** Notes that some object has a field of a row, which is named as in {@link UsedFields}. */
+  public void foundField(String field) {
+    if (fields.contains(field)) {
+      found(field);
+    }
+  }
+
+  /** Notes a file that is refused if it lacks a field. */
+  public void foundEveryField() {
+    fields.forEach(this::found);
+  }
+
+  /** Notes that objects lack a field, and have a key for which it may be a wrong spelling. */
+  public void absentField(String field, String strayKey) {
+    if (fields.contains(field)) {
+      absent(field, () -> "The key " + ColumnNames.quote(strayKey) + " there names no field.");
+    }
+  }
+
+  /** Whether no needed column or field can be one that the table's files lack. */
   public boolean hasFoundEveryColumn() {
     return format.options().missingColumnsAreNull()
-        || Arrays.stream(format.needed())
-            .mapToObj(format.declared()::name)
-            .allMatch(found::contains);
+        || (found.containsAll(format.neededNames()) && found.containsAll(fields));
   }
 
   /** Notes that JSON objects lack a column, with a sentence about what they have instead. */
@@ -51,8 +69,12 @@ public final class Findings {
         && !found.contains(column)
         && absent.add(column)) {
       String message =
-          "no input that the job read at '%s' has the column %s. %s Correct its name, or to read it as null, set the table option missing_columns = 'null'."
-              .formatted(format.location(), column, instead.get());
+          "no input that the job read at '%s' has the %s %s. %s Correct its name, or to read it as null, set the table option missing_columns = 'null'."
+              .formatted(
+                  format.location(),
+                  fields.contains(column) ? "field" : "column",
+                  column,
+                  instead.get());
       untaken.add(new Finding.ColumnAbsent(format.location(), column, message));
     }
   }

@@ -70,8 +70,8 @@ public final class JsonLinesReader extends TextReader {
           int found = known.find(format.declared().name(column));
           return found < 0 ? null : known.type(found);
         };
-    this.stringParsers = ValueParser.forNeeded(format, false, published);
-    this.numberParsers = ValueParser.forNeeded(format, true, published);
+    this.stringParsers = ValueParser.forNeeded(format, findings, false, published);
+    this.numberParsers = ValueParser.forNeeded(format, findings, true, published);
     this.scanner = new ObjectScanner(declared);
     this.problemsOfLists = new String[needed.length];
     for (int index = 0; index < needed.length; index++) {

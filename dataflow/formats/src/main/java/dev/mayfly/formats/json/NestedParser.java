@@ -7,13 +7,16 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.ValueParser;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads JSON text as an ARRAY, a MAP or a ROW. A row takes an object's keys in any letter case, as
@@ -27,9 +30,15 @@ public final class NestedParser {
   private final NestedBuilder built = new NestedBuilder();
   private final Level root;
   private byte[] line = {};
+  private @Nullable Findings findings;
 
   public NestedParser(Schema.Column column, TableOptions options) {
     root = new Level(column, options);
+  }
+
+  /** Has it tell which fields the objects have. */
+  public void reportTo(Findings ofScan) {
+    findings = ofScan;
   }
 
   /**
@@ -78,6 +87,11 @@ public final class NestedParser {
 
     /** Where each field's value starts. */
     private final int[] found;
+
+    /** The fields that some object has had. */
+    private final BitSet met = new BitSet();
+
+    private boolean hasMetAStrayKey;
 
     private final Vector scalar;
 
@@ -165,6 +179,9 @@ public final class NestedParser {
                 open, "has more than one key named " + escapes.text() + ", with different values.");
           }
           found[field] = value;
+          noteKeyOf(field);
+        } else {
+          noteStrayKey();
         }
         at = next(end);
       }
@@ -176,6 +193,23 @@ public final class NestedParser {
         }
       }
       return at;
+    }
+
+    private void noteKeyOf(int field) {
+      if (findings != null && !met.get(field)) {
+        met.set(field);
+        findings.foundField(fields.get(field).column.name());
+      }
+    }
+
+    /** Without such a key no field is misspelled. The job clears each field that any task meets. */
+    private void noteStrayKey() {
+      if (findings != null && !hasMetAStrayKey) {
+        hasMetAStrayKey = true;
+        for (Level field : fields) {
+          findings.absentField(field.column.name(), escapes.text());
+        }
+      }
     }
 
     BadValueException refusal(int value, String problem) {

@@ -7,6 +7,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.json.NestedParser;
 import java.util.Arrays;
 import java.util.Locale;
@@ -40,7 +41,10 @@ public abstract sealed class ValueParser
    * @param published the type that a job wrote each declared column from, or null if none did
    */
   public static ValueParser[] forNeeded(
-      TableFormat format, boolean pointIsCertain, IntFunction<@Nullable Type> published) {
+      TableFormat format,
+      Findings findings,
+      boolean pointIsCertain,
+      IntFunction<@Nullable Type> published) {
     ValueParser[] parsers = new ValueParser[format.needed().length];
     for (int index = 0; index < parsers.length; index++) {
       Column column = format.declared().columns().get(format.needed()[index]);
@@ -49,6 +53,9 @@ public abstract sealed class ValueParser
           written == null || written.equals(Type.VARCHAR)
               ? of(column, format.options(), pointIsCertain)
               : of(column, format.options().forTypedValues(), true, written.isExact());
+      if (parsers[index] instanceof Nested nested) {
+        nested.json.reportTo(findings);
+      }
     }
     return parsers;
   }

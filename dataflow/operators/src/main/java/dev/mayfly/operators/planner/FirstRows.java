@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.formats.TableFiles;
+import dev.mayfly.formats.file.UsedFields;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.sort.Sort;
@@ -52,9 +53,10 @@ final class FirstRows {
     flow.then(new Sort.Spec(flow.types(), place, sort.offset(), sort.end()), flow.types());
     // The tasks may stop before the row in which the client met a JSON key.
     List<Finding.ColumnFound> excused =
-        scan.schema().columns().stream()
+        Stream.concat(
+                Plans.names(scan.schema()).stream(), UsedFields.of(Scans.unfiltered(scan)).stream())
             .filter(_ -> spelledRightly)
-            .map(column -> new Finding.ColumnFound(scan.location(), column.name()))
+            .map(column -> new Finding.ColumnFound(scan.location(), column))
             .toList();
     return head(flow, new Head.Spec(sort.limit(), 0, excused))
         .project(Plans.identity(types))

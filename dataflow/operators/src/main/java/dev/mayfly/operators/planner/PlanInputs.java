@@ -3,8 +3,8 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.file.UsedFields;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -52,10 +52,12 @@ public final class PlanInputs {
 
   /** Whether some files surely have every column that a scan uses. It may read their first rows. */
   public boolean showEveryColumn(Plan.Scan scan, List<InputFile> files) {
-    TableOptions options = TableOptions.parse(scan.options());
-    return previews.showsEveryColumn(
-        new TableFormat(scan.location(), scan.table(), Plans.toArray(scan.columns()), options),
-        files);
+    return previews.showsEveryColumn(Scans.unfiltered(scan), files);
+  }
+
+  /** Whether a scan uses a field of a row, which a job can succeed without having met. */
+  public boolean usesFields(Plan.Scan scan) {
+    return !UsedFields.of(Scans.unfiltered(scan)).isEmpty();
   }
 
   /** Whether the text that a scan makes of a file's nested values may depend on its other files. */

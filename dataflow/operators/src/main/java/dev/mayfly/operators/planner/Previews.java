@@ -16,6 +16,7 @@ import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Syntax;
+import dev.mayfly.formats.file.UsedFields;
 import dev.mayfly.formats.parquet.NestedShape;
 import dev.mayfly.formats.parquet.ShapeSurvey;
 import dev.mayfly.formats.parquet.StoredColumns;
@@ -119,10 +120,14 @@ final class Previews {
             .collect(Collectors.toMap(name -> name, name -> own.shapeOf(name, ofTable)));
   }
 
-  /** Whether the first rows show that every column that a scan uses is in some file. */
+  /** Whether the first rows show that every column and field that a scan uses is in some file. */
   boolean showsEveryColumn(TableFormat format, List<InputFile> files) {
     TableOptions options = format.options();
-    if (options.missingColumnsAreNull() || only(Syntax.JSONL, files, options).isEmpty()) {
+    boolean readsObjects =
+        !only(Syntax.JSONL, files, options).isEmpty()
+            || (!UsedFields.of(format).isEmpty()
+                && only(Syntax.PARQUET, files, options).size() < files.size());
+    if (options.missingColumnsAreNull() || !readsObjects) {
       return true;
     }
     List<InputFile> front = spelledOut.apply(files.subList(0, 1));

@@ -9,6 +9,7 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.OtherScans;
+import dev.mayfly.formats.RowFilter;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
@@ -349,5 +350,18 @@ final class Scans implements Serializable {
                   all.stream().filter(FolderFilters.of(scan, options)).toList(), options)
               .readBy(slots);
         });
+  }
+
+  /** What a scan reads of every row. */
+  static TableFormat unfiltered(Plan.Scan scan) {
+    return new TableFormat(
+        scan.location(),
+        scan.table(),
+        Plans.toArray(scan.columns()),
+        TableOptions.parse(scan.options()),
+        jsonPaths(scan),
+        Map.of(),
+        new RowFilter.KeepsAll(),
+        OtherScans.NONE);
   }
 }

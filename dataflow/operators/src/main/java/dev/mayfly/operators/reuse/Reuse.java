@@ -231,6 +231,7 @@ public final class Reuse {
     int reused = new PartChanges(now, old.parts()).reused();
     return reused == 0
         || (reused == old.parts().size()
+            && !inputs.usesFields(scan)
             && old.segments().stream().anyMatch(segment -> segment.rows() > 0))
         || now.parts().reversed().stream()
             .limit(PREVIEWED_PARTS)

@@ -302,6 +302,16 @@ class RefreshTest {
   }
 
   @Test
+  void soDoesAMisspelledField() throws IOException {
+    views.declare("logs", "bill ROW(amount BIGINT), day INTEGER");
+    views.put("logs/day=1/a.jsonl", "{\"bill\":null}\n");
+    ViewLake.View view = views.view("SELECT day, sum(bill.amount) FROM logs GROUP BY day");
+    view.refresh();
+    views.put("logs/day=2/a.jsonl", "{\"bill\":{\"total\":7}}\n");
+    assertThatThrownBy(() -> view.run(view.plan())).hasMessageContaining("the field bill.amount");
+  }
+
+  @Test
   void aViewRecordsTheBuildOfItsWorkerBesideThatOfItsPlanner() throws IOException {
     ViewLake.View view = views.view(TOTALS);
     view.refresh();

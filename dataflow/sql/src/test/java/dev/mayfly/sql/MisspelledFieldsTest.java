@@ -1,0 +1,84 @@
+package dev.mayfly.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.testkit.JobTester;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A field of a row that no JSON object has is refused, as such a column is. */
+final class MisspelledFieldsTest {
+  private static final String TABLE =
+      "CREATE EXTERNAL TABLE t (place ROW(# VARCHAR, zip INT), stops ARRAY(ROW(# VARCHAR)),"
+          + " named MAP(VARCHAR, ROW(home ROW(# VARCHAR)))) LOCATION 't'";
+  private static final String LINE =
+      """
+      {"place": {"country": "PT", "zip": 1}, "stops": [{"country": "PT"}], "named": {"a": {"home": {"country": "PT"}}}}
+      """;
+
+  private final JobTester tester = new JobTester().withFaults(1);
+
+  private List<String> run(String rest, String field) throws IOException {
+    var plan = Sql.compile((TABLE + rest).replace("#", field));
+    return tester.run(new Output(plan, "csv", Map.of(), new Tuning(0, 2))).sortedLines();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT place.# FROM t",
+        "SELECT place.# FROM t LIMIT 1",
+        "SELECT max(place).# FROM t",
+        "SELECT stops[1].# FROM t",
+        "SELECT named['a'].home.# FROM t"
+      })
+  void aFieldThatNoObjectHasIsRefused(String query) throws IOException {
+    tester.put("t/a.jsonl", LINE);
+
+    assertThat(run(";" + query, "country")).containsExactly("PT");
+    assertThatThrownBy(() -> run(";" + query, "contry"))
+        .hasMessageContainingAll("has the field", ".contry", "'country'");
+    assertThat(run(" OPTIONS (missing_columns 'null');" + query, "contry")).containsExactly("");
+  }
+
+  @Test
+  void soIsOneInTheJsonOfACsvFile() throws IOException {
+    tester.put("t/a.csv", "place,stops,named\n\"{\"\"country\"\":\"\"PT\"\"}\",,\n");
+
+    assertThat(run("; SELECT place.# FROM t LIMIT 1", "country")).containsExactly("PT");
+    assertThatThrownBy(() -> run("; SELECT place.# FROM t LIMIT 1", "contry"))
+        .hasMessageContaining("place.contry");
+  }
+
+  @Test
+  void aFieldThatIsNotUsedMayBeAbsent() throws IOException {
+    tester.put("t/a.jsonl", LINE);
+
+    assertThat(run("; SELECT place.zip FROM t WHERE place IS NOT NULL", "rare"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void soMayOneThatNoOtherKeyCouldStandFor() throws IOException {
+    tester.put("t/a.jsonl", "{\"place\": {\"zip\": 1}, \"stops\": []}\n");
+
+    assertThat(run("; SELECT place.#, element_at(stops, 1).# AS b FROM t", "rare"))
+        .containsExactly(",");
+  }
+
+  @Test
+  void oneObjectOfAnyFileIsEnough() throws IOException {
+    tester.put("t/a.jsonl", LINE.repeat(5_000));
+    tester.put("t/b.jsonl", "{\"place\": {\"RARE\": \"x\"}}\n");
+
+    assertThat(run("; SELECT max(place.#) FROM t", "rare")).containsExactly("x");
+    assertThat(run("; SELECT place.# FROM t LIMIT 1", "rare")).containsExactly("");
+  }
+}
