@@ -16,13 +16,29 @@ While a thread plans rows for a table, `Roundings` gives an implicit conversion 
 computes what a cast does, and a constant that it would change is not folded. Views and a dataflow's `Term.when` are
 compiled on that thread, so they are covered. Queries get no marks, and their plans are as before.
 
-`StoredRoundings` then follows each column back through whatever only chooses or moves values: choices, arrays, lambdas,
-joins, unions, keys, extremes and windows. It turns the marks on that way into checks. Arithmetic and a cast to the same or a
-narrower type end the way.
+`StoredRoundings` then follows the marks through whatever only chooses or moves values: choices, arrays, lambdas,
+joins, unions, keys, extremes and windows. Arithmetic and a cast to the same or a narrower type end the way.
 
 Two details were not obvious. A `DOUBLE` becomes an integer by its value, but a decimal by the digits that it prints as. So
 2^60 is an exact `DOUBLE`, and yet comes back as the decimal 1152921504606846980. The check for an exact column therefore
 asks that both agree. And the check's failure must not be one that `try` catches, or it would store a null.
 
-The check runs where the conversion is. So it may fail on a row that a later filter would have dropped, and the message
-then asks for a `CAST`.
+## Where the check runs
+
+At first it ran where the conversion is. That [failed sound writes](bugs/least-refuses-a-value-that-it-does-not-store.md),
+in which `min`, a subscript or a filter dropped the number.
+
+| Option | Why it lost |
+|---|---|
+| A flag beside each value | An array needs an array of flags, and each of dozens of functions a rule for them |
+| Collect the rounded numbers, and join them with the stored rows | It reads the input twice |
+| A witness: the same computation, in which a rounded number lies one step further from zero | Chosen |
+
+A witness has its value's type, so every function, aggregate and window takes it as it is. The write fails where a stored
+value differs from its witness. My first idea was to step towards the true number. But two neighbours can then change
+places, and leave their minimum as it was. Steps from zero can't, and they survive a negation. A key stands for its whole
+group, so it takes the least and the greatest witness.
+
+It costs a second copy of each such column from the conversion to the table, which was not timed. The message names the
+column and the rounded number, since the original is gone by then. An extreme passes if an exact number ties with a rounded
+one, since it is then that row's value.

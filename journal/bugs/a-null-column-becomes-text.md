@@ -11,7 +11,7 @@ only nulls. A new type would have reached the API and stored views. Tracing fini
 **Test.** `TrinoDialectTest` with 19 queries of `verify/trino/scopes.py`, which failed without the fix. `CAST(NULL AS VARCHAR)` is the same constant, so the fix could break sound queries.
 A trial ran 832 expressions on such a column and on a computed one. The only difference was that `array || column` was now refused, so a null that is not written beside the array counts as text.
 
-**Cost.** None when a query runs. The new projections would have kept unions from merging, so `SetOperations` looks below them. A stored view's column is still text, and so is the result of a
-window function or of a scalar subquery with a `FROM`.
+**Cost.** None when a query runs. The new projections would have kept unions from merging, so `SetOperations` looks below them.
 
-**Still open.** `OpenQueryBugsTest.aBareNullTakesTheTypeThatItMeets` has the window function and the subquery, and is expected to fail.
+**Views, windows and subqueries.** The first fix left those three as text. A query now ends with the constant, and a window function that can only pick a bare `NULL` is one. So is a scalar subquery,
+which leaves a filter behind that fails if it has several rows. `TrinoScopesTest` has these cases.

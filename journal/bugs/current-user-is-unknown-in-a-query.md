@@ -5,12 +5,12 @@
 
 **Cause.** The gateway answers the one text `SELECT current_user`. The planner knew none of these words.
 
-**Fix.** `SessionWords` makes each a constant of the plan. In a view the user is the reader. A materialized view refuses `current_user`, since its rows serve everyone. A real column of such a name
-is read as before. The first form refused `current_user` everywhere, but the query is sound and needs its rows.
+**Fix.** `SessionWords` makes each a constant of the plan. In a view the user is the reader. A materialized view refuses `current_user`, since its rows serve everyone. In the default dialect a real column
+of such a name is read as before. The first form refused `current_user` everywhere, but the query is sound and needs its rows.
 
 **Test.** `TrinoDialectTest.theWordsForTheSessionAreAnsweredOrRefusedByName`, which failed without the fix. `HiddenValuesTest` has two users and a view.
 
 **Cost.** A query that mentions the user makes one more request to the scheduler while it is planned.
 
-**Still open.** In Trino's dialect a column of such a name hides the bare word. `OpenQueryBugsTest.aColumnNamedCurrentUserDoesNotHideTheWord` and
-`aColumnNamedCurrentCatalogDoesNotHideTheWord` are expected to fail.
+**A column of that name.** In Trino's dialect such a column still hid the bare word, since Calcite is given both in quotes. `ReservedWords` now asks the user's own text. That also replaces the
+refusal of a bare `current_date` beside such a column. `TrinoScopesTest.aColumnDoesNotHideAReservedWord` shows both.

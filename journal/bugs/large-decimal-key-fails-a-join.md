@@ -7,10 +7,8 @@
 **Cause.** Both keys were cast to a common type, which cannot have all the digits of both.
 
 **Fix.** A key that does not fit that type becomes a null, and so matches nothing. With `IS NOT DISTINCT FROM` a null
-would match, so that join still fails.
+would match, so that join compares the keys' texts.
 
-**Test.** `GuardsTest.aKeyThatIsTooLargeForTheOtherSidesTypeHasNoMatch`.
+**Test.** `GuardsTest.aKeyThatIsTooLargeForTheOtherSidesTypeHasNoMatch` and `norDoesSuchAKeyMatchANull`.
 
-**Cost.** None.
-
-**Still open.** `OpenQueryBugsTest.aNullSafeKeyThatIsTooLargeForTheOtherSidesTypeHasNoMatch` is expected to fail.
+**Cost.** Such a null-safe join hashes text.

@@ -8,12 +8,7 @@
 **Cause.** [The check of roundings](../rounding-on-the-way-to-a-table.md) ran on every operand, and a cast to a value's
 own type left no trace.
 
-**Fix.** An operand of `least` or `greatest` is checked only where it is the result. While rows are planned for a table,
-such a cast stays, and ends the check.
+**Fix.** While rows are planned for a table, such a cast stays, and ends the check. `least` and `greatest` first got a rule of their own, which left `min`, subscripts and later
+filters failing. Now a value is checked only where it is stored, and that rule is gone.
 
-**Test.** `AssignmentsTest.aRoundingThatIsAskedForOrNotStoredStays`.
-
-**Cost.** The extreme is computed once more for each operand that may round. A value that `min`, a subscript or a later
-filter drops is still checked.
-
-**Still open.** `OpenQueryBugsTest.aRoundedNumberThatIsDroppedDoesNotFailAWrite` has those three, and is expected to fail.
+**Test.** `AssignmentsTest.aRoundingThatIsAskedForOrNotStoredStays`, and `onlyANumberThatIsStoredFailsAWrite` with 20 ways to drop a number.

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Builds expressions with implicit conversions and inferred types, and takes them apart. */
@@ -263,15 +264,25 @@ public final class Exprs {
 
   /**
    * The key on which two values are equal, in their common type. A decimal that is too large for
-   * that equals none that fits, so it becomes a null, unless nulls match.
+   * that equals none that fits, so it becomes a null. If nulls match, both sides become text
+   * instead.
    */
   public static Plan.JoinKey joinKey(Expr left, Expr right, boolean nullSafe) {
     Type type = commonType(left.type(), right.type());
+    Predicate<Expr> mayNotFit =
+        side -> type.isExact() && side.type().wholeDigits() > type.wholeDigits();
+    boolean asText = nullSafe && (mayNotFit.test(left) || mayNotFit.test(right));
     UnaryOperator<Expr> converted =
-        side ->
-            !nullSafe && type.isExact() && side.type().wholeDigits() > type.wholeDigits()
-                ? new Expr.Call("try_cast", List.of(side), type)
-                : cast(side, type);
+        side -> {
+          Expr key =
+              mayNotFit.test(side)
+                  ? new Expr.Call("try_cast", List.of(side), type)
+                  : cast(side, type);
+          return asText
+              ? new Expr.Case(
+                  new Expr.IsNull(key), cast(side, Type.VARCHAR), cast(key, Type.VARCHAR))
+              : key;
+        };
     return new Plan.JoinKey(converted.apply(left), converted.apply(right), nullSafe);
   }
 }

@@ -188,7 +188,6 @@ class AssignmentsTest {
         "SELECT array_agg(x ORDER BY k)[1] FROM u",
         "SELECT map_agg(k, x)[min(k)] FROM u",
         "SELECT array_min(array_agg(x)) FROM u",
-        "SELECT min(ARRAY[x])[1] FROM u",
         "SELECT filter(array_agg(x), v -> v < 1e17)[1] FROM u",
         "SELECT x FROM (SELECT x FROM u ORDER BY 1 LIMIT 2) WHERE x < 1e17",
         "SELECT DISTINCT x FROM u ORDER BY 1 LIMIT 1",

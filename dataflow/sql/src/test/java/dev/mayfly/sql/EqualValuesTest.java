@@ -62,6 +62,10 @@ final class EqualValuesTest {
     SELECT map_keys(any_value(MAP(ARRAY[1, 2], ARRAY[0, 0])))[1], map_keys(any_value(MAP(ARRAY[2, 1], ARRAY[0, 0])))[1] FROM e => 1,2
     SELECT map_keys(m)[1] FROM (SELECT MAP(ARRAY[1, 2], ARRAY[0, 0]) AS m FROM e WHERE id = 1 UNION ALL SELECT MAP(ARRAY[2, 1], ARRAY[0, 0]) FROM e WHERE id = 1) => 1 2
     SELECT count(*) FROM (SELECT t, count(*) AS n FROM e GROUP BY t) WHERE hour(t) = 8 AND n < 3 => 0
+    SELECT zero FROM e WHERE id = 2 GROUP BY zero => -0.0
+    SELECT DISTINCT CAST(zero AS FLOAT32), ARRAY[zero] FROM e WHERE id = 2 => -0.0,[-0.0]
+    SELECT zero FROM e WHERE id = 2 UNION SELECT 1e0 => -0.0 1.0
+    SELECT a.zero, count(*) FROM e a JOIN e b USING (id) WHERE id = 2 GROUP BY ROLLUP (a.zero) => ,1 -0.0,1
     SELECT n FROM (SELECT zero, count(*) AS n FROM e GROUP BY zero) WHERE CAST(zero AS VARCHAR) = '0.0' => 3
     """
         .lines();

@@ -330,6 +330,18 @@ final class GuardsTest {
   }
 
   @Test
+  void norDoesSuchAKeyMatchANull() throws Exception {
+    String query =
+        """
+        WITH t (n) AS (VALUES 1, 2, 3),
+          a AS (SELECT n, CAST(CASE n WHEN 1 THEN repeat('9', 38) WHEN 2 THEN '2' END AS DECIMAL(38,0)) AS x FROM t),
+          b AS (SELECT CAST(nullif(n, 3) AS DECIMAL(38,10)) AS y FROM t)
+        SELECT n FROM a JOIN b ON x IS NOT DISTINCT FROM y
+        """;
+    assertThat(engines.lines(query)).containsExactlyInAnyOrder("2", "3");
+  }
+
+  @Test
   void textsMayBeTooLongTogetherIfTheirResultsAreShort() throws Exception {
     String padded = "length(rpad('' || n, 4000000, repeat('x', 100000)))";
     assertThat(engines.lines("SELECT sum(" + padded + ") FROM UNNEST(sequence(1, 70)) AS t (n)"))

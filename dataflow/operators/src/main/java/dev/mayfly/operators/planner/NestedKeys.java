@@ -1,6 +1,5 @@
 package dev.mayfly.operators.planner;
 
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
@@ -69,7 +68,7 @@ final class NestedKeys {
         Objects.requireNonNullElse(aggregate(ofPairs), ofPairs), shown, groups.names());
   }
 
-  /** A key that has a map or a zone inside is shown as one of its group's rows has it. */
+  /** A nested key of several forms is shown as one of its group's rows has it. */
   private static @Nullable Plan aggregate(Plan.Aggregate groups) {
     List<Aggregation> measures = new ArrayList<>(groups.aggregations());
     measures.replaceAll(
@@ -84,7 +83,7 @@ final class NestedKeys {
     return ShownKeys.of(
         new Plan.Aggregate(groups.input(), keys, measures, groups.names()),
         groups.keys(),
-        type -> Canonical.hasMap(type) || (type.isNested() && Canonical.holds(type, Type::isZoned)),
+        Canonical::isNeededBy,
         Aggregation.Function.MIN);
   }
 

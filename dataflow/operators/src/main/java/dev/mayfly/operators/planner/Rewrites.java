@@ -40,7 +40,9 @@ final class Rewrites {
     Plan plan = withFiltersOnScans(given);
     startFooters(plan);
     plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinOrder(sizes)::apply));
-    plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinRewrites(sizes)::apply));
+    plan = Plans.byPieces(plan, new JoinRewrites(sizes)::apply);
+    // This comes late, since no filter moves through a key that an aggregate shows.
+    plan = ColumnPruning.apply(ShownKeys.withSignedZeros(plan));
     return JsonPaths.apply(ColumnPruning.apply(EarlyExtraction.apply(plan, sizes)));
   }
 

@@ -4,39 +4,28 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.nested.Canonical;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Has a group show a key in the form that one of its rows has, and not in the one that is hashed.
  * That costs an aggregate for each such key.
  */
-public final class ShownKeys {
+final class ShownKeys {
   private ShownKeys() {}
 
-  /**
-   * Has each zero in a key keep its sign, if all rows of the group have the same.
-   *
-   * @param asTheyAre parts of the plan to leave alone
-   */
-  public static Plan withSignedZeros(Plan plan, Collection<Plan> asTheyAre) {
-    Set<Plan> left = Collections.newSetFromMap(new IdentityHashMap<>());
-    asTheyAre.forEach(part -> left.addAll(Plans.steps(part)));
-    Predicate<Type> hasSign = type -> Canonical.holds(type, Type::isFloating);
-    return Plans.rewriteSteps(
-        plan,
-        step ->
-            step instanceof Plan.Aggregate groups
-                    && !left.contains(step)
-                    && groups.keys().stream().map(Expr::type).anyMatch(hasSign)
-                ? of(groups, groups.keys(), hasSign, Aggregation.Function.MAX)
-                : null);
+  /** Has each zero in a key keep its sign, if all rows of the group have the same. */
+  static Plan withSignedZeros(Plan plan) {
+    return Plans.byPieces(plan, ShownKeys::withSigns);
+  }
+
+  private static Plan withSigns(Plan plan) {
+    Plan step = Plans.mapInputs(plan, ShownKeys::withSigns);
+    return step instanceof Plan.Aggregate groups
+            && groups.keys().stream().map(Expr::type).anyMatch(Type::isFloating)
+        ? of(groups, groups.keys(), Type::isFloating, Aggregation.Function.MAX)
+        : step;
   }
 
   /**

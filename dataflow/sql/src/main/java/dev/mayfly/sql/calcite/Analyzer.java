@@ -185,8 +185,9 @@ public final class Analyzer {
 
   private Analysis analyze(
       SqlNode written, Map<String, Plan> tables, RealNames names, Edition edition) {
+    var words = new ReservedWords(names, text, edition.reservesWords(settings.dialect()));
     SqlNode query =
-        new QueryMask(names, new SessionWords(names, settings, user), edition).query(written);
+        new QueryMask(names, new SessionWords(words, settings, user), edition).query(written);
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     tables.forEach((name, rows) -> schema.add(name, new Table(rows)));

@@ -7,17 +7,12 @@ import java.util.Locale;
 import org.apache.calcite.sql.SqlIdentifier;
 
 /** Tells a clock, such as {@code current_date}, from a column that has its name. */
-record ClockWords(RealNames columns, Dialect dialect) {
+record ClockWords(ReservedWords words, Dialect dialect) {
   boolean isClock(SqlIdentifier name) {
     if (!name.isSimple() || !ClockRules.isBareWord(name.getSimple())) {
       return false;
     }
-    boolean isColumn = columns.has(name.getSimple());
-    // Trino tells them apart by quotes, which Calcite is given for both.
-    Refusals.refuseIf(
-        isColumn && dialect == Dialect.TRINO,
-        name,
-        "In Trino's dialect, " + name + " with no table, where a column has that name,");
+    boolean isColumn = words.isColumn(name);
     Refusals.refuseIf(
         !isColumn && !Scalars.exists(name.getSimple().toLowerCase(Locale.ROOT)),
         name,

@@ -17,4 +17,9 @@ public enum Edition {
   boolean hidesUsingColumns(Dialect dialect) {
     return this == CURRENT && dialect == Dialect.TRINO;
   }
+
+  /** Whether a bare {@code current_user} and its like are never columns. */
+  boolean reservesWords(Dialect dialect) {
+    return this == CURRENT && dialect == Dialect.TRINO;
+  }
 }

@@ -173,12 +173,11 @@ final class ExpressionMask {
 
   private SqlNode choice(SqlCase choice) {
     List<SqlNode> parts = new ArrayList<>(choice.getWhenOperands());
-    // A subquery is run only for the rows that reach it, which takes whole conditions.
+
     boolean inOneType =
         clocks.dialect() == Dialect.TRINO
             && sharesItsValue(choice)
-            && parts.stream().allMatch(each -> each.getKind() == SqlKind.EQUALS)
-            && RealNames.within(choice).stream().noneMatch(part -> part.isA(SqlKind.QUERY));
+            && parts.stream().allMatch(each -> each.getKind() == SqlKind.EQUALS);
     if (inOneType) {
       SqlNode value = ((SqlCall) parts.getFirst()).operand(0);
       parts.replaceAll(equality -> ((SqlCall) equality).operand(1));

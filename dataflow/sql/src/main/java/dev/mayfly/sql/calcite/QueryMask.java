@@ -48,7 +48,10 @@ final class QueryMask {
     this.names = names;
     this.expressions =
         new ExpressionMask(
-            this::query, new ClockWords(names, session.settings().dialect()), session, edition);
+            this::query,
+            new ClockWords(session.words(), session.settings().dialect()),
+            session,
+            edition);
   }
 
   SqlNode query(SqlNode node) {

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param user null if the query's rows must not depend on who asks
  */
-record SessionWords(RealNames columns, SqlSettings settings, @Nullable String user) {
+record SessionWords(ReservedWords words, SqlSettings settings, @Nullable String user) {
   private static final Set<String> WORDS =
       Set.of("current_catalog", "current_schema", "current_user", "current_role", "current_path");
 
   boolean has(SqlIdentifier name) {
     return name.isSimple()
         && WORDS.contains(ExpressionMask.lower(name.getSimple()))
-        && !columns.has(name.getSimple());
+        && !words.isColumn(name);
   }
 
   Expr value(SqlIdentifier name) {

@@ -362,11 +362,20 @@ public final class QueryText {
     return text.toString();
   }
 
+  /** Whether the file has a word with no quotes, which this text has at a line and a column. */
+  public boolean isBare(String word, int line, int column) {
+    Integer origin = origins.get(offsetOf(line, column));
+    return origin != null && file.regionMatches(true, origin, word, 0, word.length());
+  }
+
+  private int offsetOf(int line, int column) {
+    List<Integer> starts = Tokens.lineStarts(text());
+    return starts.get(Math.clamp(line, 1, starts.size()) - 1) + column - 1;
+  }
+
   /** Moves an error from its place in this text to that in the file, or to the query's start. */
   public SqlException inFile(SqlException error) {
-    List<Integer> starts = Tokens.lineStarts(text());
-    int lineStart = starts.get(Math.clamp(error.line(), 1, starts.size()) - 1);
-    Map.Entry<Integer, Integer> token = origins.floorEntry(lineStart + error.column() - 1);
+    Map.Entry<Integer, Integer> token = origins.floorEntry(offsetOf(error.line(), error.column()));
     SqlException moved =
         tokens.error(error.code(), token == null ? start : token.getValue(), error.problem());
     moved.initCause(error.getCause());

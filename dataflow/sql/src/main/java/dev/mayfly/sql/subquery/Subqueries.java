@@ -114,6 +114,12 @@ public final class Subqueries {
     return new Expr.Call("only value", found, found.getFirst().type());
   }
 
+  /** Fails in the rows that need a subquery of nulls, if it has several. It drops no row. */
+  public void requireScalarNull(Plan subquery) {
+    Expr isNull = new Expr.IsNull(scalar(subquery));
+    plan = new Plan.Filter(plan, new Expr.Case(needed, isNull, Exprs.TRUE));
+  }
+
   /** The three-valued {@code operands IN subquery}. */
   public Expr in(List<Expr> operands, Plan subquery) {
     Plan rows = needed.equals(Exprs.TRUE) ? subquery : Relations.withOrigins(subquery);

@@ -1,5 +1,6 @@
 package dev.mayfly.sql.translate;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
@@ -270,7 +271,7 @@ final class Expressions {
     }
     List<Expr> operands =
         switch (name) {
-          case "case", "if" -> choices(nodes);
+          case "case", "if" -> choices(List.of(), nodes);
           case "coalesce", "ifnull", "nvl" -> defaults(nodes);
           case "||", "concat" -> concatenated(nodes);
           default -> nodes.stream().map(this::translate).toList();
@@ -303,17 +304,51 @@ final class Expressions {
   /** Trino compares the value of {@code CASE x} with all of its WHENs in one type. */
   private Expr simpleCase(List<RexNode> nodes) {
     int count = nodes.size() / 2;
-    List<Expr> given = nodes.stream().map(this::translate).toList();
-    List<Expr> compared = given.subList(0, count);
-    if (compared.stream().anyMatch(each -> each.type().isNumeric() && !each.type().isExact())) {
-      compared = Coercion.unify(compared);
+    List<Expr> compared = compared(nodes.subList(0, count), List.of());
+    Type common = inOneType(compared).getFirst().type();
+    if (common.equals(Type.DOUBLE)
+        && compared.stream().anyMatch(each -> each.type().equals(Type.REAL))
+        && nodes.subList(2, count).stream().anyMatch(Expressions::readsSubqueryOutsideWindows)) {
+      // Values that are equal as REALs may differ as DOUBLEs, so the guards were too narrow.
+      compared = compared(nodes.subList(0, count), List.of(Exprs.literal(0.0)));
     }
-    List<Expr> operands = new ArrayList<>();
-    for (Expr each : compared.subList(1, count)) {
-      operands.add(TrinoRules.apply("=", List.of(compared.getFirst(), each)));
-    }
-    operands.addAll(given.subList(count, given.size()));
+    List<Expr> operands =
+        choices(equalities(inOneType(compared)), nodes.subList(count, nodes.size()));
+    List<Expr> given = Relations.concat(compared, operands.subList(count - 1, operands.size()));
     return settled("case", given, TrinoRules.apply("case", operands));
+  }
+
+  /**
+   * Translates the value of {@code CASE x} and its WHENs, each for the rows that reach it.
+   *
+   * @param later stands for the types of the WHENs that follow
+   */
+  private List<Expr> compared(List<RexNode> nodes, List<Expr> later) {
+    List<Expr> values = new ArrayList<>();
+    for (RexNode node : nodes) {
+      if (values.size() > 1 && readsSubqueryOutsideWindows(node)) {
+        List<Expr> earlier = inOneType(Relations.concat(values, later)).subList(0, values.size());
+        values.add(
+            subqueries.onlyWhere(reaches(equalities(earlier), false), () -> translate(node)));
+      } else {
+        values.add(translate(node));
+      }
+    }
+    return values;
+  }
+
+  private static List<Expr> inOneType(List<Expr> values) {
+    return values.stream().anyMatch(each -> each.type().isFloating())
+        ? Coercion.unify(values)
+        : values;
+  }
+
+  /** Compares the first value with each of the others. */
+  private static List<Expr> equalities(List<Expr> values) {
+    return values.stream()
+        .skip(1)
+        .map(each -> TrinoRules.apply("=", List.of(values.getFirst(), each)))
+        .toList();
   }
 
   private Expr withLambdas(String name, List<RexNode> nodes) {
@@ -353,10 +388,14 @@ final class Expressions {
     return exprs;
   }
 
-  /** Translates the conditions of a CASE, their results, and the result if none is true. */
-  private List<Expr> choices(List<RexNode> nodes) {
-    int count = nodes.size() / 2;
-    List<Expr> exprs = new ArrayList<>();
+  /**
+   * Translates the conditions of a CASE, their results, and the result if none is true.
+   *
+   * @param first the conditions that are translated already
+   */
+  private List<Expr> choices(List<Expr> first, List<RexNode> nodes) {
+    int count = (first.size() + nodes.size()) / 2;
+    List<Expr> exprs = new ArrayList<>(first);
     for (RexNode node : nodes) {
       int at = exprs.size();
       boolean isPicked = at >= count && at < 2 * count;
@@ -395,22 +434,28 @@ final class Expressions {
             window.rows(),
             new Bound(window.start(), operands.get(bounds), operands.get(bounds + 1)),
             new Bound(window.end(), operands.get(bounds + 2), operands.get(bounds + 3)));
-    return new WindowFunctions(windows, over)
-        .apply(
-            dialect == Dialect.TRINO
-                ? TrinoAggregates.meaningOf(window.function())
-                : window.function(),
-            operands.subList(0, keys),
-            window.distinct(),
-            window.ignoreNulls());
+    Expr result =
+        new WindowFunctions(windows, over)
+            .apply(
+                dialect == Dialect.TRINO
+                    ? TrinoAggregates.meaningOf(window.function())
+                    : window.function(),
+                operands.subList(0, keys),
+                window.distinct(),
+                window.ignoreNulls());
+    return Untyped.picksOnlyNull(window.function(), operands.subList(0, keys))
+        ? Coercion.NULL
+        : result;
   }
 
-  /** Only a subquery that cannot fail for having several rows is replaced with its bare NULL. */
+  /** A subquery of a bare NULL is that NULL, but must still fail if it has several rows. */
   private Expr scalar(Plan subquery) {
-    return Relations.source(subquery).equals(Translator.ONE_ROW)
-            && Untyped.isNull(Relations.row(subquery).getFirst())
-        ? Coercion.NULL
-        : subqueries.scalar(subquery);
+    if (!Untyped.isNull(Relations.row(subquery).getFirst())) {
+      return subqueries.scalar(subquery);
+    } else if (!Relations.source(subquery).equals(Translator.ONE_ROW)) {
+      subqueries.requireScalarNull(subquery);
+    }
+    return Coercion.NULL;
   }
 
   private Expr opaque(RexCall call, Opaque operator) {

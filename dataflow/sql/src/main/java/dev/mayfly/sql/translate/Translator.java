@@ -5,7 +5,6 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.ShownKeys;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.Ordering;
 import dev.mayfly.sql.calcite.Analyzer;
@@ -84,12 +83,7 @@ public final class Translator {
                 root.rel,
                 dialect == Dialect.TRINO ? List.of() : targets.apply(root.fields.size()),
                 false);
-    if (dialect == Dialect.TRINO) {
-      // A view keeps the meaning of its own dialect.
-      named.keySet().removeIf(node -> !(node instanceof TableScan));
-      plan = ShownKeys.withSignedZeros(plan, named.values());
-    }
-    List<Expr> columns = Relations.columns(plan);
+    List<Expr> columns = Untyped.columns(plan);
     return new Plan.Project(
         plan,
         root.fields.stream().map(field -> columns.get(field.getKey())).toList(),

@@ -81,6 +81,16 @@ final class Untyped {
         : value.equals(Coercion.NULL);
   }
 
+  /** Whether a window function can give nothing but a bare NULL. */
+  static boolean picksOnlyNull(String function, List<Expr> arguments) {
+    return switch (function) {
+      case "lag", "lead" ->
+          isNull(arguments.getFirst()) && (arguments.size() < 3 || isNull(arguments.getLast()));
+      case "first_value", "last_value", "nth_value" -> isNull(arguments.getFirst());
+      default -> PICKING.contains(function) && isNull(arguments.getFirst());
+    };
+  }
+
   private static boolean is(Expr value) {
     return value.equals(Coercion.NULL) || value.equals(NO_ELEMENTS);
   }
