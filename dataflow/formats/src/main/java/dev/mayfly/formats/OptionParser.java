@@ -75,6 +75,7 @@ final class OptionParser {
             allowance("max_bad_records"),
             unread.remove(TableOptions.INFERRED) != null,
             textUses());
+    unread.remove(TableOptions.HIDES_ROWS);
     if (!unread.isEmpty()) {
       throw new BadInputException(
           "Unknown table option %s. The options are %s."

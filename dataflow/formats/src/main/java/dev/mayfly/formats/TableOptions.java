@@ -78,6 +78,9 @@ public record TableOptions(
   /** The option that is set for a table with no column list. Users have no need of it. */
   public static final String INFERRED = "inferred columns";
 
+  /** The option of a scan that may leave out partitions, but nothing by its rows' statistics. */
+  public static final String HIDES_ROWS = "hides rows";
+
   public static final TableOptions DEFAULT = parse(Map.of());
 
   /** The options that apply to a value whose type is known, and so whose spelling is too. */

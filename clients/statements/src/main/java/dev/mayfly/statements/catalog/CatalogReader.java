@@ -15,6 +15,7 @@ import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.TableName;
@@ -26,11 +27,13 @@ import dev.mayfly.tables.outside.OutsideTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
@@ -52,6 +55,7 @@ public final class CatalogReader {
   private final SystemTables system;
   private final Parallel.Call<SignedIn> user;
   private final Map<CatalogRequest, List<CatalogEntry>> listings = new HashMap<>();
+  private final Set<EntryName> closed = ConcurrentHashMap.newKeySet();
 
   /** A write finds its conflicts from the reads of the very same object. */
   private final Map<Read, Table> tables = new ConcurrentHashMap<>();
@@ -95,6 +99,11 @@ public final class CatalogReader {
     return me.admin() || me.name().equalsIgnoreCase(entry.owner());
   }
 
+  /** Whether the user can get at all the rows of some entries, if only with the bucket's keys. */
+  public boolean mayRead(List<EntryName> names) throws IOException {
+    return Collections.disjoint(closed, names) || user.run().trusted();
+  }
+
   public SystemTables system() {
     return system;
   }
@@ -103,7 +112,9 @@ public final class CatalogReader {
   public synchronized List<CatalogEntry> list(CatalogRequest request) throws IOException {
     List<CatalogEntry> known = listings.get(request);
     if (known == null) {
-      known = entries.read(request).entries();
+      CatalogListing listing = entries.read(request);
+      closed.addAll(listing.closed());
+      known = listing.entries();
       listings.put(request, known);
     }
     return known;
@@ -119,16 +130,19 @@ public final class CatalogReader {
     if (known != null) {
       return known;
     }
-    Head head = Objects.requireNonNull(entry.head());
-    Table opened =
-        Table.open(
-            nameOf(entry).toString(),
-            new StoredObject(head.key(), head.size(), head.crc32c(), 0),
-            bucket,
-            storage);
+    Table opened = open(entry);
     return tables.computeIfAbsent(
         Read.of(entry),
         _ -> guards.getOrDefault(entry.id(), UnaryOperator.identity()).apply(opened));
+  }
+
+  private Table open(CatalogEntry entry) throws IOException {
+    Head head = Objects.requireNonNull(entry.head());
+    return Table.open(
+        nameOf(entry).toString(),
+        new StoredObject(head.key(), head.size(), head.crc32c(), 0),
+        bucket,
+        storage);
   }
 
   /** Applies {@link Table#sparing} to a table that has yet to be opened. */
@@ -172,8 +186,7 @@ public final class CatalogReader {
   /** That of a view, a materialized view or an external table. */
   public StoredDefinition definition(CatalogEntry entry) throws IOException {
     if (entry.kind() == EntryKind.MATERIALIZED_VIEW) {
-      String json = MaterializedView.of(table(entry)).definition();
-      return StoredDefinition.read(json.getBytes(StandardCharsets.UTF_8), nameOf(entry));
+      return definitionIn(table(entry), entry);
     }
     Head head = Objects.requireNonNull(entry.head());
     try (InputStream in =
@@ -191,11 +204,18 @@ public final class CatalogReader {
     }
   }
 
+  private static StoredDefinition definitionIn(Table view, CatalogEntry entry) throws IOException {
+    String json = MaterializedView.of(view).definition();
+    return StoredDefinition.read(json.getBytes(StandardCharsets.UTF_8), nameOf(entry));
+  }
+
   public Description describe(CatalogEntry entry) throws IOException {
     if (!entry.kind().hasRows()) {
       return withCurrentColumns(definition(entry)).describe(nameOf(entry));
     }
-    TableDefinition table = table(entry).definition();
+    // A listing may be of every table, so their heads are not kept.
+    Table opened = open(entry);
+    TableDefinition table = opened.definition();
     return new Description(
         nameOf(entry),
         table.columns().stream()
@@ -206,7 +226,7 @@ public final class CatalogReader {
             .toList(),
         table.comment(),
         entry.kind() == EntryKind.MATERIALIZED_VIEW
-            ? Objects.requireNonNull(definition(entry).query()).sql()
+            ? Objects.requireNonNull(definitionIn(opened, entry).query()).sql()
             : null);
   }
 }

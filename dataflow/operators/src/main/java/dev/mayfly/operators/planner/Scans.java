@@ -197,7 +197,7 @@ final class Scans implements Serializable {
           TableOptions.parse(scan.options()),
           jsonPaths(scan),
           use.shapes,
-          new BoundsFilter(scan.table(), scan.conditions()),
+          new BoundsFilter(scan.table(), hidesRows(scan) ? List.of() : scan.conditions()),
           beside,
           fieldIds(scan));
     }
@@ -283,6 +283,10 @@ final class Scans implements Serializable {
       }
       return new Reading(scan, lenient[result].othersOf(scan, number), uses.get(number), result);
     };
+  }
+
+  static boolean hidesRows(Plan.Scan scan) {
+    return scan.options().containsKey(TableOptions.HIDES_ROWS);
   }
 
   static @Nullable List<StoredField> fieldIds(Plan.Scan scan) {
