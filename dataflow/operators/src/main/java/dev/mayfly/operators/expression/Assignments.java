@@ -190,10 +190,13 @@ public final class Assignments {
   }
 
   /** The code for a call of {@link #ROUNDED}. */
-  public static void refuseRounded(Vector[] in, int row, Vector out) {
-    throw new UnsupportedValueException(
-        "A value for the column %s would be rounded to %s on its way into the table, where it becomes a %s; if that is meant, write a CAST of it"
-            .formatted(in[1].getString(row), textOf(in, row), out.type()));
+  public static ScalarFunction bindRounded() {
+    return ScalarFunction.strict(
+        (in, row, out) -> {
+          throw new UnsupportedValueException(
+              "A value for the column %s would be rounded to %s on its way into the table, where it becomes a %s; if that is meant, write a CAST of it"
+                  .formatted(in[1].getString(row), textOf(in, row), out.type()));
+        });
   }
 
   private static String textOf(Vector[] in, int row) {
