@@ -31,4 +31,9 @@ public interface FileIndex extends Serializable {
    * @param conditions over the table's columns
    */
   List<InputFile> files(List<Expr> conditions) throws IOException;
+
+  /** The same, but it chooses them only by their partitions, and not by what else they hold. */
+  default List<InputFile> filesOfPartitions(List<Expr> conditions) throws IOException {
+    return files(List.of());
+  }
 }

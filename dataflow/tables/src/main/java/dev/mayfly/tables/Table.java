@@ -240,7 +240,9 @@ public final class Table implements Snapshots {
                 metadata.uuid(), snapshot == null ? null : snapshot.snapshotId(), fields, ""),
             rows == null ? null : Long.valueOf(rows),
             List.copyOf(metadata.spec().identitySourceIds()),
-            wanted -> holding(List.of(wanted)).in(snapshot, FileEntries::inputOf));
+            wanted -> holding(List.of(wanted)).in(snapshot, FileEntries::inputOf),
+            wanted ->
+                holding(List.of(wanted)).withWholePartitionsIn(snapshot, FileEntries::inputOf));
     return new Plan.Scan(name, schema, Map.of()).withIndex(index);
   }
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
@@ -17,6 +18,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ManifestEvaluator;
+import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.ManifestFileUtil;
 import org.apache.iceberg.util.PartitionSet;
@@ -58,6 +60,13 @@ public record FileChoice(
 
   /** The same for some manifests. */
   public <T> List<T> in(List<ManifestFile> manifests, Function<DataFile, T> wanted) {
+    return in(manifests, reader -> reader.filterRows(filter), wanted);
+  }
+
+  private <T> List<T> in(
+      List<ManifestFile> manifests,
+      UnaryOperator<ManifestReader<DataFile>> choice,
+      Function<DataFile, T> wanted) {
     Map<Integer, ManifestEvaluator> bySpec = new HashMap<>();
     return manifests.stream()
         .filter(each -> each.hasAddedFiles() || each.hasExistingFiles())
@@ -66,9 +75,18 @@ public record FileChoice(
             each ->
                 partitions == null
                     || ManifestFileUtil.canContainAny(each, partitions, table.specsById()))
-        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, each -> read(each, wanted)))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, each -> read(each, choice, wanted)))
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** The same for every file of the partitions that may pass, whatever its bounds are. */
+  public <T> List<T> withWholePartitionsIn(
+      @Nullable Snapshot snapshot, Function<DataFile, T> wanted) {
+    return in(
+        manifestsOf(snapshot),
+        reader -> reader.filterPartitions(Projections.inclusive(reader.spec()).project(filter)),
+        wanted);
   }
 
   /** Whether it chooses nothing, in any snapshot. */
@@ -81,11 +99,14 @@ public record FileChoice(
     return ManifestEvaluator.forRowFilter(filter, table.spec(spec), true);
   }
 
-  private <T> List<T> read(ManifestFile manifest, Function<DataFile, T> wanted) {
+  private <T> List<T> read(
+      ManifestFile manifest,
+      UnaryOperator<ManifestReader<DataFile>> choice,
+      Function<DataFile, T> wanted) {
     try (ManifestReader<DataFile> reader =
         ManifestFiles.read(manifest, storage, table.specsById())) {
       List<T> found = new ArrayList<>();
-      for (DataFile file : reader.filterRows(filter)) {
+      for (DataFile file : choice.apply(reader)) {
         if (partitions == null || partitions.contains(file.specId(), file.partition())) {
           found.add(wanted.apply(file));
         }

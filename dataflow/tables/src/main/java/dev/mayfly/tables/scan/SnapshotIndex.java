@@ -34,17 +34,25 @@ public final class SnapshotIndex implements FileIndex {
   private final @Nullable Long rows;
   private final transient List<Integer> partitionFields;
   private final transient Function<Wanted, List<InputFile>> finder;
+  private final transient Function<Wanted, List<InputFile>> partitionFinder;
 
   public SnapshotIndex(
       Identity identity, @Nullable Long rows, Function<Wanted, List<InputFile>> finder) {
-    this(identity, rows, List.of(), finder);
+    this(
+        identity,
+        rows,
+        List.of(),
+        finder,
+        _ -> finder.apply(new Wanted(identity.fields(), Exprs.TRUE)));
   }
 
   public SnapshotIndex(
       Identity identity,
       @Nullable Long rows,
       List<Integer> partitionFields,
-      Function<Wanted, List<InputFile>> finder) {
+      Function<Wanted, List<InputFile>> finder,
+      Function<Wanted, List<InputFile>> partitionFinder) {
+    this.partitionFinder = partitionFinder;
     this.partitionFields = partitionFields;
     this.identity = identity;
     this.rows = rows;
@@ -76,6 +84,11 @@ public final class SnapshotIndex implements FileIndex {
   @Override
   public List<InputFile> files(List<Expr> conditions) {
     return finder.apply(new Wanted(fields(), Exprs.and(conditions)));
+  }
+
+  @Override
+  public List<InputFile> filesOfPartitions(List<Expr> conditions) {
+    return partitionFinder.apply(new Wanted(fields(), Exprs.and(conditions)));
   }
 
   @Override
