@@ -26,8 +26,8 @@ a query of text would then read a header as a row.
 ## More such rows
 
 Another tester, also a model, found `pear,sold out,discontinued` and `h2,E404,E500` refused. `sold out` and five more words for a missing value no longer count.
-A line in which every field has a digit is a row, unless all of the header's names have digits too, or its fields all start alike, as `_c0,_c1,_c2` do.
-`MisleadingFilesTest.aLineOfCodesIsARowUnlessTheyAreNumberedAlike` shows it.
+For a time, a line in which every field has a digit counted as a row. That took the header `ip4,p99,p50` after `host,p90,p95` for one, and swapped the later rows' columns. A wrong answer is worse
+than a refusal, so that exception is gone. `MisleadingFilesTest.aLineOfCodesIsARowOnlyIfTheTableSaysSo` shows it.
 
 | Option | Why not |
 |---|---|
@@ -52,4 +52,4 @@ and each task that meets such a line would have to read the whole file, for the 
 
 ## Cost
 
-A header such as `ip4,p99,p50` after `host,p90,p95` is taken for a row, as in 0.3.0.
+The row `h2,E404,E500` under `host,p50,p99` needs `repeated_headers 'data'`.

@@ -153,14 +153,19 @@ class MisleadingFilesTest {
         "a header");
   }
 
-  @Test
-  void aLineOfCodesIsARowUnlessTheyAreNumberedAlike() throws IOException {
-    String text = "host,p50,p99\nh1,2,30\n%s\n";
-    MemoryTable table =
-        new MemoryTable("host VARCHAR, p50 INTEGER, p99 INTEGER", "max_bad_records", "1");
-    assertThat(table.with("a.csv", text.formatted("h2,E404,E500")).rows()).hasSize(1);
-    assertThat(table.needing(0).rows()).containsExactly(Row.of("h1"), Row.of("h2"));
-    assertRefused(table.with("b.csv", text.formatted("_c0,_c1,_c2")), "line 3", "a header");
+  @ParameterizedTest
+  @ValueSource(strings = {"ip4,lat99,lat50", "_c0,_c1,_c2", "h2,E404,E500"})
+  void aLineOfCodesIsARowOnlyIfTheTableSaysSo(String line) throws IOException {
+    String text = "host,p50,p99\nh1,2,30\n" + line + "\n";
+    String columns = "host VARCHAR, p50 INTEGER, p99 INTEGER";
+    assertRefused(
+        new MemoryTable(columns, "max_bad_records", "1").with("a.csv", text), "line 3", "a header");
+    assertRefused(new MemoryTable(columns).with("a.csv", text).needing(0), "line 3", "a header");
+
+    var table = new MemoryTable(columns, "max_bad_records", "1", "repeated_headers", "data");
+    assertThat(table.with("a.csv", text).rows()).hasSize(1);
+    assertThat(table.needing(0).rows())
+        .containsExactly(Row.of("h1"), Row.of(line.substring(0, line.indexOf(','))));
   }
 
   @Test

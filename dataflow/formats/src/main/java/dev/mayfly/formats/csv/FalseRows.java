@@ -54,8 +54,6 @@ final class FalseRows {
           "secret|hidden|private|confidential|classified|restricted|masked|suppressed|censored"
               + "|undisclosed|err|error");
 
-  private static final Pattern FROM_FIRST_DIGIT = Pattern.compile("\\d.*", Pattern.DOTALL);
-
   private final List<String> names = new ArrayList<>();
   private final Set<String> nameSet;
   private final TypedFields typed;
@@ -208,7 +206,6 @@ final class FalseRows {
       return !words.isEmpty();
     }
     return words.size() > 1
-        && !areCodes(values)
         && !words.stream().map(FalseRows::fold).allMatch(WITHHELD.asMatchPredicate());
   }
 
@@ -222,20 +219,6 @@ final class FalseRows {
     // Pandas gives its first column no name.
     return values.stream().skip(1).noneMatch(String::isBlank)
         && values.stream().map(FalseRows::fold).distinct().count() == count;
-  }
-
-  /**
-   * Whether every field has a digit, as in {@code h2,E404,E500}, though some name has none. Names
-   * that a tool has numbered, such as {@code _c0,_c1,_c2}, all start alike.
-   */
-  private boolean areCodes(List<String> values) {
-    return values.stream().allMatch(FROM_FIRST_DIGIT.asPredicate())
-        && !names.stream().allMatch(FROM_FIRST_DIGIT.asPredicate())
-        && values.stream()
-                .map(each -> FROM_FIRST_DIGIT.matcher(each).replaceFirst(""))
-                .distinct()
-                .count()
-            > 1;
   }
 
   private boolean mayBeAName(String value) {
