@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -38,6 +39,7 @@ import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +191,37 @@ class OddOutsideTablesTest {
     assertThat(filesRead(scan, "x = X'0102'")).isEqualTo(1);
     assertThat(rows(scan, "x = X'01'")).isEmpty();
     assertThat(rows(scan, "x > X'010203'")).hasSize(1);
+  }
+
+  /** The library writes a length before such a value. Without one, 0x04 would pass for it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0102", "0182", "0482"})
+  void aFixedPartitionMayFollowAvroOrTheLibrary(String hex) throws Exception {
+    create(Types.FixedType.ofLength(2), spec -> spec.identity("x"));
+    append(file("unhex('" + hex + "')", ByteBuffer.wrap(HexFormat.of().parseHex(hex)), ""));
+    assertThat(rows(open().scan(), "x = X'" + hex + "'")).hasSize(1);
+
+    String key = lake.keys("lake/", "m0.avro").getFirst();
+    lake.store.put(key, withoutLength(lake.store.get(key), hex));
+    assertThat(rows(open().scan(), "x = X'" + hex + "'")).hasSize(1);
+  }
+
+  /** Takes a manifest of one entry. Padding keeps it as long as its list says. */
+  private static byte[] withoutLength(byte[] manifest, String hex) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var in =
+            new DataFileStream<>(new ByteArrayInputStream(manifest), new GenericDatumReader<>());
+        var out = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      in.getMetaKeys().stream()
+          .filter(key -> !DataFileWriter.isReservedMeta(key))
+          .forEach(key -> out.setMeta(key, in.getMeta(key)));
+      out.setMeta("padding", new byte[100]).create(in.getSchema(), bytes);
+      String entry = HexFormat.of().formatHex(ByteBuffers.toByteArray(in.nextBlock()));
+      assertThat(entry).contains("0204" + hex);
+      out.appendEncoded(
+          ByteBuffer.wrap(HexFormat.of().parseHex(entry.replaceFirst("0204" + hex, "02" + hex))));
+    }
+    return bytes.toByteArray();
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -103,6 +104,20 @@ public final class OutsideFiles implements FileIO {
   @Override
   public InputFile newInputFile(String location, long length) {
     return new InMemoryInputFile(location, readAvro(location, length));
+  }
+
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    if (manifest.keyMetadata() != null) {
+      throw new BadInputException(manifest.path() + " is encrypted.");
+    }
+    byte[] stored = readAvro(manifest.path(), manifest.length());
+    try {
+      return new InMemoryInputFile(
+          manifest.path(), FixedPartitions.forTheLibrary(stored, manifest));
+    } catch (IOException e) {
+      throw new BadInputException(manifest.path() + " is damaged.", e);
+    }
   }
 
   /** Avro's reader would take a file that is cut off for one with fewer entries. */
