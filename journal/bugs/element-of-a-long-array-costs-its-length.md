@@ -1,9 +1,16 @@
 # Work on each element of an array takes time in the square of its length
 
-This bug is open. No fix has been tried, and it has no test yet.
-
 **Found by** the tester of stress, a model.
 
 **How it showed.** Subscripts and lambdas that use their own array cost over 15 times as much on arrays of 20,000 as on as many elements in arrays of 100.
 
 **Cause.** `Unnest` and `LambdaCall` copy the whole value into each element's row, where each lookup decodes it again.
+
+**Fix.** A vector could already pick its rows from a dictionary, and copy them only when asked. A nested value of over 1 KiB is now such a source, `SharedValue`. Subscripts, fields, `cardinality`, `contains`
+and `array_position` decode it once, and find flat keys by a hash table. Long constants are shared in the same way. Caching the last value inside each function was the other option, but it would
+still copy and compare the whole value for each element.
+
+**Test.** `LongValuesTest` compares the processor time for long arrays with that for short ones.
+
+**Cost.** A batch ends with each row that has a long value. A function that goes through the whole array, such as `array_max`, still does so for each element, and so does a search for a nested key.
+A join or an exchange between `UNNEST` and the lookup still copies the array.

@@ -12,12 +12,17 @@ import org.jspecify.annotations.Nullable;
 final class ByEntry {
   private static final int MOST_ENTRIES = 1 << 16;
 
+  /** By how many bytes the results may outgrow their entries. */
+  private static final int MOST_GROWTH = 8 << 20;
+
   private final ScalarFunction function;
   private final Evaluator[] operands;
   private final int varying;
   private @Nullable Dictionary dictionary;
 
-  /** The result for each entry, unless the function fails on one that perhaps no row uses. */
+  /**
+   * The result for each entry, unless they are too large, or one fails that perhaps no row uses.
+   */
   private @Nullable Dictionary results;
 
   /** The work goes by rows until they have cost as much as all of the entries would. */
@@ -66,6 +71,27 @@ final class ByEntry {
   }
 
   private @Nullable Dictionary applyToEntries(Vector entries, Vector out) {
+    long constantBytes = 0;
+    for (Evaluator operand : operands) {
+      constantBytes += operand instanceof Constant constant ? constant.bytes() : 0;
+    }
+    int step = Math.clamp(Batch.BYTES / (constantBytes + 1), 1, Batch.ROWS);
+    try {
+      for (int from = 0; from < entries.size(); from += step) {
+        Vector some = new Vector(entries.type());
+        some.appendRange(entries, from, Math.min(entries.size(), from + step));
+        out.appendRange(applyTo(some, new Vector(out.type())), 0, some.size());
+        if (out.usedBytes() > entries.usedBytes() + MOST_GROWTH) {
+          return null;
+        }
+      }
+      return new Dictionary(out);
+    } catch (ArithmeticException e) {
+      return null;
+    }
+  }
+
+  private Vector applyTo(Vector entries, Vector out) {
     Vector[] arguments = new Vector[operands.length];
     for (int index = 0; index < arguments.length; index++) {
       arguments[index] =
@@ -73,11 +99,7 @@ final class ByEntry {
               ? constant.repeated(entries.size())
               : entries;
     }
-    try {
-      function.apply(arguments, entries.size(), out);
-      return new Dictionary(out);
-    } catch (ArithmeticException e) {
-      return null;
-    }
+    function.apply(arguments, entries.size(), out);
+    return out;
   }
 }

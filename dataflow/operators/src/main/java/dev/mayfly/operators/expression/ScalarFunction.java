@@ -35,7 +35,7 @@ public interface ScalarFunction {
 
   private static boolean anyIsNull(Vector[] arguments, int row) {
     for (Vector argument : arguments) {
-      if (argument.isNull(row)) {
+      if (argument.nulls() != null && argument.isNull(row)) {
         return true;
       }
     }

@@ -44,6 +44,7 @@ public final class LambdaCall implements Evaluator {
   /** The calls of the lambda that are yet to be made. */
   private final Batch pending;
 
+  private final RepeatedRow captured;
   private final List<Members> members = new ArrayList<>();
   private final NestedBuilder built = new NestedBuilder();
   private final Vector answers;
@@ -56,12 +57,15 @@ public final class LambdaCall implements Evaluator {
     Expr.Lambda lambda = (Expr.Lambda) given.remove(place);
     given.forEach(operand -> operands.add(Evaluator.of(operand)));
     List<Type> types = new ArrayList<>(lambda.parameters());
-    given.subList(place, given.size()).forEach(captured -> types.add(captured.type()));
+    given.subList(place, given.size()).forEach(value -> types.add(value.type()));
     values = new Vector[given.size()];
     body = Evaluator.of(lambda.body());
     parameters = lambda.parameters().size();
     stride = given.getFirst().type().fields().size();
     pending = new Batch(types);
+    captured =
+        new RepeatedRow(
+            pending, parameters, given.size() - place, column -> values[place + column]);
     answers = new Vector(lambda.type());
     result = new Vector(call.type());
   }
@@ -75,6 +79,7 @@ public final class LambdaCall implements Evaluator {
       }
       members.get(row).open(values[0], row);
     }
+    captured.forget();
     pending.clear();
     answers.clear();
     result.clear();
@@ -95,6 +100,7 @@ public final class LambdaCall implements Evaluator {
   private void callOnAll(int rows) {
     for (int row = 0; row < rows; row++) {
       for (int member = 0; member < members.get(row).size(); member += stride) {
+        turnTo(row);
         call(row, member);
       }
     }
@@ -167,16 +173,20 @@ public final class LambdaCall implements Evaluator {
     return (int) answers.getLong(0);
   }
 
+  private void turnTo(int row) {
+    if (captured.endsBefore(row)) {
+      flush();
+    }
+  }
+
   /** Queues a call on an element or an entry, which are the last of its parameters. */
   private void call(int row, int member) {
     for (int part = 0; part < stride; part++) {
       members.get(row).appendTo(member + part, pending.column(parameters - stride + part));
     }
-    for (int column = parameters; column < pending.width(); column++) {
-      pending.column(column).appendFrom(values[values.length - pending.width() + column], row);
-    }
+    captured.append(row);
     pending.setSize(pending.size() + 1);
-    if (pending.size() == Batch.ROWS || pending.usedBytes() > Batch.BYTES) {
+    if (pending.size() == Batch.ROWS || captured.bytes() > Batch.BYTES) {
       flush();
     }
   }
@@ -229,6 +239,7 @@ public final class LambdaCall implements Evaluator {
         int row = open[state];
         if (member < members.get(row).size()) {
           open[stillOpen++] = row;
+          turnTo(row);
           pending.column(0).appendFrom(states, state);
           call(row, member);
         } else {

@@ -11,7 +11,11 @@ import java.util.stream.IntStream;
 
 /** The functions that look for a member of their first operand. */
 final class Lookups {
-  private final Members members = new Members();
+  private final Members own = new Members();
+
+  /** Those of the current row. */
+  private Members members = own;
+
   private final Members sought = new Members();
   private final NestedBuilder built = new NestedBuilder();
   private final boolean isMap;
@@ -29,11 +33,24 @@ final class Lookups {
     if (rows > 0 && in[0].source() instanceof StoredRows stored) {
       stored.field(field, in[0].picks(), rows, out);
       return;
+    } else if (rows > 0 && in[0].source() instanceof SharedValue shared) {
+      shared.field(field, rows, out);
+      return;
     }
     for (int row = 0; row < rows; row++) {
       // A null has no members.
-      append(members.open(in[0], row, field + 1) - 1, out);
+      append(turnTo(in[0], row, field + 1) - 1, out);
     }
+  }
+
+  /** Opens at least so many members, or all, and returns how many. */
+  private int turnTo(Vector values, int row, int wanted) {
+    if (values.source() instanceof SharedValue shared) {
+      members = shared.members();
+      return members.size();
+    }
+    members = own;
+    return own.open(values, row, wanted);
   }
 
   /** Appends null for a negative number. */
@@ -46,7 +63,7 @@ final class Lookups {
   }
 
   void cardinality(Vector[] in, int row, Vector out) {
-    out.appendLong(members.open(in[0], row) / (isMap ? 2 : 1));
+    out.appendLong(turnTo(in[0], row, Integer.MAX_VALUE) / (isMap ? 2 : 1));
   }
 
   void element(Vector[] in, int row, Vector out, boolean mustExist) {
@@ -65,8 +82,7 @@ final class Lookups {
       throw new ArithmeticException("An array's first element has the index 1, not 0");
     }
     int size =
-        members.open(
-            in[0], row, index < 0 ? Integer.MAX_VALUE : Math.clamp(index, 0, Integer.MAX_VALUE));
+        turnTo(in[0], row, index < 0 ? Integer.MAX_VALUE : Math.clamp(index, 0, Integer.MAX_VALUE));
     if (mustExist && (index < 0 || index > size)) {
       throw new ArithmeticException(
           "An array of %d elements has no index %d (element_at takes any)".formatted(size, index));
@@ -75,7 +91,7 @@ final class Lookups {
   }
 
   private void open(Vector[] in, int row) {
-    members.open(in[0], row);
+    turnTo(in[0], row, Integer.MAX_VALUE);
     built.clear();
     built.add(in[1], row);
     built.showTo(sought);
@@ -84,6 +100,9 @@ final class Lookups {
   /** The first element or key that equals the second operand, or -2 if one may, or else -1. */
   private int find(Vector[] in, int row) {
     open(in, row);
+    if (in[0].source() instanceof SharedValue shared && !in[1].type().isNested()) {
+      return shared.find(sought.identity(0));
+    }
     int none = -1;
     for (int member = 0; member < members.size(); member += isMap ? 2 : 1) {
       Match match = comparison.match(members, member, sought, 0);
@@ -123,7 +142,7 @@ final class Lookups {
 
   /** It is null if any element is. */
   void extreme(Vector[] in, int row, Vector out, int sign) {
-    int best = members.open(in[0], row) - 1;
+    int best = turnTo(in[0], row, Integer.MAX_VALUE) - 1;
     for (int member = 0; member < members.size() && !members.isNull(best); member++) {
       best =
           members.isNull(member) || sign * members.compare(member, members, best) > 0

@@ -10,6 +10,7 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.json.JsonExtractor;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.operators.expression.Selection;
+import dev.mayfly.operators.nested.RepeatedRow;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
@@ -35,6 +36,7 @@ public final class Unnest implements Operator {
   private final JsonExtractor json = new JsonExtractor(new JsonPath(List.of()));
   private final Members elements = new Members();
   private final Batch output;
+  private final RepeatedRow others;
 
   /** Whether {@link #elements} has turned to the current row. */
   private boolean opened;
@@ -59,6 +61,8 @@ public final class Unnest implements Operator {
     this.keepsEmpty = spec.keepsEmpty();
     this.output = new Batch(Plan.Unnest.typesAfter(spec.types()));
     this.pending = setup.rows(spec.types());
+    this.others =
+        new RepeatedRow(output, 1, spec.types().size() - 1, column -> pending.column(column + 1));
     if (setup.saved() != null) {
       members = setup.saved().readInt();
       offset = setup.saved().readInt();
@@ -79,6 +83,7 @@ public final class Unnest implements Operator {
       pending = batch == null ? NOTHING : batch;
       row = 0;
       placeable = true;
+      others.forget();
       if (batch == null) {
         return null;
       }
@@ -86,7 +91,10 @@ public final class Unnest implements Operator {
     output.clear();
     causes.clear(wanted);
     try {
-      while (row < pending.size() && output.size() < wanted && output.usedBytes() < Batch.BYTES) {
+      while (row < pending.size()
+          && output.size() < wanted
+          && others.bytes() < Batch.BYTES
+          && !others.endsBefore(row)) {
         step();
       }
     } catch (ArithmeticException e) {
@@ -132,9 +140,7 @@ public final class Unnest implements Operator {
   }
 
   private void finishRow() {
-    for (int column = 1; column < pending.width(); column++) {
-      output.column(column).appendFrom(pending.column(column), row);
-    }
+    others.append(row);
     causes.add(row);
     output.setSize(output.size() + 1);
   }

@@ -1,0 +1,49 @@
+package dev.mayfly.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.testkit.JobTester;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lookup for each element of an array does not decode the whole array again. */
+final class LongValuesTest {
+  private static final int ELEMENTS = 60_000;
+
+  /** Each query counts the elements for which its lookup is right. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count_if(a[i] = x AND element_at(a, i - cardinality(a) - 1) = x) FROM t, UNNEST(a) WITH"
+            + " ORDINALITY u (x, i)",
+        "count_if(m[x] = -x AND element_at(m, -1 - x) IS NULL) FROM t, UNNEST(a) u (x)",
+        "count_if(array_position(a, x) = i AND NOT contains(a, -1 - x)) FROM t, UNNEST(a) WITH"
+            + " ORDINALITY u (x, i)",
+        "count_if(contains(r[1], x) AND contains(r[1], -1 - x) IS NULL) FROM t, UNNEST(a) u (x)",
+        "sum(cardinality(filter(a, x -> a[x % cardinality(a) + 1] = x))) FROM t",
+        "sum(reduce(a, 0, (s, x) -> s + if(m[x] = -x, 1, 0), s -> s)) FROM t"
+      })
+  void longArraysCostAboutAsMuchAsShortOnes(String select) throws IOException {
+    long shortOnes = processorNanos(select, 100);
+    assertThat(processorNanos(select, ELEMENTS / 2)).isLessThan(5 * shortOnes);
+  }
+
+  private static long processorNanos(String select, int length) throws IOException {
+    String query =
+        """
+        WITH numbers AS (SELECT 100 * p + q AS n FROM UNNEST(sequence(0, %d)) v (p), UNNEST(sequence(0, 99)) w (q)),
+          g AS (SELECT array_agg(n ORDER BY n) AS a, map_agg(n, -n) AS m FROM numbers GROUP BY n - n %% %d),
+          t AS (SELECT DISTINCT a, m, ROW(a || ARRAY[CAST(NULL AS BIGINT)], 1) AS r FROM g)
+        SELECT %s
+        """
+            .formatted(ELEMENTS / 100 - 1, length, select);
+    var clock = ManagementFactory.getThreadMXBean();
+    var output = new Output(Sql.compile(query), "csv");
+    long start = clock.getCurrentThreadCpuTime();
+    assertThat(new JobTester().run(output).sortedLines()).containsExactly("" + ELEMENTS);
+    return clock.getCurrentThreadCpuTime() - start;
+  }
+}
