@@ -32,7 +32,7 @@ I wrote the rules from memory, and then recorded 3,642 queries from Trino 434. T
 A second seed with 9,266 queries, which I had not tuned on, then differed in two. Both added milliseconds to a `timestamp(0)`, which Trino rounds away. The engine has one precision, so that unit is refused until types carry theirs.
 Both seeds draw on the same pools of values, so they say nothing of values that I did not think of.
 
-Two differences are left, in which Mayfly fails and Trino gives null: a bad length or unit beside a null argument, and a bad group beside a null text.
+Two differences are left, in which Mayfly fails and Trino gives null: a bad constant as a unit beside a null argument, and as a group beside a null text. [A bad length](bugs/bad-length-beside-a-null-fails.md) was a third.
 
 ## What other queries showed
 

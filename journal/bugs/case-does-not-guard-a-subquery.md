@@ -40,9 +40,11 @@ outer values, and so also when there were none. The inputs of such a subquery no
 About 2,700 generated queries with divisions by zero were compared with DuckDB, and none gave a wrong row. One failed needlessly: in `20 / m > 1 OR m = 0`,
 the comparison stopped being a plain one once `m` carried a note, and so no longer went first. `Deferred` now fixes that order before it rewrites.
 
+**Sums.** A guarded subquery whose result is a sum of integers takes it as a wide decimal, and the branch casts that. `GuardsTest.caseGuardsTheOverflowOfASum` shows it. A sum deeper inside it is not guarded.
+
 **Still open.** A subquery that `Deferred` can't take loses its guard if the job would otherwise pass 256 stages, and is then as in 0.3.0. It can fail a sound job,
 and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 90 subqueries, marked as expected to fail.
-A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. By reading, two more failures are not guarded: the overflow of a `sum`, and that of
+A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. By reading, two more failures are not guarded: the overflow of a `sum` past 38 digits, and that of
 a projection below a limit with no order, if it is too large to move above the limit.
 
 **Test.** `GuardsTest.caseGuardsASubquery` runs each query in both ways, and `aSubqueryStillFailsWhereItsBranchIsPicked` shows that no failure is lost.

@@ -30,3 +30,6 @@ publish in it leaves no mark. That also refuses a folder of files whose outputs 
 which has [since been fixed](l50-stray-files-hide-a-folders-outputs.md).
 
 **Test.** `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput`, `soDoesAFolderWhoseFilesAnotherToolHasDeleted` and `StoredOutputsTest.onlyAFolderOfFilesIsMarkedAsOne`.
+
+Marking such folders at an upgrade would not help. One that has lost its files can't be found, and one that still has them is refused already, since it looks like a folder of outputs with a stray file.
+`LocationsTest.soDoesOneWhoseOutputsAreOlderThanMarks` is expected to fail.

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -315,6 +316,21 @@ final class DriftingFilesTest {
         "two-missing-words-fail-as-a-header",
         "seems to be a header",
         () -> assertThat(run(script)).containsExactly("ann", "bob", "cy"));
+  }
+
+  /** These bytes are also a line of Latin-1. */
+  @Test
+  void aFewBinaryBytesAreNoRecord() throws IOException {
+    tester.put("t/a.csv", HexFormat.of().parseHex("e85ab7f143d9a17cfe30c4b96ed2a8f5"));
+    String table = "CREATE EXTERNAL TABLE t (c VARCHAR) LOCATION 't' OPTIONS (header 'false');";
+    assertThatThrownBy(() -> run(table + "SELECT c FROM t")).hasMessageContaining("UTF-8");
+
+    KnownBug.shows(
+        "few-binary-bytes-count-as-a-record",
+        "Expecting code to raise",
+        () ->
+            assertThatThrownBy(() -> run(table + "SELECT count(*) FROM t"))
+                .hasMessageContaining("not text"));
   }
 
   @Test

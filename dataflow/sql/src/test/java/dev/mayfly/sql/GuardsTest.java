@@ -329,6 +329,18 @@ final class GuardsTest {
     assertThat(engines.lines(with + "SELECT id FROM " + source)).containsExactly("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " WHERE v > n"})
+  void caseGuardsTheOverflowOfASum(String filter) throws Exception {
+    String query =
+        "WITH big (v) AS (VALUES 9223372036854775807, 5) SELECT CASE WHEN n = 0 THEN (SELECT sum(v)"
+            + " FROM big"
+            + filter
+            + ") ELSE n END FROM UNNEST(ARRAY[#]) AS t (n)";
+    assertThat(engines.lines(query.replace("#", "1"))).containsExactly("1");
+    assertThatThrownBy(() -> engines.lines(query.replace("#", "0"))).hasMessageContaining("BIGINT");
+  }
+
   @Test
   void norDoesSuchAKeyMatchANull() throws Exception {
     String query =

@@ -8,6 +8,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
+import dev.mayfly.testkit.TaskFailedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -87,5 +88,21 @@ final class TrinoScopesTest {
   void aSubqueryOfSeveralNullsStillFails() {
     assertThatThrownBy(() -> run("SELECT coalesce((SELECT NULL FROM (VALUES 1, 2)), 7)"))
         .hasMessageContaining("subquery");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lpad(s, n, 'x')",
+        "rpad(s, -1, 'x')",
+        "lpad(s, 3, '')",
+        "split_part(s, ',', n)",
+        "regexp_extract(s, 'a', -n)"
+      })
+  void aNullOperandExcusesABadOne(String call) throws IOException {
+    String query =
+        "SELECT " + call + " IS NULL FROM (VALUES (NULL, -1), ('a', -2)) AS t (s, n) WHERE n = ";
+    assertThat(run(query + "-1")).containsExactly("true");
+    assertThatThrownBy(() -> run(query + "-2")).isInstanceOf(TaskFailedException.class);
   }
 }

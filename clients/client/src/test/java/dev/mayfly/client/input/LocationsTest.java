@@ -16,6 +16,7 @@ import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.NoSuchFileException;
@@ -275,6 +276,20 @@ class LocationsTest {
     assertThat(resolve("shop/**/manifest-*"))
         .isNotEmpty()
         .isEqualTo(resolve("shop/orders/forecast"));
+  }
+
+  /** Releases before 0.5.0 left no mark. */
+  @Test
+  void soDoesOneWhoseOutputsAreOlderThanMarks() throws IOException {
+    publish("orders/forecast", 1);
+    put("orders/a.csv");
+    assertThatThrownBy(() -> resolve("orders")).hasMessageContaining("'orders/**'");
+    store.delete(List.of("orders/a.csv"));
+
+    KnownBug.shows(
+        "empty-export-turns-a-glob-into-an-output",
+        "Expecting code to raise",
+        () -> assertThatThrownBy(() -> resolve("orders")).hasMessageContaining("has none left"));
   }
 
   @Test

@@ -54,10 +54,19 @@ final class InnerGrouping {
 
   /** The sum of exact numbers, with all the digits that a decimal can have. */
   Expr sum(Expr argument) {
-    var _ = state(Aggregation.Function.SUM, argument);
+
     Type widest = Type.decimal(Type.MAX_PRECISION, argument.type().scale());
-    int index = indexOrAdd(results, new Aggregation(Aggregation.Function.SUM, argument, widest));
-    return column(() -> startOfState(aggregations.size()) + index, widest);
+    return result(new Aggregation(Aggregation.Function.SUM, argument, widest));
+  }
+
+  Expr extreme(Aggregation.Function function, Expr argument) {
+    return result(Aggregation.of(function, argument));
+  }
+
+  private Expr result(Aggregation aggregation) {
+    var _ = state(aggregation.function(), aggregation.argument());
+    int index = indexOrAdd(results, aggregation);
+    return column(() -> startOfState(aggregations.size()) + index, aggregation.type());
   }
 
   private static <T> int indexOrAdd(List<T> list, T item) {

@@ -162,7 +162,9 @@ final class SplitAggregate {
                   .map(term -> only(term, (own, none) -> new Expr.Case(test, none, own))))
           .toList();
     } else if (function == Aggregation.Function.SUM && isMultipleOfOwn(argument)) {
-      return List.of(new Term(List.of(sumOfMultiple(argument)), false, ONCE));
+      Expr sum =
+          multiple(argument, inner::sum, type -> Type.decimal(Type.MAX_PRECISION, type.scale()));
+      return List.of(new Term(List.of(sum), false, onceIfEachFits(argument)));
     }
     boolean countsRepeats =
         switch (function) {
@@ -200,17 +202,31 @@ final class SplitAggregate {
             : readsNothingOwn(left) && isMultipleOfOwn(right));
   }
 
-  private Expr sumOfMultiple(Expr expr) {
+  /** The query fails if one row's product overflows, and the extreme values show that. */
+  private Expr onceIfEachFits(Expr product) {
+    if (Plans.cannotFail(product)) {
+      return ONCE;
+    }
+    Expr least =
+        multiple(product, own -> inner.extreme(Aggregation.Function.MIN, own), type -> type);
+    Expr greatest =
+        multiple(product, own -> inner.extreme(Aggregation.Function.MAX, own), type -> type);
+    return new Expr.Case(
+        new Expr.IsNull(new Expr.Compare(Expr.Comparison.EQUAL, least, greatest)), NEVER, ONCE);
+  }
+
+  /** A product with an aggregate in the place of the table's value. */
+  private Expr multiple(Expr expr, UnaryOperator<Expr> aggregate, UnaryOperator<Type> typeOf) {
     if (isOwn(expr)) {
-      return failingWith(expr, inner.sum(guarded(expr)));
+      return failingWith(expr, aggregate.apply(guarded(expr)));
     }
     Expr.Arithmetic product = (Expr.Arithmetic) expr;
     boolean ownOnTheLeft = readsNothingOwn(product.right());
     return new Expr.Arithmetic(
         Expr.Operator.MULTIPLY,
-        sumOfMultiple(ownOnTheLeft ? product.left() : product.right()),
+        multiple(ownOnTheLeft ? product.left() : product.right(), aggregate, typeOf),
         ownOnTheLeft ? product.right() : product.left(),
-        Type.decimal(Type.MAX_PRECISION, product.type().scale()));
+        typeOf.apply(product.type()));
   }
 
   /** The keys by which to bucket the states, so that they need not change tasks again. */

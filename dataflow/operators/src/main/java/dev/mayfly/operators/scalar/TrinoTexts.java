@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of text, URLs and JSON in Trino's dialect. */
@@ -53,9 +54,9 @@ final class TrinoTexts {
                   Rule.call(
                       name,
                       in.get(0),
-                      atLeast(0, in.get(1), "The length"),
+                      atLeast(0, in.get(1), "The length", in),
                       TrinoRules.requiring(
-                          Scalars.apply("<>", in.get(2), EMPTY),
+                          orAnyNull(Scalars.apply("<>", in.get(2), EMPTY), in),
                           "The padding must not be empty",
                           in.get(2))));
       case "replace" ->
@@ -79,7 +80,7 @@ final class TrinoTexts {
                       "trino character at",
                       in.get(0),
                       in.get(1),
-                      atLeast(1, in.get(2), "The index")));
+                      atLeast(1, in.get(2), "The index", in)));
       case "regexp_like", "regexp_extract", "regexp_replace" ->
           Objects.requireNonNull(Rule.ofEngine("trino " + name)).triedOn(EMPTY);
       case "strpos" ->
@@ -132,9 +133,18 @@ final class TrinoTexts {
     return in;
   }
 
-  private static Expr atLeast(int least, Expr count, String what) {
+  /** Trino checks no operand of a call that has a null one. */
+  private static Expr orAnyNull(Expr condition, List<Expr> operands) {
+    return condition.equals(Exprs.TRUE)
+        ? condition
+        : new Expr.Logic(
+            Expr.Connective.OR,
+            Stream.concat(Stream.of(condition), operands.stream().map(Expr.IsNull::new)).toList());
+  }
+
+  private static Expr atLeast(int least, Expr count, String what, List<Expr> operands) {
     return TrinoRules.requiring(
-        Scalars.apply(">=", count, Exprs.literal(least)),
+        orAnyNull(Scalars.apply(">=", count, Exprs.literal(least)), operands),
         what + " must be at least " + least,
         Coercion.numeric(count));
   }

@@ -312,6 +312,16 @@ class RefreshTest {
   }
 
   @Test
+  void aProductThatOverflowsFailsARefreshAsItDoesTheQuery() throws IOException {
+    ViewLake.View view = views.view(TOTALS);
+    view.refresh();
+    views.put("t/day=3/a.csv", "id,n\n1,%d\n1,-%<d\n".formatted(Long.MAX_VALUE / 2));
+
+    assertThatThrownBy(() -> views.lake.rows(views.query(TOTALS))).hasMessageContaining("BIGINT");
+    assertThatThrownBy(() -> view.run(view.plan())).hasMessageContaining("BIGINT");
+  }
+
+  @Test
   void aViewRecordsTheBuildOfItsWorkerBesideThatOfItsPlanner() throws IOException {
     ViewLake.View view = views.view(TOTALS);
     view.refresh();
