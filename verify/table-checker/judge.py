@@ -7,6 +7,7 @@ got, at some moment of that client's request.
 
 import bisect
 import collections
+import functools
 import itertools
 import re
 from collections.abc import Iterator, Sequence
@@ -216,7 +217,8 @@ class Judge:
         return list(range(self.floor(event["start"]), bisect.bisect(self.born, event["end"]) + 1))
 
     def place_requests(self) -> None:
-        self.shown, self.views = [], {}
+        self.shown, self.settled = [], {}
+        self.view_rows = functools.cache(lambda view, at: model.view_rows(view, self.states[at]))
         for event in sorted(
             self.events["write"] + self.events["follow"] + self.events["read"],
             key=lambda event: event["start"],
@@ -240,6 +242,10 @@ class Judge:
                     "a commit is ordered before one that was confirmed before it was sent",
                     self.show(commit["send"]),
                 )
+        # A long read is judged before the writes that were confirmed while it ran.
+        for (view, _), settled in self.settled.items():
+            if settled["rows"] not in self.possible_rows(view, settled["at"]):
+                self.broke("MV1", "a refresh missed a confirmed change", self.show(settled["by"]))
         firsts = collections.defaultdict(list)
         for event in self.events["write"]:
             if event["outcome"] == "ok" and "key" in event["s"] and not event["repeat"]:
@@ -250,20 +256,23 @@ class Judge:
                     "KY2", "a repeat was not said to be one", "; ".join(map(self.show, events))
                 )
 
+    def refreshes(self, view: str, at: int) -> list[Fields]:
+        return [commit for commit in self.commits[:at] if commit["s"].get("view") == view]
+
     def possible_rows(self, view: str, at: int) -> list[list[Row]]:
         """What a view may hold in a state: its query's rows at some moment of its last refresh."""
-        refreshes = [commit for commit in self.commits[:at] if commit["s"].get("view") == view]
+        refreshes = self.refreshes(view, at)
         if not refreshes:
             return [[]]
         last = refreshes[-1]
-        if last["at"] not in self.views:
-            since = max(
-                [self.floor(last["send"]["start"])] + [commit["at"] for commit in refreshes[-2:-1]]
-            )
-            self.views[last["at"]] = [
-                model.view_rows(view, state) for state in self.states[since : last["at"]]
-            ]
-        return self.views[last["at"]]
+        since = max(
+            [self.floor(last["send"]["start"])] + [commit["at"] for commit in refreshes[-2:-1]]
+        )
+        return [self.view_rows(view, moment) for moment in range(since, last["at"])]
+
+    def view_may_hold(self, view: str, at: int, rows: list[Row]) -> bool:
+        settled = self.settled.get((view, len(self.refreshes(view, at))))
+        return rows == settled["rows"] if settled else rows in self.possible_rows(view, at)
 
     def check_read(self, event: Fields) -> None:
         names, rows, window = event["names"], event["rows"], self.window(event)
@@ -280,7 +289,7 @@ class Judge:
 
         def fits(t: str, at: int) -> bool:
             if t in model.VIEWS:
-                return got[t] in self.possible_rows(t, at)
+                return self.view_may_hold(t, at, got[t])
             table = self.states[at][t]
             if table["away"] or event["what"] == "count":
                 return not table["away"] and rows == [[len(table["rows"])]]
@@ -301,10 +310,9 @@ class Judge:
             self.shown.append((event["end"], fitting[0]))
             for view in set(names) & set(model.VIEWS):
                 # A read settles the rows of a refresh only if no other refresh explains it.
-                if (possible := self.possible_rows(view, fitting[0])) is self.possible_rows(
-                    view, fitting[-1]
-                ):
-                    possible[:] = [got[view]]
+                turn = len(self.refreshes(view, fitting[0]))
+                if turn == len(self.refreshes(view, fitting[-1])):
+                    self.settled[view, turn] = dict(rows=got[view], at=fitting[0], by=event)
             if event["user"] == "eve" and not any(
                 model.may(self.states[at], "SELECT") for at in window
             ):

@@ -218,6 +218,38 @@ def spoilings(judge: Judge) -> Iterator[tuple[str, str, Spoiler]]:
         "TB23",
         add(dict(read(last, last + 1, b=[]), what="travel", rows=[[1, 0, 0, -1]])),
     )
+    refreshes = [c for c in commits if c["s"].get("view") == "me"]
+    if stale := pick(
+        (refresh["send"]["end"], model.view_rows("me", judge.states[c["at"] - 1]))
+        for earlier, refresh in itertools.pairwise(refreshes)
+        if refresh in sure
+        for c in sure
+        if earlier["at"] < c["at"]
+        and c["send"]["end"] < refresh["send"]["start"]
+        and model.view_rows("me", judge.states[c["at"] - 1])
+        != model.view_rows("me", judge.states[c["at"]])
+    ):
+        end, old = stale
+        others = [event for event in record["events"] if "me" not in event.get("names", [])]
+        reads = [read(0, last, me=[]), read(end + 0.001, end + 1, me=old)]
+        yield (
+            "a stale refresh beside a long read",
+            "MV1",
+            lambda r: r.update(events=others + reads),
+        )
+    if pair := pick(
+        (one, other)
+        for before, one, other in zip(commits, commits[1:], commits[2:], strict=False)
+        if judge.number(before) != judge.number(one) == judge.number(other)
+        and one["s"]["op"] == other["s"]["op"] == "insert"
+    ):
+        t = pair[0]["s"]["t"]
+        travel, start = dict(read(last, last + 1, **{t: []}), what="travel"), pair[0]["at"] - 1
+        yield (
+            "a group's snapshots in two orders",
+            "TB23",
+            add(*[dict(travel, rows=[*rows(start, t), *c["s"]["rows"]]) for c in pair]),
+        )
     if commits:
         yield "a read with no right", "RI1", add(read(0, 1, "eve", e=[]))
     if c := pick(
