@@ -55,4 +55,5 @@ made the administrator's own grant look passed on, in a cycle. So the grants are
 Rights change, so they alone can't say who shares the work. The same statement is a repeat whoever spent the key, unless that commit had nothing to do. Rows in the same table bind too. A
 repeat at a later turn wins over a refusal at an earlier one.
 
-A job still waits while a stranger's job holds its key. Letting it go on to the next turn would leave a hole if that job failed, and a retry would take the hole and commit twice.
+A job can't just go on to the next turn while a stranger's job holds its key. That would leave a hole if the stranger's failed, and a retry would take the hole and commit twice. So it takes the key
+itself, by a record, and the stranger's job looks for its turn again before it seals.

@@ -9,7 +9,10 @@
 **Fix.** An untrusted user's commit binds only those who share its work. For anyone else the key has a next turn, with a mark of its own.
 [The options are with the design](../rights-over-time.md).
 
-**Still open.** A statement waits while a stranger's job runs under its key.
+A statement then still waited while a stranger's job ran under its key. Now it takes the key, if neither job's commit would bind the other.
+
+**Still open.** It waits if its own commit would bind the stranger, as that of a trusted user or of the owner of the stranger's schema would.
+Taking the key there too was built, and a test showed that it fails the stranger's job, which had come first and was sound.
 `SharedKeysTest.aStrangersRunningJobDoesNotDelayAStatement` shows this, and is marked as expected to fail.
 
 **Test.** `SharedKeysTest`.

@@ -80,6 +80,11 @@ active [WRITERS] proctype writer(){
 #else
  :: d_step{ st[_pid]==idle && holder[KEY(_pid)]==NONE -> holder[KEY(_pid)]=_pid; st[_pid]=holding }
 #endif
+ :: d_step{ _pid<2 && st[_pid]==idle && holder[0]==1-_pid && st[1-_pid]==cleared ->   /* it takes the key */
+#ifndef LOSER_NEED_NOT_LOOK
+    st[1-_pid]=idle;
+#endif
+    holder[0]=_pid; st[_pid]=holding }
  :: d_step{ st[_pid]==holding -> look(_pid) }
  :: d_step{ st[_pid]==cleared -> base[_pid]=head; st[_pid]=staged }
  :: d_step{ st[_pid]==staged && slots<SLOTS-!lost -> seal(_pid) }

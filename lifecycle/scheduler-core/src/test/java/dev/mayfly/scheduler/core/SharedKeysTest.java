@@ -15,20 +15,28 @@ import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.catalog.CommitStatus.Outcome;
 import dev.mayfly.testports.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whom the key of a user who is not trusted binds. */
 class SharedKeysTest {
+  private static final Event.Caller DI = new Event.Caller("di", false);
+
   private final RightsRig sql = new RightsRig();
 
   @BeforeEach
   void create() {
     sql.run(ANA, creation("t"));
     sql.run(ANA, creation("cys").setUser("cy"));
+    sql.run(ANA, sql.right(GRANT, "t", "di").addPrivileges(Right.INSERT));
     sql.run(ANA, sql.right(GRANT, "t", "bo").addPrivileges(Right.INSERT));
   }
 
@@ -84,6 +92,65 @@ class SharedKeysTest {
         "l74-anyone-spends-anothers-key",
         "but was: null",
         () -> assertThat(meanwhile).isEqualTo(Outcome.COMMITTED));
+  }
+
+  @Test
+  void twoWhoAreStrangersToEachOtherDoNotWait() {
+    String strangers = start(CY, "other", "cys");
+    String own = start(BO, "load", "");
+    sql.rig.passSeconds(1);
+    assertThat(sql.outcomeOf(own)).isEqualTo(Outcome.COMMITTED);
+
+    sql.tables.commit(strangers, 1, List.of());
+
+    assertThat(sql.outcomeOf(strangers)).isEqualTo(Outcome.COMMITTED);
+    assertThat(send(BO, "load", "")).isEqualTo(Outcome.REPEAT);
+    assertThat(send(CY, "other", "cys")).isEqualTo(Outcome.REPEAT);
+  }
+
+  /** Colleagues send one load, and a stranger sends another statement twice, all under one key. */
+  @RepeatedTest(40)
+  void eachStatementCommitsOnceHoweverTheKeyPassesBetweenItsJobs(RepetitionInfo seed) {
+    Random random = new Random(seed.getCurrentRepetition() * 7919L);
+    List<String> loads = new ArrayList<>();
+    List<String> others = new ArrayList<>();
+    for (int step = 0; step < 60; step++) {
+      switch (step < 30 ? random.nextInt(6) : 5) {
+        case 0 -> add(loads, () -> start(loads.isEmpty() ? BO : DI, "load", "t"));
+        case 1 -> add(others, () -> start(CY, "other", "cys"));
+        case 2 -> sql.rig.failOver();
+        case 3, 4 -> sql.rig.passSeconds(1);
+        default -> finishAnyTask(random);
+      }
+    }
+
+    for (List<String> jobs : List.of(loads, others)) {
+      assertThat(jobs.stream().map(sql::outcomeOf))
+          .containsExactlyInAnyOrderElementsOf(
+              List.of(Outcome.COMMITTED, Outcome.REPEAT).subList(0, jobs.size()));
+    }
+    assertThat(sql.rig.objects)
+        .filteredOn(key -> key.startsWith(CatalogObjects.MARKS))
+        .hasSize(Integer.signum(loads.size()) + Integer.signum(others.size()));
+  }
+
+  private static void add(List<String> jobs, Supplier<String> start) {
+    if (jobs.size() < 2) {
+      jobs.add(start.get());
+    }
+  }
+
+  private void finishAnyTask(Random random) {
+    sql.rig.dial();
+    sql.rig.passSeconds(1);
+    List<ScriptedWorker> busy =
+        sql.rig.workers.stream()
+            .filter(worker -> worker.working && worker.connection != 0)
+            .toList();
+    if (!busy.isEmpty()) {
+      sql.tables.commit(
+          busy.get(random.nextInt(busy.size())).grant.getLease().getJob(), 1, List.of());
+    }
   }
 
   private Outcome send(Event.Caller user, String statement, String table) {

@@ -140,6 +140,19 @@ final class JobRights {
             .anyMatch(write -> written.contains(write.id()) || spender.hasAPartIn(write));
   }
 
+  /** Whether the commit of another job under a job's key would spend it for that job too. */
+  boolean wouldBind(Job other, Job job) {
+    CommitSummary.Builder commit =
+        CommitSummary.newBuilder()
+            .setAnalyst(other.analyst())
+            .setStatementHash(other.transaction().getStatementHash());
+    other
+        .transaction()
+        .getWritesList()
+        .forEach(write -> commit.addWritten(ReadSpec.newBuilder().setId(write.getId())));
+    return !other.transaction().getUntrusted() || sharesWork(job, commit.build());
+  }
+
   /** Has a seal record who passes rights on, and remove what its writes could bring back. */
   void noteGrants(Job job, SealCommit.Builder seal) {
     List<Write> writes = ApiForms.of(job.transaction()).writes();

@@ -60,7 +60,7 @@ public final class Transactions {
   private final GrantorTrace grantors;
   private final CommitTurns turns = new CommitTurns();
   private final Set<Job> admitted = new HashSet<>();
-  private final Set<Job> awaitingKey = new LinkedHashSet<>();
+  private final KeyHolds holds = new KeyHolds();
   private final Set<Job> awaitingGrantors = new LinkedHashSet<>();
 
   /** Jobs that a commit is in the way of, until it is served. */
@@ -99,6 +99,12 @@ public final class Transactions {
       wake(awaitingGrantors);
     }
     turns.review(context.nowMs()).forEach(proceed);
+    holds.forEachNeedlessWait(
+        (job, holder) -> {
+          if (!asServed().wouldBind(holder, job) && !asServed().wouldBind(job, holder)) {
+            propose(job, CatalogStep.newBuilder().setTakeKeyFrom(holder.id()));
+          }
+        });
   }
 
   /** Call when a job has started, or this leader has inherited it. */
@@ -118,7 +124,7 @@ public final class Transactions {
     } else if (job.holdsKey()) {
       lookForKey(job);
     } else {
-      awaitingKey.add(job);
+      holds.await(job);
     }
   }
 
@@ -126,11 +132,16 @@ public final class Transactions {
   private void lookForKey(Job job) {
     var key = new CommitKey(job.transaction().getKey(), job.transaction().getStatementHash());
     BooleanSupplier unbroken = vouching.unbroken();
+    BooleanSupplier held = holds.beginLookup(job);
     Consumer<SpentKeys.Standing> act =
         standing -> {
           switch (standing) {
+            case SpentKeys.Standing _ when !held.getAsBoolean() -> {}
             case SpentKeys.Standing _ when !unbroken.getAsBoolean() -> begin(job);
-            case SpentKeys.Unspent(int turn) -> start(job, turn);
+            case SpentKeys.Unspent(int turn) -> {
+              holds.foundUnspent(job);
+              start(job, turn);
+            }
             case SpentKeys.Repeat(CommitSummary commit) ->
                 propose(job, CatalogStep.newBuilder().setRepeat(commit));
             case SpentKeys.Refused(String reason, String _) ->
@@ -235,6 +246,11 @@ public final class Transactions {
    * again.
    */
   public boolean maySeal(Job job) {
+    if (admits(job) && !holds.maySeal(job)) {
+      holds.await(job);
+      turns.leave(job).forEach(proceed);
+      return false;
+    }
     if (!admits(job) || !job.stages().getLast().commits()) {
       return admits(job);
     }
@@ -244,7 +260,11 @@ public final class Transactions {
       }
       return false;
     }
-    boolean stands = Groups.ridersOf(job, context.state).filter(admitted::containsAll).isPresent();
+    boolean stands =
+        Groups.ridersOf(job, context.state)
+            .filter(
+                riders -> admitted.containsAll(riders) && riders.stream().allMatch(holds::maySeal))
+            .isPresent();
     if (!stands) {
       stageAgain(job);
     }
@@ -292,7 +312,7 @@ public final class Transactions {
     if (awaitingGrantors.contains(job)) {
       return Optional.of("the leader to find who made the grants from before level 6");
     }
-    return awaitingKey.contains(job)
+    return holds.isWaiting(job)
         ? Optional.of("another job with its key to end")
         : turns
             .ahead(job)
@@ -335,6 +355,8 @@ public final class Transactions {
     Job job = context.state.job(step.getJob());
     if (step.hasSeal() && job != null) {
       context.serve(job, () -> sealDecided(job, step.getSeal()));
+    } else if (step.hasTakeKeyFrom()) {
+      holds.follow().forEach(this::begin);
     } else if (step.hasPublish()) {
       wake(awaitingRival);
       summaries.advance();
@@ -398,14 +420,11 @@ public final class Transactions {
 
   public void jobEnded(Job job) {
     admitted.remove(job);
-    awaitingKey.remove(job);
     awaitingRival.remove(job);
     awaitingGrantors.remove(job);
     sealing.remove(job);
     turns.leave(job).forEach(proceed);
-    List<Job> holders = awaitingKey.stream().filter(Job::holdsKey).toList();
-    holders.forEach(awaitingKey::remove);
-    holders.forEach(this::begin);
+    holds.follow().forEach(this::begin);
   }
 
   private Catalog catalog() {
