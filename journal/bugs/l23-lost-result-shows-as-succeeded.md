@@ -9,8 +9,8 @@
 **Fix.** `wait` warns that storage could not confirm the result. The cluster cannot know of the loss until storage
 answers.
 
-**Still open.** Python's `Job.wait` gives no such warning.
+A repeat of an output's key warns in the same way, and Python raises that as a warning.
 
-**Test.** `LostHistoryTest.waitWarnsWhileStorageCannotConfirmAResult`.
+**Test.** `LostHistoryTest.waitWarnsWhileStorageCannotConfirmAResult`, and `test_wait_warns_while_storage_cannot_confirm_a_result` in Python.
 
 **Cost.** One more request.

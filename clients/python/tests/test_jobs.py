@@ -151,3 +151,18 @@ def test_a_failed_job_is_resumed_on_mended_input(cluster: mayfly.Cluster, tmp_pa
     heir = failed.resume(max_cost=200)
     assert heir.read().to_pylist() == [{"due": 14}]
     assert heir.status()["resume"]["inheritedTasks"] == 1
+
+
+def test_wait_warns_while_storage_cannot_confirm_a_result(
+    cluster: mayfly.Cluster, home: Path
+) -> None:
+    job = cluster.sql("SELECT 1 AS n", "unconfirmed")
+    job.wait()
+    subprocess.run(["mayfly", "stop", "storage-1"], cwd=home, check=True)
+    try:
+        with pytest.warns(match="can't confirm") as seen:
+            for _ in range(30):
+                if job.wait() and len(seen):
+                    break
+    finally:
+        subprocess.run(["mayfly", "start", "storage-1"], cwd=home, check=True)

@@ -4,6 +4,7 @@ import json
 import logging
 import subprocess
 import tempfile
+import warnings
 from collections.abc import Sequence
 from typing import Any
 
@@ -38,6 +39,8 @@ def call(words: Sequence[str], text: str = "") -> Any:
             try:
                 for last in process.stderr:
                     _LOG.info("%s", last.rstrip())
+                    if last.startswith("warning: "):
+                        warnings.warn(last.removeprefix("warning: ").rstrip(), stacklevel=2)
             except BaseException:
                 # A submit that is ended this way frees its output path and its key.
                 process.terminate()

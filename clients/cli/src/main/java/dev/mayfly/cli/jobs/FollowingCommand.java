@@ -32,6 +32,21 @@ public abstract class FollowingCommand extends ReportingCommand {
     return true;
   }
 
+  /** For a success that rests on the log alone. Python passes on what begins like this. */
+  protected final void warnIfUnconfirmed(MayflyClient client) {
+    String problem;
+    try {
+      problem = client.api().cluster().storageProblem();
+    } catch (IOException e) {
+      problem = e.getMessage();
+    }
+    if (problem != null) {
+      terminal()
+          .note(
+              "warning: storage can't confirm just now that the result is still there: " + problem);
+    }
+  }
+
   /** Says why a job ended without publishing. */
   protected final void explain(JobStatus job) {
     terminal().note("mayfly: " + JobText.heading(job) + "; nothing was published");

@@ -194,6 +194,9 @@ public abstract class SubmittingCommand extends FollowingCommand {
     JobStatus job = client.submit(withOptions(plain));
     if (job.repeat()) {
       terminal().note(JobText.repeat(job));
+      if (job.state() == JobState.SUCCEEDED) {
+        warnIfUnconfirmed(client);
+      }
     } else if (!detach) {
       noteAccepted(job);
     }

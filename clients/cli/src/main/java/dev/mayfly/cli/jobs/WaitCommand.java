@@ -36,16 +36,4 @@ public final class WaitCommand extends FollowingCommand {
     }
     return ended;
   }
-
-  private void warnIfUnconfirmed(MayflyClient client) {
-    String problem;
-    try {
-      problem = client.api().cluster().storageProblem();
-    } catch (IOException e) {
-      problem = e.getMessage();
-    }
-    if (problem != null) {
-      terminal().note("storage can't confirm just now that the result is still there: " + problem);
-    }
-  }
 }
