@@ -11,9 +11,14 @@ but not its counts, cost, progress or attempts.
 found. A day's spending is rounded up to a cent for an untrusted user, since two
 exact sums give the cost of the job between them.
 
-The other option was to keep a reader's conditions from pruning below a view. Only that would also hide the time that a query takes. It lost
-because a query of one day through such a view would read every day.
+That left the query's time, and whether it met a tiny cost limit. So a scan behind a view that can hide rows now ignores the bounds of files and
+row groups, if its user may not read the table directly. It still leaves out partitions. Keeping every condition above the view would hide
+their sizes too, but a query of one day would then read every day.
 
-**Test.** `HiddenValuesTest.noAnswerDependsOnAHiddenValue`, which also has conditions that would fail on a hidden row.
+**Test.** `HiddenValuesTest.noAnswerDependsOnAHiddenValue`, which also has conditions that would fail on a hidden row, and
+`theWorkOfAQueryDoesNotShowWhetherAHiddenRowMeetsItsCondition`.
 
-**Cost.** A view's reader sees no progress and no cost for such a job. How long it takes still depends on the files that it reads.
+**Still open.** The time shows how large a partition is, hidden rows included. A condition that is slow to compute may also run on hidden rows.
+`HiddenValuesTest.theWorkOfAQueryDoesNotShowAHiddenPartition` shows the first, and is marked as expected to fail.
+
+**Cost.** A view's reader sees no progress and no cost for such a job, and it reads whole partitions, even for the view's own filter.

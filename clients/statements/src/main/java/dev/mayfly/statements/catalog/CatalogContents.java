@@ -6,7 +6,10 @@ import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.sql.script.TableName;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +17,23 @@ import org.jspecify.annotations.Nullable;
  * The entries that a user may see and that a query may want. They are fetched at their first use.
  */
 public final class CatalogContents {
+  /** Of the comments that one question reads. No answer of a gateway is longer. */
+  private static final long MOST_TEXT = 32 << 20;
+
   private final CatalogReader reader;
+  private final boolean withComments;
+  private final Map<String, Long> textBySchema = new HashMap<>();
+  private long text;
   private final NameFilter filter;
   private @Nullable List<CatalogEntry> entries;
 
   /** Lists the catalog, unless the entries are already known. */
-  CatalogContents(CatalogReader reader, NameFilter filter, @Nullable List<CatalogEntry> entries) {
+  CatalogContents(
+      CatalogReader reader,
+      NameFilter filter,
+      @Nullable List<CatalogEntry> entries,
+      boolean withComments) {
+    this.withComments = withComments;
     this.reader = reader;
     this.filter = filter;
     this.entries = entries;
@@ -62,11 +76,34 @@ public final class CatalogContents {
 
   /** Reads one object for each entry. */
   public Stream<Description> describe(Stream<CatalogEntry> wanted) throws IOException {
-    return Parallel.map(wanted.toList(), Parallel.TRANSFERS, reader::describe).stream();
+    return Parallel.map(wanted.toList(), Parallel.TRANSFERS, this::describe).stream();
   }
 
-  /** Describes the {@link #relations} and the {@link #builtIn} tables. */
+  private Description describe(CatalogEntry entry) throws IOException {
+    Description whole = reader.describe(entry);
+    Description wanted = withComments ? whole : whole.withoutComments();
+    count(entry.name().schema(), wanted.lengthOfComments());
+    return wanted;
+  }
+
+  private synchronized void count(String schema, long length) {
+    textBySchema.merge(schema, length, Long::sum);
+    text += length;
+    if (text > MOST_TEXT) {
+      throw new IllegalArgumentException(
+          "The comments that this asks for have over %d characters, most of all in the schema %s; ask for some schemas or tables by name, or for no comments"
+              .formatted(
+                  MOST_TEXT,
+                  Collections.max(textBySchema.entrySet(), Map.Entry.comparingByValue()).getKey()));
+    }
+  }
+
+  /** Describes the {@link #relations} and the {@link #builtIn} tables, without views' queries. */
   public Stream<Description> descriptions() throws IOException {
-    return Stream.concat(builtIn(), describe(relations()));
+    return Stream.concat(
+        builtIn(),
+        Parallel.map(
+            relations().toList(), Parallel.TRANSFERS, entry -> describe(entry).withoutQuery())
+            .stream());
   }
 }

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.sql.script.TableName;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,28 @@ import org.jspecify.annotations.Nullable;
  */
 public record Description(
     TableName name, List<Column> columns, @Nullable String comment, @Nullable String query) {
+  Description withoutComments() {
+    return new Description(
+        name,
+        columns.stream()
+            .map(each -> new Column(each.name(), each.type(), each.required(), null))
+            .toList(),
+        null,
+        query);
+  }
+
+  Description withoutQuery() {
+    return new Description(name, columns, comment, null);
+  }
+
+  long lengthOfComments() {
+    return Stream.concat(
+            Stream.ofNullable(comment),
+            columns.stream().flatMap(each -> Stream.ofNullable(each.comment())))
+        .mapToLong(String::length)
+        .sum();
+  }
+
   /** One of its columns. */
   public record Column(String name, Type type, boolean required, @Nullable String comment) {
     /** Columns that may be null, and have no comments. */

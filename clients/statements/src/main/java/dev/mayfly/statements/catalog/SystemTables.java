@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Row;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.sql.ParsedQuery;
@@ -17,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class SystemTables {
   /** No declaration can give this option, so it tells these scans from all others. */
   private static final Map<String, String> MARK = Map.of("system table", "true");
+
+  private static final Set<String> COMMENT_COLUMNS = Set.of("comment", "remarks");
 
   private final Map<String, SystemTable> tables = new HashMap<>();
 
@@ -63,6 +67,14 @@ public final class SystemTables {
    * @param entries all that the plan can want, or null if the catalog must be listed
    */
   public Plan fill(Plan plan, CatalogReader reader, @Nullable List<CatalogEntry> entries) {
+    if (Plans.steps(plan).stream().noneMatch(SystemTables::isScan)) {
+      return plan;
+    }
+    boolean withComments =
+        Planner.prunedScansOf(plan).stream()
+            .filter(SystemTables::isScan)
+            .flatMap(scan -> Plans.names(scan.schema()).stream())
+            .anyMatch(name -> COMMENT_COLUMNS.contains(name.toLowerCase(Locale.ROOT)));
     IdentityHashMap<Plan, Plan> filled = new IdentityHashMap<>();
     for (Plan step : Plans.steps(plan)) {
       Expr condition = step instanceof Plan.Filter filter ? filter.condition() : Exprs.TRUE;
@@ -74,7 +86,7 @@ public final class SystemTables {
                 step,
                 input ->
                     isScan(input)
-                        ? rows((Plan.Scan) input, condition, reader, entries)
+                        ? rows((Plan.Scan) input, condition, reader, entries, withComments)
                         : filled.getOrDefault(input, input)));
       }
     }
@@ -82,14 +94,18 @@ public final class SystemTables {
   }
 
   private static boolean isScan(Plan step) {
-    return step instanceof Plan.Scan scan && scan.options().equals(MARK);
+    return step instanceof Plan.Scan scan && scan.options().keySet().containsAll(MARK.keySet());
   }
 
   private Plan rows(
-      Plan.Scan scan, Expr condition, CatalogReader reader, @Nullable List<CatalogEntry> entries) {
+      Plan.Scan scan,
+      Expr condition,
+      CatalogReader reader,
+      @Nullable List<CatalogEntry> entries,
+      boolean withComments) {
     SystemTable table = Objects.requireNonNull(tables.get(scan.location()));
     CatalogContents contents =
-        new CatalogContents(reader, new NameFilter(table, condition), entries);
+        new CatalogContents(reader, new NameFilter(table, condition), entries, withComments);
     try {
       List<Row> rows = table.source().rows(contents).toList();
       reader.storage().willRead(rows);

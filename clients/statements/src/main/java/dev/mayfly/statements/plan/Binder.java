@@ -358,6 +358,9 @@ final class Binder {
       open.removeLast();
     }
     requireColumns(view, definition.schema(), rows, use);
+    if (HiddenRows.mayBeIn(rows) && !catalog.mayRead(view.viewReads())) {
+      rows = HiddenRows.guard(rows);
+    }
     views.put(view.id(), rows);
     return rows;
   }

@@ -43,7 +43,7 @@ final class MetadataScans {
     return Plans.rewriteSteps(
         plan,
         step ->
-            step instanceof Plan.Scan scan && scan.options().equals(MARK)
+            step instanceof Plan.Scan scan && scan.options().keySet().containsAll(MARK.keySet())
                 ? filled.get(scan.location())
                 : null);
   }

@@ -100,6 +100,9 @@ final class Listings implements AutoCloseable {
   }
 
   private List<InputFile> ends(Plan.Scan scan) {
+    if (Scans.hidesRows(scan)) {
+      return List.of();
+    }
     TableOptions options = TableOptions.parse(scan.options());
     Predicate<InputFile> usable =
         FolderFilters.of(scan, options)
@@ -137,8 +140,13 @@ final class Listings implements AutoCloseable {
     FileIndex index = scan.index();
     if (index != null) {
       return listings.computeIfAbsent(
-          List.of(index, scan.conditions()),
-          _ -> threads.submit(() -> index.files(scan.conditions())));
+          List.of(index, scan.conditions(), Scans.hidesRows(scan)),
+          _ ->
+              threads.submit(
+                  () ->
+                      Scans.hidesRows(scan)
+                          ? index.filesOfPartitions(scan.conditions())
+                          : index.files(scan.conditions())));
     }
     Catalog.HiddenFiles hidden = TableOptions.parse(scan.options()).hiddenFiles();
     return listings.computeIfAbsent(

@@ -30,6 +30,7 @@ import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -253,6 +254,34 @@ class CommitsTest {
         WriteSpec.newBuilder().setName(Entries.schemaNamed("b")).setKind(WriteSpec.Kind.SCHEMA);
     assertThat(rig.status(commit(BO, TransactionSpec.newBuilder().addWrites(schema))).state())
         .isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void sixteenUsersCannotFillItEither() {
+    int free = 50_000 - 2;
+    for (int user = 0; user < 16; user++, free -= free / 2) {
+      NameSpec schema = Entries.schemaNamed("of" + user);
+      Event.Caller caller = new Event.Caller("user" + user, false);
+      IntStream.range(0, free / 2)
+          .mapToObj(
+              number ->
+                  number == 0
+                      ? WriteSpec.newBuilder()
+                          .setName(schema)
+                          .setKind(WriteSpec.Kind.SCHEMA)
+                          .build()
+                      : creation("t" + number)
+                          .setName(schema.toBuilder().setName("t" + number))
+                          .build())
+          .gather(Gatherers.windowFixed(1000))
+          .forEach(writes -> commit(caller, TransactionSpec.newBuilder().addAllWrites(writes)));
+    }
+    JobStatus own = rig.status(commit(keyed("u")));
+
+    KnownBug.shows(
+        "l68-a-few-users-fill-the-catalog",
+        "used up their share",
+        () -> assertThat(own.failure()).isNull());
   }
 
   @Test

@@ -3,15 +3,18 @@ package dev.mayfly.system.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.cluster.Users;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
@@ -108,6 +111,86 @@ class HiddenValuesTest {
                 .failureOf("CREATE MATERIALIZED VIEW people.m AS SELECT * FROM people.who")
                 .getMessage())
         .contains("CURRENT_USER in a materialized view");
+  }
+
+  @Test
+  void theWorkOfAQueryDoesNotShowWhetherAHiddenRowMeetsItsCondition() throws Exception {
+    admin.run(
+        "CREATE SCHEMA IF NOT EXISTS pay",
+        "CREATE TABLE pay.staff (seen, dept, pay) WITH (partitioning = ARRAY['month(seen)']) AS"
+            + " VALUES (DATE '2026-01-05', 'shop', 1), (DATE '2026-01-06', 'board', 9000), (DATE"
+            + " '2026-02-05', 'shop', 2)",
+        "CREATE VIEW pay.shop AS SELECT seen, pay FROM pay.staff WHERE dept = 'shop'",
+        "CREATE VIEW pay.amounts AS SELECT pay FROM pay.staff",
+        "GRANT SELECT ON pay.shop TO eve",
+        "GRANT SELECT ON pay.amounts TO eve");
+
+    long all = bytesRead("shop WHERE pay > 8999 AND seen < DATE '2027-01-01'");
+
+    assertThat(bytesRead("shop WHERE pay > 9000 AND seen < DATE '2027-01-01'")).isEqualTo(all);
+    assertThat(bytesRead("shop WHERE pay > 9000 AND seen < DATE '2026-01-02'"))
+        .isBetween(1L, all - 1);
+    assertThat(bytesRead("amounts WHERE pay > 9000")).isZero();
+    admin.run("GRANT SELECT ON pay.staff TO eve");
+    assertThat(bytesRead("shop WHERE pay > 9000")).isZero();
+  }
+
+  @Test
+  void theWorkOfAQueryDoesNotShowAHiddenPartition() throws Exception {
+    admin.run(
+        "CREATE SCHEMA IF NOT EXISTS pay",
+        "CREATE TABLE pay.bands (dept, pay) WITH (partitioning = ARRAY['pay']) AS VALUES ('shop',"
+            + " 1), ('board', 9)",
+        "CREATE VIEW pay.shop_bands AS SELECT pay FROM pay.bands WHERE dept = 'shop'",
+        "GRANT SELECT ON pay.shop_bands TO eve");
+    long ofNoRow = bytesRead("shop_bands WHERE pay = 8");
+    long ofAHiddenRow = bytesRead("shop_bands WHERE pay = 9");
+
+    KnownBug.shows(
+        "l58-bytes-read-tell-a-hidden-rows-value",
+        "bytes read",
+        () -> assertThat(ofAHiddenRow).as("bytes read").isEqualTo(ofNoRow));
+  }
+
+  @Test
+  void aHiddenTableIsLikeNone() throws Exception {
+    admin.run("CREATE SCHEMA deals", "CREATE TABLE deals.merger (n int)");
+    String ofNone = eve.failureOf("SELECT * FROM deals.absent").getMessage();
+    String ofHidden = eve.failureOf("SELECT * FROM deals.merger").getMessage();
+
+    KnownBug.shows(
+        "l65-names-of-hidden-tables-can-be-guessed",
+        "denied",
+        () ->
+            assertThat(ofHidden.contains("Denied"))
+                .as("denied")
+                .isEqualTo(ofNone.contains("Denied")));
+  }
+
+  /** As an administrator sees them. */
+  private static long bytesRead(String from) throws Exception {
+    assertThat(eve.query("SELECT pay FROM pay." + from)).isEmpty();
+    return cluster.client().api().jobs().stream()
+        .max(Comparator.comparingLong(JobStatus::submittedAt))
+        .orElseThrow()
+        .counts()
+        .inputBytes();
+  }
+
+  @Test
+  void anothersHugeCommentsFailOnlyTheQuestionsThatAskForThemAll() throws Exception {
+    String comment = "x".repeat(900_000);
+    admin.run("CREATE SCHEMA wordy", "GRANT SELECT ON SCHEMA wordy TO fay");
+    Analyst fay = Analyst.untrusted(cluster, "fay");
+    for (int at = 0; at < 38; at++) {
+      admin.run("CREATE TABLE wordy.t%d (n int COMMENT '%s')".formatted(at, comment));
+    }
+    String columns = " FROM information_schema.columns WHERE column_name = 'n'";
+
+    assertThat(fay.query("SELECT count(data_type)" + columns)).containsExactly("38");
+    assertThat(fay.query("SELECT length(\"comment\")" + columns + " AND table_name = 't1'"))
+        .containsExactly("900000");
+    assertThat(fay.failureOf("SELECT *" + columns).getMessage()).contains("the schema wordy");
   }
 
   @Test

@@ -139,11 +139,20 @@ public final class CatalogView implements Rights.Catalog {
         wanted.addAll(entry.viewReads());
       }
     }
+    List<EntryName> closed =
+        found.values().stream()
+            .flatMap(entry -> entry.viewReads().stream())
+            .distinct()
+            .flatMap(name -> Stream.ofNullable(found.get(name)))
+            .filter(
+                entry -> rights.denial(Transaction.reading(List.of(Read.of(entry)))).isPresent())
+            .map(CatalogEntry::name)
+            .toList();
     view.listed(request)
         .map(view::formOf)
         .filter(rights::sees)
         .forEach(entry -> found.put(entry.name(), entry));
-    return new Answer(new CatalogListing(sequence, List.copyOf(found.values())), denial);
+    return new Answer(new CatalogListing(sequence, List.copyOf(found.values()), closed), denial);
   }
 
   private Stream<CatalogRecord> listed(CatalogRequest request) {
