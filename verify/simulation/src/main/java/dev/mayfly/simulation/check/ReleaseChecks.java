@@ -1,5 +1,7 @@
 package dev.mayfly.simulation.check;
 
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
@@ -26,8 +28,12 @@ public final class ReleaseChecks {
   /** The number of the commit that released an object, and whether that dropped its table. */
   private record Release(int commit, boolean dropped) {}
 
-  /** A commit has released an entry's versions below this one. */
-  private record Cut(int commit, Version below, String droppedBy) {}
+  /** A commit has erased rows of an entry's versions below this one. */
+  private record Cut(int commit, Version below, String droppedBy, boolean sparesInserts) {
+    boolean takes(String id, long version) {
+      return below.id().equals(id) && !id.isEmpty() && version < below.number();
+    }
+  }
 
   private final List<Cut> cuts = new ArrayList<>();
   private final World world;
@@ -47,22 +53,23 @@ public final class ReleaseChecks {
   void sealed(int commit, JobAccount job, TableModel before, TableModel after, Entries entries) {
     for (WriteSpec write : job.plan.spec().getTransaction().getWritesList()) {
       if (Plan.expires(write)) {
-        cuts.add(
-            new Cut(
-                commit,
-                new Version(
-                    write.getId(),
-                    Objects.requireNonNull(entries.byId(write.getId())).getVersion()),
-                ""));
-        Stream.concat(
-                Objects.requireNonNull(before.tables().get(write.getName().getName()))
-                    .head()
-                    .files()
-                    .stream(),
-                heads.getOrDefault(write.getId(), Set.of()).stream())
+        // Before level 6, the scheduler is not told whether an expiry takes any rows.
+        boolean tells =
+            job.tasks()
+                .flatMap(task -> Stream.ofNullable(task.head))
+                .flatMap(head -> head.getStaged().getTablesList().stream())
+                .anyMatch(StagedTable::hasSurvivors);
+        List<String> files =
+            Objects.requireNonNull(before.tables().get(write.getName().getName())).head().files();
+        if (!tells || !files.isEmpty()) {
+          long version = Objects.requireNonNull(entries.byId(write.getId())).getVersion();
+          cuts.add(new Cut(commit, new Version(write.getId(), version), "", tells));
+        }
+        Stream.concat(files.stream(), heads.getOrDefault(write.getId(), Set.of()).stream())
             .forEach(key -> released.putIfAbsent(key, new Release(commit, false)));
       } else if (entries.byId(write.getId()) == null) {
-        cuts.add(new Cut(commit, new Version(write.getId(), Long.MAX_VALUE), job.plan.analyst()));
+        cuts.add(
+            new Cut(commit, new Version(write.getId(), Long.MAX_VALUE), job.plan.analyst(), false));
         needs.entrySet().stream()
             .filter(each -> each.getKey().id().equals(write.getId()))
             .flatMap(each -> each.getValue().stream())
@@ -117,26 +124,25 @@ public final class ReleaseChecks {
   }
 
   /**
-   * Whether a served commit, other than its own user's drop, has released a version that a job
-   * used.
+   * Whether a job's kept work holds up the erasure of rows that it may have read, by a served
+   * commit other than its own user's drop. Nothing else excuses giving that work up before its
+   * time.
    */
-  boolean isDelayedBy(JobAccount job, int served) {
+  boolean keepsErasedRows(JobAccount job, int served) {
     TransactionSpec transaction = job.plan.spec().getTransaction();
-    return Stream.concat(
-            transaction.getReadsList().stream()
-                .map(read -> new Version(read.getId(), read.getVersion())),
-            transaction.getWritesList().stream()
-                .map(write -> new Version(write.getId(), write.getVersion())))
-        .filter(used -> !used.id().isEmpty())
+    return cuts.stream()
+        .filter(cut -> cut.commit() <= served && !cut.droppedBy().equals(job.plan.analyst()))
         .anyMatch(
-            used ->
-                cuts.stream()
-                    .anyMatch(
-                        cut ->
-                            cut.commit() <= served
-                                && cut.below().id().equals(used.id())
-                                && used.number() < cut.below().number()
-                                && !cut.droppedBy().equals(job.plan.analyst())));
+            cut ->
+                transaction.getReadsList().stream()
+                        .anyMatch(read -> cut.takes(read.getId(), read.getVersion()))
+                    || transaction.getWritesList().stream()
+                        .filter(
+                            write ->
+                                !cut.sparesInserts()
+                                    || transaction.getWritesCount() > 1
+                                    || !write.getPrivilegesList().equals(List.of(Right.INSERT)))
+                        .anyMatch(write -> cut.takes(write.getId(), write.getVersion())));
   }
 
   /** Whether one of the first commits has released an object. */

@@ -53,7 +53,7 @@ record ResumeChecks(World world, Accounts accounts, Bucket bucket) {
     JobAccount job = accounts.job(record.getDropWork().getJob());
     Invariant.DURABLE_JOBS.require(
         record.getAtMs() - World.EPOCH_MS >= job.endedAtMs + job.plan.spec().getResume().getKeepMs()
-            || tables.releases().isDelayedBy(job, tables.served()),
+            || tables.releases().keepsErasedRows(job, tables.served()),
         () -> "the work of job " + job.id + " was dropped early");
     dropped(job, record);
     world.reach(Branch.KEPT_WORK_EXPIRED);

@@ -12,6 +12,7 @@ import dev.mayfly.proto.Rider;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.StagedTable;
+import dev.mayfly.proto.Survivors;
 import dev.mayfly.protocol.Bundles;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.job.Blobs;
@@ -216,6 +217,12 @@ final class TaskData {
           ObjectRef list = write(bases.get(i).asReleaseList(), ".released", objects);
           result.addSegments(list);
           table.addReleaseLists(list.getKey());
+          if (grant.getBases(i).getWantsSurvivors()) {
+            table.setSurvivors(
+                Survivors.newBuilder()
+                    .setFromVersion(table.getBaseVersion() + 1)
+                    .setAllRows(bases.get(i).files().isEmpty()));
+          }
         }
       }
       staged.addTables(table);
