@@ -10,8 +10,10 @@ again.
 **Fix.** A key's holder looks beside the log's last marker. The request names its witness in the header
 `x-mayfly-beside`, and the bundled store refuses it unless it holds that object.
 
-**Still open.** S3 and MinIO have no condition on another object. There the witness is still asked for just before and
-after.
+S3 and MinIO have no condition on another object, and there two stray requests were enough. Now the look has the store copy
+the witness to a new name beside the mark, which only a disk with the witness can do. One listing must then show that copy
+and no mark. `StrayRequestsTest.aMarkIsNeverCalledAbsentWhicheverRequestsStray` sends each subset of the five requests to a
+second MinIO, and failed without the fix. On an idle MinIO a look takes 17 ms in place of 2. It has not run on S3 itself.
 
 **Test.** `RestoresTest.aKeyWhoseLookAloneReachedAnOldDiskIsSoughtAgain` and `LateDeleteTest`.
 

@@ -11,7 +11,10 @@ head.
 that object. Here the witness is the copy of the commit that released the files.
 
 **Still open.** S3 and MinIO have no condition on another object. There the witness is still asked for just before and
-after.
+after. Both copies hold the same bytes, so no condition on the object can tell them apart either. One could first replace the
+object by an empty one, with an upload that only the right disk can complete, and then delete it on condition of that ETag.
+But in a trial MinIO ignored the condition, on a single delete and in a batch. `StrayRequestsTest.aDeleteThatStraysRemovesNothing`
+is marked as expected to fail.
 
 **Test.** `LateDeleteTest.aRequestThatPassedItsGateIsRefusedByADiskWithoutItsWitness` and `WitnessedWorkTest`.
 

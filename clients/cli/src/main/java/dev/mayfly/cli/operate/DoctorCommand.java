@@ -166,7 +166,7 @@ public final class DoctorCommand extends ReportingCommand {
   private static String syncing(StorageSettings bucket) throws IOException {
     return StorageNodes.requireSyncing(bucket)
         ? "every MinIO node that runs has MINIO_FS_OSYNC=on"
-        : "not checked: it needs MinIO, and a key with admin:ServerInfo";
+        : "not checked: it needs MinIO";
   }
 
   private static String disks(StorageSettings bucket) throws IOException {

@@ -42,12 +42,20 @@ public final class StorageNodes {
   }
 
   /**
-   * Throws if a MinIO node acknowledges writes before they are on its disk.
+   * Throws unless every MinIO node is known to put writes on its disk before it acknowledges them.
    *
-   * @return whether that could be asked, which takes MinIO and a key with {@code admin:ServerInfo}
+   * @return whether the store is MinIO
    */
   public static boolean requireSyncing(StorageSettings settings) throws IOException {
-    String info = askMinio(settings, adminRequest("info"));
+    String info;
+    try {
+      info = askMinio(settings, adminRequest("info"));
+    } catch (S3Exception denied) {
+      throw new IOException(
+          "MinIO does not tell this key whether it syncs its writes, without which a power cut can"
+              + " lose them; give the key admin:ServerInfo",
+          denied);
+    }
     List<String> careless = new ArrayList<>();
     String[] servers = info.split("(?=\\{\"state\":)", -1);
     for (String server : servers) {
@@ -72,7 +80,12 @@ public final class StorageNodes {
    * @return whether that could be asked, which takes MinIO and a key with {@code admin:StorageInfo}
    */
   public static boolean requireSoundDisks(StorageSettings settings) throws IOException {
-    String info = askMinio(settings, MinioDisks.request());
+    String info;
+    try {
+      info = askMinio(settings, MinioDisks.request());
+    } catch (S3Exception denied) {
+      info = "";
+    }
     List<String> troubles = info.isEmpty() ? refusing(settings) : MinioDisks.troubles(info);
     if (!troubles.isEmpty()) {
       throw new IOException(String.join("; ", troubles) + ". Stop no other node meanwhile");
@@ -101,18 +114,24 @@ public final class StorageNodes {
     return new S3Request("GET", path).atPath("/" + path).withSignedBody();
   }
 
-  /** Empty if the store is not MinIO, or this key may not ask. */
+  /**
+   * Empty if the store is not MinIO. Its only refusal is that MinIO denies this key the question.
+   */
   private static String askMinio(StorageSettings settings, S3Request question) throws IOException {
     if (settings.kind().isTrusted()) {
       return "";
     }
     S3Transport transport = new S3Transport(settings, PATIENT);
+    boolean isMinio = false;
     try {
       Reply bucket =
           transport.call(ListingPages.listing("_mayfly/").parameter("max-keys", "1")).reply();
-      boolean isMinio = transport.nodes() > 1 || bucket.header("server").startsWith("MinIO");
-      return isMinio ? transport.call(question).text() : "";
+      isMinio = bucket.header("server").startsWith("MinIO");
+      return isMinio || transport.nodes() > 1 ? transport.call(question).text() : "";
     } catch (S3Exception refused) {
+      if (isMinio && refused.status() == 403) {
+        throw refused;
+      }
       return "";
     } finally {
       transport.close();

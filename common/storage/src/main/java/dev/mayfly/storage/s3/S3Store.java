@@ -1,5 +1,6 @@
 package dev.mayfly.storage.s3;
 
+import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.NoSuchObjectException;
@@ -214,8 +215,7 @@ public final class S3Store implements RemoteStore {
         throw e;
       }
       // Only a read has the safeguards against one node's wrong word.
-      return has(key);
-    }
+      Optional<String> witness = gate.witness().filter(_ -> transport.kind != StoreKind.BUNDLED); return has(key) || (witness.isPresent() && new WitnessedLook(transport).finds(key, witness.get())); }
   }
 
   @Override
