@@ -10,7 +10,10 @@ published a total without it.
 **Fix.** If a plan reads a version below the log's newest, the leader looks at the path, and refuses the job if the
 newest is gone. `get` asks the leader the same. Replacing or removing the output still works.
 
-**Still open.** An output that loses its only manifest is silently missing from a folder of outputs.
+An output that lost its only manifest was still silently missing from its folder. A reader of a folder now asks the leader
+which outputs the log knows there. `rm` of an output with a lost manifest no longer says which version it has read, since the
+log may know a later one. `OutputPathsTest.anOutputThatLosesItsOnlyManifestFailsItsFolderUntilItIsRemoved` covers both.
+That costs one request for each location of outputs, and an output that another tool deletes must also be removed with `rm`.
 
 **Test.** `JobLifecycleTest.anOutputWhoseNewestManifestIsLostIsNotReadAsAnEarlierVersion`.
 

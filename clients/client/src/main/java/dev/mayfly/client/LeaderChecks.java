@@ -21,7 +21,13 @@ public interface LeaderChecks {
   /** The same, once a bucket without what was written before this call would be noticed. */
   Vouched markBucket() throws IOException;
 
-  /** Gives a put its place in the order, before it sends its files. */
+  /** The outputs that the log knows to be published, and whose manifests' keys start so. */
+List<String> outputsUnder(String prefix) throws IOException;
+
+/** Is refused if storage has lost the newest version that the log knows of an output. */
+void requireNewestOf(String output) throws IOException;
+
+/** Gives a put its place in the order, before it sends its files. */
   PutStatus beginPut(PutRequest request) throws IOException;
 
   /** Says that a put is still sending its files, so that it keeps its room in the log. */
@@ -51,7 +57,11 @@ public interface LeaderChecks {
       return stamp();
     }
 
-    @Override
+    @Override public List<String> outputsUnder(String prefix) { return List.of(); }
+
+@Override public void requireNewestOf(String output) {}
+
+@Override
     public PutStatus beginPut(PutRequest request) {
       return holdPut(UUID.randomUUID().toString().replace("-", ""));
     }

@@ -1,5 +1,6 @@
 package dev.mayfly.client;
 
+import java.util.TreeSet;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.bucket.ClusterBucket;
 import dev.mayfly.client.bucket.Stamp;
@@ -203,23 +204,23 @@ public final class MayflyClient implements AutoCloseable {
 
   /** The newest manifest at an output path, which must have one. */
   public Manifest newest(String output) throws IOException {
-    return confirmed(output, List.of(reading(() -> Downloads.newest(store, output)))).getFirst();
+    Manifest newest = reading(() -> Downloads.newest(store, output)); api.requireNewestOf(newest.path()); return newest;
   }
 
   /** The manifests of an output, of one version of it or of a folder of outputs. */
   public List<Manifest> select(String output) throws IOException {
-    return confirmed(output, reading(() -> Downloads.select(store, output)));
+    List<Manifest> found = reading(() -> Downloads.select(store, output));
+if (ManifestKey.parse(OutputPaths.normalise(output)).isEmpty()) {
+TreeSet<String> paths = new TreeSet<>(api.outputsUnder(OutputPaths.normalise(output) + "/"));
+found.forEach(manifest -> paths.add(manifest.path()));
+for (String path : ManifestKey.outermost(paths)) {
+api.requireNewestOf(path);
+}
+}
+return found;
   }
 
-  /** A version that was not asked for by name must not stand in for a lost one. */
-  private List<Manifest> confirmed(String asked, List<Manifest> found) throws IOException {
-    if (ManifestKey.parse(asked).isEmpty()) {
-      for (Manifest manifest : found) {
-        api.requireNewestOf(manifest.key().path());
-      }
-    }
-    return found;
-  }
+  
 
   /**
    * Copies an output, one version of it or a folder of outputs: every file verified, or none at
@@ -252,14 +253,11 @@ public final class MayflyClient implements AutoCloseable {
   public List<Manifest> remove(String output) throws IOException {
     String path = OutputPaths.normalise(output);
     List<ManifestKey> keys = reading(() -> new Manifests(store).keys(path));
-    if (keys.isEmpty()) {
-      throw new IOException("nothing is published at '" + path + "'");
-    }
-    ManifestKey newest = keys.getLast();
-    if (!newest.isTombstone()) {
+    boolean lost = hasLostNewest(path); if (keys.isEmpty() && !lost) { throw new IOException("nothing is published at '" + path + "'"); }
+long newest = keys.isEmpty() ? 0 : keys.getLast().version();
+if (lost || !keys.getLast().isTombstone()) {
       String key = UUID.randomUUID().toString();
-      var removal = ReserveRequest.removal(key, System.currentTimeMillis(), path, newest.version());
-      JobStatus job = await(api.reserve(removal).id());
+      long now = System.currentTimeMillis(); var removal = lost ? ReserveRequest.of(key, "rm", now, path).remove(true).build() : ReserveRequest.removal(key, now, path, newest); JobStatus job = await(api.reserve(removal).id());
       if (job.state() != JobState.SUCCEEDED) {
         JobStatus.Failure failure = job.failure();
         throw new IOException(
@@ -270,10 +268,22 @@ public final class MayflyClient implements AutoCloseable {
     }
     Stamp stamp = Stamp.take(store);
     Manifests manifests = new Manifests(stamp.guard(store));
-    return stamp.vouchFor(() -> manifests.pruneBelow(path, newest.version() + 1));
+    return stamp.vouchFor(() -> manifests.pruneBelow(path, newest + 1));
   }
 
-  /** Deletes the rows of a query that a gateway ran. Several gateways may do so at once. */
+  private boolean hasLostNewest(String path) throws IOException {
+try {
+api.requireNewestOf(path);
+return false;
+} catch (RefusedException e) {
+if (e.refusal().reason() != Refusal.Reason.CONFLICT) {
+throw e;
+}
+return true;
+}
+}
+
+/** Deletes the rows of a query that a gateway ran. Several gateways may do so at once. */
   public void expire(ManifestKey result) throws IOException {
     Stamp stamp = Stamp.take(store);
     try {

@@ -1,5 +1,7 @@
 package dev.mayfly.cli.files;
 
+import java.util.stream.Stream;
+import java.util.HashSet;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.client.MayflyClient;
@@ -38,7 +40,9 @@ public final class RemoveCommand extends ReportingCommand {
     try (MayflyClient client = connect()) {
       String named = OutputPaths.normalise(output);
       List<ManifestKey> found = manifestsAt(client, named);
-      List<String> paths = paths(named, found);
+Set<String> lost = new HashSet<>(client.api().outputsUnder(named + "/"));
+found.forEach(key -> lost.remove(key.path()));
+List<String> paths = paths(named, found, lost);
       List<String> removed = new ArrayList<>();
       List<Manifest> deleted = new ArrayList<>();
       boolean refused = false;
@@ -46,7 +50,7 @@ public final class RemoveCommand extends ReportingCommand {
         try {
           List<Manifest> versions = client.remove(path);
           deleted.addAll(versions);
-          if (!versions.isEmpty()) {
+          if (!versions.isEmpty() || lost.contains(path)) {
             removed.add(path);
           }
         } catch (RefusedException e) {
@@ -57,7 +61,7 @@ public final class RemoveCommand extends ReportingCommand {
           refused = true;
         }
       }
-      if (!recursive && deleted.isEmpty()) {
+      if (!recursive && removed.isEmpty()) {
         // It was removed before, and may have become a folder since.
         requireNoFolder(named, ManifestKey.withoutRemoved(found, ManifestKey::toString));
       }
@@ -91,12 +95,11 @@ public final class RemoveCommand extends ReportingCommand {
   }
 
   /** Inner paths come first. */
-  private List<String> paths(String path, List<ManifestKey> found) throws IOException {
-    if (found.isEmpty()) {
+  private List<String> paths(String path, List<ManifestKey> found, Set<String> lost) throws IOException { if (!recursive && lost.contains(path)) { return List.of(path); } if (found.isEmpty() && (lost.isEmpty() || !recursive)) {
       throw new IOException("nothing is published at '" + path + "', and rm removes only outputs");
     }
     if (recursive) {
-      return found.stream().map(ManifestKey::path).distinct().sorted().toList().reversed();
+      return Stream.concat(found.stream().map(ManifestKey::path), lost.stream()).distinct().sorted().toList().reversed();
     }
     requireNoFolder(path, found);
     return List.of(path);

@@ -1,5 +1,7 @@
 package dev.mayfly.client.http;
 
+import dev.mayfly.scheduler.api.LoggedOutputs;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.client.LeaderChecks;
@@ -228,13 +230,19 @@ public final class SchedulerApi implements LeaderChecks {
     var _ = leader.call(Request.get("/v1/vouch"));
   }
 
-  /** Is refused if storage has lost the newest version that the log knows of an output. */
-  public void requireNewestOf(String output) throws IOException {
-    var _ =
-        leader.call(
-            Request.get(
-                "/v1/vouch?output=" + URLEncoder.encode(output, UTF_8).replace("+", "%20")));
-  }
+  @Override
+public void requireNewestOf(String output) throws IOException {
+var _ = leader.call(Request.get(vouching("output", output)));
+}
+
+@Override
+public List<String> outputsUnder(String prefix) throws IOException {
+return Objects.requireNonNullElse(get(vouching("under", prefix), LoggedOutputs.class).paths(), List.of());
+}
+
+private static String vouching(String parameter, String value) {
+return "/v1/vouch?" + parameter + "=" + URLEncoder.encode(value, UTF_8).replace("+", "%20");
+}
 
   @Override
   public Vouched markBucket() throws IOException {

@@ -1,5 +1,7 @@
 package dev.mayfly.client.input;
 
+import dev.mayfly.client.bucket.ClusterBucket;
+import dev.mayfly.client.LeaderChecks;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
@@ -112,7 +114,11 @@ final class BucketState extends RememberedListings {
     }
   }
 
-  /** Declares a location that the work reads, before it does so. */
+  LeaderChecks referee() {
+return ClusterBucket.refereeOf(behind);
+}
+
+/** Declares a location that the work reads, before it does so. */
   void watch(String location, Predicate<String> keys) throws IOException {
     watches.putIfAbsent(location, new Watch(keys, started().view()));
   }

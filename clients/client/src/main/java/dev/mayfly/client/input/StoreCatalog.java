@@ -156,7 +156,7 @@ public final class StoreCatalog implements Catalog {
 
   /** The columns of a table that lists none, from the same state of the bucket as its files. */
   public Optional<Schema> columns(String location, Map<String, String> options) throws IOException {
-    return TableColumns.at(unnoted(store, listers, _ -> {}), location, options);
+    return TableColumns.at(aside(), location, options);
   }
 
   /** The catalog for a plan that is to have the tasks of an earlier one. */
@@ -174,6 +174,10 @@ public final class StoreCatalog implements Catalog {
   }
 
   /** A catalog whose reads this one does not hear of. */
+  public StoreCatalog aside() {
+    return unnoted(store, listers, _ -> {});
+  }
+
   private StoreCatalog unnoted(
       ObjectStore bucket, TableListing.Workers workers, Consumer<String> told) {
     return new StoreCatalog(bucket, workers, speeds, Optional.empty(), told);
@@ -215,6 +219,11 @@ public final class StoreCatalog implements Catalog {
   /** Notes rows of the plan that describe the catalog of tables. */
   public void willRead(List<Row> description) {
     filesRead.foundInCatalog(description.toString());
+  }
+
+  /** Notes what the earlier statements of the plan's file would read now. */
+  public void willFollow(List<String> inputs) {
+    filesRead.foundEarlier(inputs);
   }
 
   /** Notes a value that the plan takes from the clock, such as the day. */
@@ -321,7 +330,7 @@ public final class StoreCatalog implements Catalog {
     TableListing.Resolving resolving =
         (lister, folders) ->
             new Resolver(
-                    store,
+                    store, snapshot.referee(),
                     lister,
                     folders,
                     wanted.hidden(),

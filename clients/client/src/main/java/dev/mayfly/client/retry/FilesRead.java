@@ -44,7 +44,15 @@ public final class FilesRead {
   /** By location and digest, the tables whose files are too many to be hashed one after another. */
   private final NavigableMap<String, List<InputFile>> large = new ConcurrentSkipListMap<>();
 
+  /** A hash of what the earlier statements of its file would read, if it has any. */
+  private volatile String earlier = "";
+
+  public void foundEarlier(List<String> inputs) {
+    earlier = InputListing.EARLIER + shortHash(inputs.stream());
+  }
+
   public void clear() {
+    earlier = "";
     large.clear();
     locations.clear();
     found.clear();
@@ -131,7 +139,7 @@ public final class FilesRead {
     Stream<String> names = own.stream().map(file -> file.key() + "\0" + file.size());
     return new InputListing(
         shortHash(Stream.concat(names, others.stream())),
-        shortHash(own.stream().map(file -> file.etag().replace("\"", ""))),
+        shortHash(own.stream().map(file -> file.etag().replace("\"", ""))) + earlier,
         InputFile.count(counted),
         counted.stream().mapToLong(InputFile::size).sum());
   }

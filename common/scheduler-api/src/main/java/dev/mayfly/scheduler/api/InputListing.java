@@ -8,13 +8,16 @@ import java.util.regex.Pattern;
  * Identifies what a plan reads, beside the outputs that its request names.
  *
  * @param names a hash of the files' keys and sizes, and of the versions of the catalog's tables
- * @param etags a hash of the files' ETags
+ * @param etags a hash of the files' ETags. After {@link #EARLIER}, one of the inputs of the earlier
+ *     statements of its file may follow
  * @param files how many there are, which only serves messages. Below zero if that is not known
  * @param bytes their total size, likewise
  */
 public record InputListing(String names, String etags, long files, long bytes) {
   /** The form of each hash. */
   public static final String HASH = "\\w{1,64}";
+
+  public static final String EARLIER = "_";
 
   /** What 0.4.0 stored after the hashes is passed over. */
   private static final Pattern TEXT =
@@ -42,10 +45,17 @@ public record InputListing(String names, String etags, long files, long bytes) {
 
   /** How this differs from an earlier job's listing, if it does. */
   public Optional<String> changeSince(InputListing earlier) {
-    if (names.equals(earlier.names)) {
-      return etags.equals(earlier.etags)
+    String[] now = etags.split(EARLIER, 2);
+    String[] then = earlier.etags.split(EARLIER, 2);
+    if (names.equals(earlier.names) && !now[0].equals(then[0])) {
+      return Optional.of("an input file has another ETag, so it was changed, put again or copied");
+    } else if (names.equals(earlier.names)) {
+      // A job from before level 6 has no second hash.
+      return now.length != then.length || etags.equals(earlier.etags)
           ? Optional.empty()
-          : Optional.of("an input file has another ETag, so it was changed, put again or copied");
+          : Optional.of(
+              "the input of an earlier statement of its file has changed, and only a new key runs"
+                  + " that again");
     }
     return Optional.of(
         earlier.files < 0 || (earlier.files == files && earlier.bytes == bytes)

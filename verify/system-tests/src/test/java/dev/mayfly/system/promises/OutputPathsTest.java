@@ -142,6 +142,31 @@ class OutputPathsTest {
   }
 
   @Test
+  void anOutputThatLosesItsOnlyManifestFailsItsFolderUntilItIsRemoved() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      MayflyClient client = cluster.client();
+      Path query = startLedger(cluster, cluster.folder());
+      for (String day : List.of("bill/1", "bill/2", "bill/3", "bill/3")) {
+        Command.run(cluster.folder(), "sql", query, "--output", day, "--replace").assertSucceeded();
+      }
+      cluster.store().delete(List.of(client.newest("bill/2").key().toString()));
+
+      for (String location : List.of("bill", "bill/*/manifest-*", "{bill/,ledger}")) {
+        assertThatThrownBy(() -> client.catalog().resolve(location))
+            .hasMessageContaining("lost version 1 of 'bill/2'");
+      }
+      assertThatThrownBy(() -> client.select("bill")).hasMessageContaining("'bill/2'");
+      assertThat(client.catalog().resolve("bill/[13]/manifest-*")).isNotEmpty();
+
+      cluster.store().delete(List.of(client.newest("bill/3").key().toString()));
+      Command.run(cluster.folder(), "rm", "bill/2").assertSucceeded();
+      Command.run(cluster.folder(), "rm", "bill/3").assertSucceeded();
+      assertThat(client.select("bill")).extracting(Manifest::path).containsExactly("bill/1");
+      assertThat(client.catalog().resolve("bill")).isNotEmpty();
+    }
+  }
+
+  @Test
   void onlyItsOwnerAddsToAFolderOrRemovesFromIt() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder)) {
       Path ana = user(cluster, "ana");

@@ -20,6 +20,7 @@ import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.LoggedVersions;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -178,7 +179,10 @@ public final class Publisher {
                   SealJob.newBuilder()
                       .setJob(job.id())
                       .setEpoch(job.epoch())
-                      .setSeen(seen)
+                      .setSeen(
+                          job.removes()
+                              ? new LoggedVersions(context.state).toRemove(job.output(), seen)
+                              : seen)
                       .setOwner(seen.hasFolderOwner() ? seen.getFolderOwner() : seen.getOwner())
                       .setManifestFormat(MANIFEST_FORMAT)));
     }

@@ -23,6 +23,7 @@ import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.retries.KeyPolicy;
 import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.LoggedVersions;
 import dev.mayfly.scheduler.core.state.StatementLine;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.util.Collections;
@@ -110,7 +111,10 @@ final class Requests {
             .addAllReads(Objects.requireNonNullElse(body.reads(), List.of()))
             .setReadsCut(body.readsCut())
             .setRemove(body.remove())
-            .setSeen(request.seen())
+            .setSeen(
+                body.remove()
+                    ? new LoggedVersions(context.state).toRemove(body.output(), request.seen())
+                    : request.seen())
             .setMachineMs(request.machineMs())
             .setExpiresAtMs(reservationEndMs())
             .setMaxJobs(context.settings.maxJobs())

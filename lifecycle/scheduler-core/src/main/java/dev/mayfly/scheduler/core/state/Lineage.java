@@ -81,7 +81,11 @@ public final class Lineage {
     return results.values().stream().map(result -> result.job);
   }
 
-  /** The results at a path, in the order in which they became known. */
+  public Set<String> paths() {
+return Collections.unmodifiableSet(byPath.keySet());
+}
+
+/** The results at a path, in the order in which they became known. */
   public List<Result> at(String path) {
     return Collections.unmodifiableList(byPath.getOrDefault(path, List.of()));
   }

@@ -1,17 +1,13 @@
 package dev.mayfly.scheduler.server.http;
 
 import dev.mayfly.protocol.ManifestKey;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Result;
-import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.LoggedVersions;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,29 +23,37 @@ record LostVersions(Driver driver, StoredOutputs outputs) {
                   core ->
                       read.stream()
                           .flatMap(
-                              key -> newestAbove(core.state(), key.path(), key.version()).stream())
+                              key ->
+                                  new LoggedVersions(core.state())
+                                      .newestAbove(key.path(), key.version()).stream())
                           .toList()))
           .forEach(this::requireStored);
     }
   }
 
   void requireNoneAt(String path) {
-    Call.await(driver.query(core -> newestAbove(core.state(), path, 0)))
-        .ifPresent(this::requireStored);
+    newestAt(path).ifPresent(this::requireStored);
   }
 
-  private static Optional<ManifestKey> newestAbove(State state, String path, long version) {
-    return state.lineage().at(path).stream()
-        .filter(result -> result.version() > version && stands(state, result))
-        .max(Comparator.comparingLong(Result::version))
-        .map(result -> new ManifestKey(path, result.version(), result.job()));
+  private Optional<ManifestKey> newestAt(String path) {
+    return Call.await(driver.query(core -> new LoggedVersions(core.state()).newestAbove(path, 0)));
   }
 
-  private static boolean stands(State state, Result result) {
-    Job job = state.job(result.job());
-    return !result.isLost()
-        && !result.isRemoved()
-        && (job == null || job.state() == JobState.SUCCEEDED);
+  /** The outputs whose newest manifest a listing of some prefix should show. */
+  List<String> pathsUnder(String prefix) {
+    return Call.await(
+            driver.query(
+                core ->
+                    core.state().lineage().paths().stream()
+                        .filter(path -> path.startsWith(prefix) || prefix.startsWith(path))
+                        .flatMap(
+                            path -> new LoggedVersions(core.state()).newestAbove(path, 0).stream())
+                        .toList()))
+        .stream()
+        .filter(key -> key.toString().startsWith(prefix))
+        .map(ManifestKey::path)
+        .sorted()
+        .toList();
   }
 
   private void requireStored(ManifestKey logged) {
@@ -59,7 +63,7 @@ record LostVersions(Driver driver, StoredOutputs outputs) {
     } catch (IOException e) {
       throw RefusedException.unavailable("storage fails: " + e.getMessage());
     }
-    if (stored > 0 && stored < logged.version()) {
+    if (stored < logged.version() && newestAt(logged.path()).equals(Optional.of(logged))) {
       // An old disk has a refusal of its own.
       Call.await(driver.vouch(Event.Vouch.Kind.LOOK));
       throw new RefusedException(

@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.AcceptedLoss;
+import dev.mayfly.scheduler.api.LoggedOutputs;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Vouched;
 import dev.mayfly.scheduler.core.Effect;
@@ -94,6 +95,12 @@ final class VouchRoutes {
 
   /** Vouches for all that the caller has read from the bucket so far. */
   Object look(Call call, StoredOutputs outputs) {
+    String prefix = call.exchange().query("under");
+    if (prefix != null) {
+      call.access().require("GET /v1/vouch?under");
+      Call.confirmLead(log);
+      return new LoggedOutputs(new LostVersions(driver, outputs).pathsUnder(prefix));
+    }
     Optional.ofNullable(call.exchange().query("output"))
         .ifPresent(new LostVersions(driver, outputs)::requireNoneAt);
     await(driver.vouch(Kind.LOOK));
@@ -130,10 +137,7 @@ final class VouchRoutes {
           : RefusedException.unavailable(
               "the loss can't be accepted while storage fails: " + problem);
     }
-    accepted
-        .get()
-        .givenUp()
-        .forEach(line -> LOG.warn("Given up: {}", line.replaceAll("\\p{Cntrl}", " ")));
+    accepted.get().givenUp().forEach(line -> LOG.warn("Given up: {}", line));
     CancelledDeletions cancelled =
         await(driver.query(core -> CancelledDeletions.in(core.state().catalog())));
     return new AcceptedLoss(
