@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.WriteSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -97,6 +98,27 @@ class HeadStartTest {
     assertThat(blocked)
         .flatMap(cluster::endings)
         .containsExactly("null", "null", "null", "EVICTED");
+  }
+
+  @Test
+  void aCommitStageIsNotEvictedForASmallJob() {
+    Rig cluster = new Rig(4);
+    TableRig tables = new TableRig(cluster);
+    tables.define(
+        ANA, WriteSpec.newBuilder().setName(TableRig.name("")).setKind(WriteSpec.Kind.SCHEMA));
+    List<String> names = List.of("a", "b", "c", "d");
+    names.forEach(name -> tables.define(ANA, TableRig.creation(name)));
+    List<String> jobs =
+        names.stream()
+            .map(name -> tables.define(ANA, tables.write(WriteSpec.Action.COMMIT, name)))
+            .toList();
+    cluster.dial(4, 0).forEach(worker -> worker.stuck = true);
+    cluster.passSeconds(25);
+
+    cluster.submit(BO, stage(1));
+    cluster.passSeconds(2);
+
+    assertThat(jobs).flatMap(cluster::endings).containsExactly("null", "null", "null", "null");
   }
 
   @Test

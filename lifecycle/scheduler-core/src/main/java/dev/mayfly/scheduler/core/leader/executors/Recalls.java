@@ -143,10 +143,12 @@ public final class Recalls {
 
   /**
    * Whether a blocked attempt has been waited for as long as its price, or for a lease. A small job
-   * does not wait for one that was blocked before it was asked.
+   * does not wait for one that was blocked before it was asked. A commit stage is always waited
+   * for, since every writer of its table waits for it.
    */
   private boolean outstays(LiveAttempt attempt, boolean urgent) {
     if (attempt.state() != LiveAttempt.State.YIELDING
+        || attempt.lease.task().stage().commits()
         || 2 * attempt.blockedMs() < context.settings.heartbeat().toMillis()) {
       return false;
     }
