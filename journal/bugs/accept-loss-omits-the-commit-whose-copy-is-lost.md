@@ -1,9 +1,13 @@
-# `accept-loss` does not name the commit whose own copy is lost
+# `accept-loss` did not name the commit whose own copy was lost
 
-This bug is open. No fix has been tried, and it has no test yet.
-
-**Found by** the tester of the later fixes, a model.
+**Found by** the tester of the later fixes, a model that wrote none of the code.
 
 **How it showed.** The log and one commit's copy were lost. `--give-up-commits` gave up that insert and the next, and printed only the next.
 
-**Cause.** `CatalogRecovery.nameLostCommits` goes by the copies that exist and the log's jobs. The next copy's `previous` and the key's mark both name the lost one.
+**Cause.** The list went by the copies that existed and by the log's jobs.
+
+**Fix.** `GivenUpCommits` also takes the commits that a later copy, a key's mark or a marker names.
+
+**Test.** `RestoresTest.commitsThatAreGivenUpAreNamedThoughTheirCopiesAreLost`, which failed without the fix.
+
+**Cost.** None.

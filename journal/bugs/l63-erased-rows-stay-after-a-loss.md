@@ -11,9 +11,11 @@ the table's copies only as far as the first missing one.
 **Fix.** The `accept-loss` command starts an expiry of no snapshot on each table that needs one. A deletion steps over a
 missing copy along the catalog's chain, and takes a released file in that commit's own folder for the table's.
 
-**Still open.** Files stay if the missing copy is the expiry's own, if their insert rode in that commit, or if their
-table was dropped.
-`ReleasesTest.anExpiryDeletesFilesThoughItsOwnCopyIsLost` shows the first case, and is marked as expected to fail.
+That left files behind if the missing copy was the expiry's own, if their insert rode in that commit, or if their table
+was dropped. A deletion now puts the copy back from [its spare](../surviving-a-lost-copy.md). These failed without that:
+`ReleasesTest.anExpiryDeletesFilesThoughItsOwnCopyIsLost`, `aDropDeletesFilesThoughEveryCopyIsLost` and
+`GroupsTest.anExpiryDeletesARidersFilesThoughTheGroupsCopyIsLost`. A commit from before level 6 has no spare, so there the
+deletion still waits for the copy.
 
 **Test.** `ReleasesTest.anExpiryDeletesFilesOnBothSidesOfAMissingCopy` and
 `anAcceptedLossCancelsDeletionsUntilTheNextExpiry`.

@@ -10,9 +10,9 @@ a day or every table was gone.
 **Fix.** It also objects if a key's mark or a summary names a later commit, or if the log has served one and the
 bucket's markers are no older than the log's.
 
-**Still open.** If the log is lost together with the copy of the last commit, and that commit had no key and no summary,
-nothing shows that it was made.
-`RestoresTest.aMissingNewestCopyIsNoticedWithNeitherKeyNorLog` shows this, and is marked as expected to fail.
+That left no trace of a last commit with no key, if the log was lost with its copy. From level 6 on a copy
+[has a spare, and each marker names the last commit that was copied](../surviving-a-lost-copy.md).
+`RestoresTest.aMissingNewestCopyIsNoticedWithNeitherKeyNorLog` failed without that.
 
 **Test.** `RestoresTest.aMarkShowsThatTheNewestCopyIsMissing` and `soDoesALogWhoseLastMarkerTheBucketHas`.
 

@@ -11,9 +11,10 @@ did the same.
 **Fix.** An entry that the log lacks is compared with the one of its name. Among copies that are given up, replacements
 are followed one by one.
 
-**Still open.** An entry that the log has dropped comes back without its grants, which are printed. The log can't tell
-which of them were revoked first.
-`RestoresTest.aTableDroppedSinceTheBackupComesBackWithItsGrants` shows this, and is marked as expected to fail.
+An entry that the log had dropped still came back without grants, since the log could not tell which of them were revoked
+first. From level 6 on, `DroppedRights` keeps the last owners and direct grants of dropped entries, up to 1 MiB.
+`RestoresTest.aTableDroppedSinceTheBackupComesBackWithItsGrants` and `butNotWithThoseThatWereRevoked` failed without it.
+The simulator's two oracles had taken every drop for a revocation, and now go by the grant that a table had when it was dropped.
 
 **Test.** `RestoresTest.aTableThatWasReplacedKeepsTheGrantsThatNobodyRevoked`.
 

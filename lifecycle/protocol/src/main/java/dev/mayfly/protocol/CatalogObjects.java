@@ -33,6 +33,9 @@ public final class CatalogObjects {
   /** What the key of every summary, which is the whole catalog after one commit, starts with. */
   public static final String SUMMARIES = Layout.ROOT + "catalog-summaries/";
 
+  /** What the key of every spare, which has the bytes of a copy, starts with. */
+  public static final String SPARES = Layout.ROOT + "catalog-spares/";
+
   /** What the key of every mark starts with. */
   public static final String MARKS = Layout.ROOT + "keys/tables/";
 
@@ -103,6 +106,13 @@ public final class CatalogObjects {
     return commit.getRider().isEmpty() ? commit.getId().getJob() : commit.getRider();
   }
 
+  /** Whether an object has the bytes that some release wrote. */
+  public static boolean isIntact(ByteString stored) {
+    return intact(stored)
+        .filter(object -> object.getFormatVersion() > FORMAT || !object.getContent().isEmpty())
+        .isPresent();
+  }
+
   /** Whether an object is intact, but only a later release can read it. */
   public static boolean isOfNewerFormat(ByteString stored) {
     return intact(stored).filter(object -> object.getFormatVersion() > FORMAT).isPresent();
@@ -110,6 +120,10 @@ public final class CatalogObjects {
 
   public static String copyKey(CommitId commit) {
     return String.format(Locale.ROOT, "%s%016d-%s", COPIES, commit.getSequence(), commit.getJob());
+  }
+
+  public static String spareOf(String copyKey) {
+    return SPARES + copyKey.substring(COPIES.length());
   }
 
   /** Reads a key, if it is a copy's. */

@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The key of an empty object by which the log and the bucket vouch for each other: {@code
+ * The key of a small object by which the log and the bucket vouch for each other: {@code
  * _mayfly/markers/SEQUENCE-WRITER-NONCE}, which {@link #toString} spells.
  *
  * @param writer the cluster's id, and its level after an underscore, as {@link #writerOf} gives

@@ -32,18 +32,17 @@ public final class AcceptLossCommand extends Subcommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      try {
-        client.api().requireCurrent();
-        terminal().print("the log and the bucket agree, so there is no loss to accept");
-        return true;
-      } catch (RefusedException e) {
-        if (e.refusal().reason() != Refusal.Reason.STALE) {
-          throw e;
-        }
-      }
+      boolean isLost = hasLostHistory(client);
+      // An earlier run may have ended before it had printed the costs, or renewed the deletions.
       AcceptedLoss accepted = client.api().acceptLoss(giveUpCommits);
-      accepted.givenUp().forEach(line -> terminal().note("given up: " + line));
-      terminal().print("the loss is accepted; the cluster goes on with what it has now");
+      accepted
+          .givenUp()
+          .forEach(line -> terminal().note((isLost ? "" : "earlier ") + "given up: " + line));
+      terminal()
+          .print(
+              isLost
+                  ? "the loss is accepted; the cluster goes on with what it has now"
+                  : "the log and the bucket agree, so there is no loss to accept");
       accepted.toExpire().forEach(table -> renewDeletions(client, table));
       accepted
           .toRefresh()
@@ -51,6 +50,18 @@ public final class AcceptLossCommand extends Subcommand {
               view ->
                   terminal()
                       .note("the next refresh that changes " + view + " deletes its old rows"));
+      return true;
+    }
+  }
+
+  private static boolean hasLostHistory(MayflyClient client) throws IOException {
+    try {
+      client.api().requireCurrent();
+      return false;
+    } catch (RefusedException e) {
+      if (e.refusal().reason() != Refusal.Reason.STALE) {
+        throw e;
+      }
       return true;
     }
   }

@@ -10,6 +10,7 @@ import dev.mayfly.proto.Right;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import java.time.Duration;
@@ -61,6 +62,17 @@ class GroupsTest {
     assertThat(rig.status(append(BO, "bo's")).commit())
         .extracting("outcome", "job", "rows")
         .containsExactly(CommitStatus.Outcome.REPEAT, bos, 3L);
+  }
+
+  @Test
+  void anExpiryDeletesARidersFilesThoughTheGroupsCopyIsLost() {
+    tables.commit(carrier, 1, List.of());
+    rig.lose(CatalogObjects.copyKey(tables.entry("t").getHeadFrom()));
+
+    tables.expire("t", bosFiles);
+    rig.passSeconds(10);
+
+    assertThat(rig.objects).doesNotContainAnyElementsOf(bosFiles);
   }
 
   @ParameterizedTest

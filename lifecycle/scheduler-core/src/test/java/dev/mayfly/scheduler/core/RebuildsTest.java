@@ -129,7 +129,7 @@ class RebuildsTest {
     byte[] oldLog = rig.core.snapshot();
     List<String> files = tables.commit(job, 1, List.of());
     if (copyIsLost) {
-      rig.lose(CatalogObjects.copyKey(tables.entry("t").getHeadFrom()));
+      rig.loseWithSpare(CatalogObjects.copyKey(tables.entry("t").getHeadFrom()));
     }
     IntStream.range(0, 20).forEach(number -> tables.define(ANA, creation("t" + number)));
     rig.restartFrom(oldLog);
@@ -172,8 +172,7 @@ class RebuildsTest {
     rig.passSeconds(10);
     assertThat(onTheirWay).contains(head);
 
-    rig.objects.remove(copy);
-    rig.written.remove(copy);
+    rig.loseWithSpare(copy);
     rig.markers.clear();
     rig.failOver();
     assertThat(refusalOf(tables.vouch(Kind.ACCEPT_LOSS)).message())

@@ -14,7 +14,6 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
-import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,7 +101,7 @@ class ReleasesTest {
   void anExpiryDeletesFilesOnBothSidesOfAMissingCopy() {
     List<String> before = tables.insert("t", 2);
     List<String> within = tables.insert("t", 2);
-    rig.lose(CatalogObjects.copyKey(tables.entry("t").getHeadFrom()));
+    rig.loseWithSpare(CatalogObjects.copyKey(tables.entry("t").getHeadFrom()));
 
     tables.expire("t", List.of(before.getFirst(), within.getFirst()));
     rig.passSeconds(10);
@@ -122,10 +121,18 @@ class ReleasesTest {
     rig.passSeconds(60);
 
     assertThat(rig.objects).contains(files.getLast());
-    KnownBug.shows(
-        "l63-erased-rows-stay-after-a-loss",
-        "not to contain",
-        () -> assertThat(rig.objects).doesNotContain(erased));
+    assertThat(rig.objects).doesNotContain(erased);
+  }
+
+  @Test
+  void aDropDeletesFilesThoughEveryCopyIsLost() {
+    List<String> files = tables.insert("t", 2);
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+
+    rig.lose(CatalogObjects.COPIES);
+    rig.passSeconds(10);
+
+    assertThat(rig.objects).doesNotContainAnyElementsOf(files);
   }
 
   @Test
@@ -145,6 +152,7 @@ class ReleasesTest {
     List<String> files = tables.insert("t", 1);
     String copy = CatalogObjects.copyKey(tables.entry("t").getHeadFrom());
     ByteString bytes = rig.written.remove(copy);
+    rig.written.remove(CatalogObjects.spareOf(copy));
     tables.define(ANA, tables.write(Action.DROP, "t"));
     rig.passSeconds(10);
     assertThat(rig.objects).containsAll(files);

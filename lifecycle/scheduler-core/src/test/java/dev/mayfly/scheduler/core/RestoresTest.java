@@ -24,7 +24,6 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
-import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -100,7 +99,7 @@ class RestoresTest {
     tables.define(ANA, grant(Action.GRANT, "bo"));
     String copy = lastCopy();
     passSummaries();
-    rig.lose(copy);
+    rig.loseWithSpare(copy);
     rig.loseLog();
 
     assertThat(objection()).contains(copy);
@@ -154,7 +153,7 @@ class RestoresTest {
   void aMarkShowsThatTheNewestCopyIsMissing() {
     load("day");
     String copy = lastCopy();
-    rig.lose(copy);
+    rig.loseWithSpare(copy);
     rig.loseLog();
 
     assertThat(objection()).contains(copy);
@@ -164,7 +163,7 @@ class RestoresTest {
 
   @Test
   void soDoesALogWhoseLastMarkerTheBucketHas() {
-    rig.lose(CatalogObjects.COPIES);
+    rig.loseWithSpare(CatalogObjects.COPIES);
     rig.storedAgain.addAll(rig.markers);
 
     assertThat(objection()).contains(lastCopy());
@@ -176,16 +175,47 @@ class RestoresTest {
     tables.define(ANA, creation("u"));
     assertThat(tables.entry("u")).isNotNull();
     rig.passSeconds(10);
-    rig.lose(lastCopy());
+    String copy = lastCopy();
+    rig.loseWithSpare(copy);
     rig.loseLog();
 
-    Effect answer = tables.vouch(Kind.ACCEPT_LOSS);
+    assertThat(objection()).contains(copy);
+  }
 
-    assertThat(tables.entry("u")).isNull();
-    KnownBug.shows(
-        "missing-newest-copies-go-unnoticed",
-        "Vouched[",
-        () -> assertThat(answer).isInstanceOf(Effect.Refuse.class));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatIsLostWithItsMarkIsPutBackFromItsSpare(boolean damaged) {
+    load("day");
+    String copy = lastCopy();
+    passSummaries();
+    rig.lose(CatalogObjects.MARKS);
+    if (damaged) {
+      rig.written.put(copy, ByteString.copyFromUtf8("damaged"));
+    } else {
+      rig.lose(CatalogObjects.COPIES);
+    }
+    rig.loseLog();
+
+    assertThat(accept()).noneMatch(line -> line.contains("commit"));
+    assertThat(outcomeOf(load("day"))).isEqualTo(CommitStatus.Outcome.REPEAT);
+  }
+
+  @Test
+  void commitsThatAreGivenUpAreNamedThoughTheirCopiesAreLost() {
+    String keyed = load("day");
+    rig.loseWithSpare(lastCopy());
+    String plain = tables.define(ANA, creation("u"));
+    rig.loseWithSpare(lastCopy());
+    String whole = tables.define(ANA, creation("v"));
+    rig.objects.removeIf(key -> key.startsWith(CatalogObjects.SUMMARIES));
+    rig.loseLog();
+
+    assertThat(((Effect.Vouched) tables.vouch(Kind.GIVE_UP_COMMITS)).givenUp())
+        .filteredOn(line -> line.startsWith("commit"))
+        .satisfiesExactly(
+            line -> assertThat(line).contains(keyed, "'day'"),
+            line -> assertThat(line).contains(plain),
+            line -> assertThat(line).contains(whole));
   }
 
   @Test
@@ -207,7 +237,7 @@ class RestoresTest {
     tables.define(ANA, tables.write(Action.DROP, "t"));
     rig.passSeconds(10);
     String copy = lastCopy();
-    rig.lose(copy);
+    rig.loseWithSpare(copy);
     rig.loseLog();
 
     assertThat(objection()).contains(copy);
@@ -271,7 +301,7 @@ class RestoresTest {
     tables.define(ANA, creation("t").setId(tables.entry("t").getId()));
     tables.define(ANA, grant(Action.REVOKE, "cy"));
     if (byCopies) {
-      rig.lose(copy);
+      rig.loseWithSpare(copy);
       rig.loseLog();
     } else {
       backup.run();
@@ -293,11 +323,48 @@ class RestoresTest {
 
     accept();
 
-    List<String> restored = grantees();
-    KnownBug.shows(
-        "restore-drops-grants-of-replaced-tables",
-        "could not find",
-        () -> assertThat(restored).containsExactly("bo"));
+    assertThat(grantees()).containsExactly("bo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "replaced", "renamed", "made again"})
+  void butNotWithThoseThatWereRevoked(String how) {
+    tables.define(ANA, grant(Action.GRANT, "bo"));
+    tables.define(ANA, grant(Action.GRANT, "cy"));
+    Runnable backup = rig.backUpBucket();
+    if (how.equals("replaced")) {
+      tables.define(ANA, creation("t").setId(tables.entry("t").getId()));
+    }
+    tables.define(ANA, grant(Action.REVOKE, "cy"));
+    if (how.equals("renamed")) {
+      tables.define(ANA, tables.write(Action.RENAME, "t").setNewName(TableRig.name("u")));
+    }
+    tables.define(ANA, tables.write(Action.DROP, how.equals("renamed") ? "u" : "t"));
+    if (how.equals("made again")) {
+      tables.define(ANA, creation("t"));
+      tables.define(ANA, grant(Action.GRANT, "bo"));
+      tables.define(ANA, grant(Action.GRANT, "cy"));
+    }
+    rig.restartFrom(rig.core.snapshot());
+    backup.run();
+
+    assertThat(accept()).contains("the grant of SELECT on s.t to cy");
+    assertThat(grantees()).containsExactly("bo");
+  }
+
+  @Test
+  void aRightThatWasPassedOnAndIsNowDirectStays() {
+    tables.define(ANA, grant(Action.GRANT, "cy").setGrantOption(true));
+    tables.define(new Event.Caller("cy", false), grant(Action.GRANT, "bo"));
+    assertThat(tables.entry("t").getGrants(1).getGrantor()).isEqualTo("cy");
+    Runnable backup = rig.backUpBucket();
+    tables.define(ANA, grant(Action.GRANT, "bo"));
+    tables.define(ANA, grant(Action.REVOKE, "cy"));
+    backup.run();
+
+    assertThat(accept()).noneMatch(line -> line.endsWith("to bo"));
+    assertThat(grantees()).containsOnly("bo");
+    assertThat(tables.entry("t").getGrantsList()).anyMatch(grant -> grant.getGrantor().isEmpty());
   }
 
   @Test

@@ -189,6 +189,12 @@ final class Rig {
     written.keySet().removeIf(key -> key.startsWith(prefix));
   }
 
+  void loseWithSpare(String copy) {
+    lose(copy);
+    objects.removeIf(key -> key.startsWith(CatalogObjects.spareOf(copy)));
+    written.keySet().removeIf(key -> key.startsWith(CatalogObjects.spareOf(copy)));
+  }
+
   void loseLog() {
     restartFrom(new SchedulerCore(settings, cluster, random, _ -> {}).snapshot());
   }
@@ -287,6 +293,7 @@ final class Rig {
   List<String> objectsButReceipts() {
     return objects.stream()
         .filter(key -> !key.startsWith(ReceiptKey.PREFIX) && !key.startsWith(CatalogObjects.COPIES))
+        .filter(key -> !key.startsWith(CatalogObjects.SPARES))
         .toList();
   }
 

@@ -5,6 +5,9 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.CatalogCommit;
+import dev.mayfly.proto.CommitId;
+import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
@@ -102,6 +105,64 @@ class TakeoverTest {
 
     assertThat(next.vouch(Kind.LOOK)).isInstanceOf(Effect.Refuse.class);
     assertCommitsOutliveTheLog(third);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theClosingCopiesOfMovesThatFailedUnderTheLastReleaseCostNothing(boolean logIsLost) {
+    leaveUnfencedClosingCopy(leaveUnfencedClosingCopy(old.rig.core.state().catalog().lastServed()));
+    old.insert("t", 1);
+    var head = old.entry("t").getHead();
+    if (logIsLost) {
+      old.rig.loseLog();
+    } else {
+      old.rig.storedAgain.addAll(old.rig.markers);
+    }
+
+    assertThat(((Effect.Vouched) old.vouch(Kind.ACCEPT_LOSS)).givenUp())
+        .noneMatch(line -> line.contains("commit"));
+    assertThat(old.entry("t").getHead()).isEqualTo(head);
+    assertCommitsOutliveTheLog(old);
+  }
+
+  @Test
+  void ifBothClustersWentOnAfterSuchAMoveTheOperatorChooses() {
+    CommitId closing = leaveUnfencedClosingCopy(old.rig.core.state().catalog().lastServed());
+    store(
+        CommitId.newBuilder().setSequence(closing.getSequence() + 1).setJob("t_1").build(),
+        CatalogCommit.newBuilder().setPrevious(closing));
+    old.insert("t", 1);
+    String job = old.entry("t").getHeadFrom().getJob();
+    old.rig.loseLog();
+
+    assertThat(refusalOf(old.vouch(Kind.ACCEPT_LOSS)).message())
+        .contains(CatalogObjects.copyKey(closing), job);
+    assertThat(((Effect.Vouched) old.vouch(Kind.GIVE_UP_COMMITS)).givenUp())
+        .anyMatch(line -> line.contains(job));
+    assertCommitsOutliveTheLog(old);
+  }
+
+  private CommitId leaveUnfencedClosingCopy(CommitId previous) {
+    long era = previous.getSequence() + 1_500_000;
+    CommitId id = CommitId.newBuilder().setSequence(era).setJob("loss1").build();
+    var catalog = old.rig.core.state().catalog();
+    store(
+        id,
+        CatalogCommit.newBuilder()
+            .setPrevious(previous)
+            .setAfterLoss(
+                catalog.save().toBuilder()
+                    .setLast(id)
+                    .setEra(era)
+                    .addAllEarlierEras(catalog.eras())));
+    return id;
+  }
+
+  private void store(CommitId id, CatalogCommit.Builder copy) {
+    copy.setSummary(CommitSummary.newBuilder().setId(id).setAtMs(old.rig.now.toEpochMilli()));
+    old.rig.objects.add(CatalogObjects.copyKey(id));
+    old.rig.written.put(CatalogObjects.copyKey(id), CatalogObjects.encode(copy.build()));
+    old.rig.passSeconds(1);
   }
 
   private static void assertCommitsOutliveTheLog(TableRig cluster) {

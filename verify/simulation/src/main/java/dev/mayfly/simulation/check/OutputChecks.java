@@ -128,8 +128,10 @@ public final class OutputChecks implements Bucket.Watcher {
           state == JobState.SUCCEEDED, () -> key + " appeared while its job was " + state);
       return;
     }
-    if (key.startsWith(CatalogObjects.COPIES) || key.startsWith(CatalogObjects.MARKS)) {
-      tables.putting(key);
+    if (key.startsWith(CatalogObjects.COPIES)
+        || key.startsWith(CatalogObjects.SPARES)
+        || key.startsWith(CatalogObjects.MARKS)) {
+      tables.putting(key.replace(CatalogObjects.SPARES, CatalogObjects.COPIES));
       return;
     }
     if (key.startsWith(ReceiptKey.PREFIX)) {

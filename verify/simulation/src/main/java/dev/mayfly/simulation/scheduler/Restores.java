@@ -241,7 +241,7 @@ public final class Restores {
           !grantedInLog.contains(table)
               && inLog.stream()
                   .filter(write -> write.table().equals(table) && !stored.contains(write))
-                  .anyMatch(Write::revokes);
+                  .anyMatch(write -> write.revokes() && !isUndoneUntilADrop(write, inLog));
       boolean mayGo =
           !stored.containsAll(logged)
               && givenUp.contains("the grant of SELECT on s." + table + " to bo");
@@ -252,7 +252,15 @@ public final class Restores {
     granted = now;
   }
 
-  /** Whether the log has gone on from the disk, and still has the grant. */
+  /** Whether the table got its grant again after a revocation, and had it when it was dropped. */
+private static boolean isUndoneUntilADrop(Write revocation, List<Write> inLog) {
+List<Action> later = inLog.stream().dropWhile(write -> !write.equals(revocation))
+.filter(write -> write.table().equals(revocation.table()) && write.action() != Action.CREATE).map(Write::action).toList();
+int drop = later.indexOf(Action.DROP);
+return drop > 0 && later.get(drop - 1) == Action.GRANT;
+}
+
+/** Whether the log has gone on from the disk, and still has the grant. */
   private boolean isUntouched(String table, List<Write> inLog, Set<String> grantedInLog) {
     return inLog.containsAll(stored) && grantedInLog.contains(table);
   }

@@ -3,6 +3,7 @@ package dev.mayfly.simulation.scheduler;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.CatalogObjects;
@@ -24,6 +25,7 @@ import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.World;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +70,11 @@ public final class TableLosses implements Bucket.Watcher {
   public static void run(Surroundings around, Rewind.Backup old, Rewind.Backup now) {
     World world = around.world();
     Bucket partial = Rewind.copyInPart(world, now.bucket(), 0.95);
+    for (String copy : now.bucket().list(CatalogObjects.COPIES)) {
+      if (partial.get(copy).isEmpty() && world.chance(0.8)) {
+        partial.delete(CatalogObjects.spareOf(copy));
+      }
+    }
     keepWhatIsSummarized(now.bucket(), partial);
     Bucket disk =
         world.pick(
@@ -107,17 +114,20 @@ public final class TableLosses implements Bucket.Watcher {
   }
 
   private static Stream<CatalogCommit> copiesIn(Bucket bucket) {
-    return bucket.list(CatalogObjects.COPIES).stream()
+    return Stream.concat(
+            bucket.list(CatalogObjects.COPIES).stream(),
+            bucket.list(CatalogObjects.SPARES).stream())
         .flatMap(
             key ->
-                CatalogObjects.copy(
-                    CatalogObjects.commitAt(key).orElseThrow(), bucket.get(key).orElseThrow())
-                    .stream());
+                CatalogObjects.decode(bucket.get(key).orElseThrow(), CatalogCommit.parser())
+                    .stream())
+        .distinct()
+        .sorted(Comparator.comparing(copy -> CatalogObjects.copyKey(copy.getSummary().getId())));
   }
 
   /** Returns the catalog after the loss, if there was one. */
   private Optional<TableModel> play(byte[] log, boolean whole) {
-    int copies = bucket.list(CatalogObjects.COPIES).size();
+    long copies = copiesIn(bucket).count();
     long highest =
         copiesIn(bucket).mapToLong(copy -> copy.getSummary().getId().getSequence()).max().orElse(0);
     boolean summarized = !bucket.list(CatalogObjects.SUMMARIES).isEmpty();
@@ -188,15 +198,26 @@ public final class TableLosses implements Bucket.Watcher {
       // A replacement has a new id, and keeps the grants.
       CatalogRecord known =
           Optional.ofNullable(logged.sealed().byId(entry.getId()))
-              .orElseGet(() -> logged.sealed().byName(entry.getName()));
+              .or(() -> Optional.ofNullable(logged.sealed().byName(entry.getName())))
+              .orElse(null);
+      int last = (int) Math.min(logged.lastSealed().getSequence(), history.size() - 1);
       boolean revoked =
           kept < logged.lastSealed().getSequence()
-              && (known == null || known.getGrantsCount() == 0);
+              && ((known != null && known.getGrantsCount() == 0)
+                  || !wasLastGranted(entry.getId(), last));
+      // The last entry of its name may have had no grant, and level 5 remembers no dropped one.
+      boolean doubtful =
+          kept < last
+              && known == null
+              && Stream.ofNullable(logged.dropped().byName(entry.getName()))
+                  .allMatch(dropped -> dropped.getGrantsCount() == 0);
       boolean granted =
           history.get(kept).tables().values().stream()
               .anyMatch(table -> table.id().equals(entry.getId()) && table.granted());
       Invariant.RIGHTS_HOLD.require(
-          entry.getGrantsCount() > 0 ? granted && !revoked : !granted || revoked || !whole,
+          entry.getGrantsCount() > 0
+              ? granted && !revoked
+              : !granted || revoked || doubtful || !whole,
           () -> "after a loss, the grants are wrong: " + entry.getId());
       world.reachIf(granted && revoked, Branch.REVOKE_OUTLIVED_ITS_COPY);
     }
@@ -204,19 +225,45 @@ public final class TableLosses implements Bucket.Watcher {
     return Optional.of(history.get(kept));
   }
 
+  /** Whether a table had its grant when it was last seen, unless it was then replaced. */
+  private boolean wasLastGranted(String id, int last) {
+    for (int commit = last; commit > 0; commit--) {
+      for (var table : history.get(commit).tables().entrySet()) {
+        if (table.getValue().id().equals(id)) {
+          return table.getValue().granted()
+              || (commit < last && history.get(commit + 1).tables().containsKey(table.getKey()));
+        }
+      }
+    }
+    return false;
+  }
+
   /**
-   * The last commit that a mark names, or that a log has served which is no newer than the disk.
+   * The last commit that a mark or an unknown marker names, or that a log has served which is no
+   * newer than the disk.
    */
   private long lastShownWithoutCopies(Catalog logged) {
     MarkerKey confirmed = leader.core.state().markers().confirmed();
     boolean isCurrent =
         confirmed != null
             && bucket.list(MarkerKey.PREFIX).stream()
-                .anyMatch(key -> key.compareTo(confirmed.toString()) >= 0);
+                .map(key -> MarkerKey.parse(key).orElseThrow())
+                .anyMatch(
+                    key -> key.equals(confirmed) || leader.core.state().markers().isUnknown(key));
+    long marked =
+        bucket.list(MarkerKey.PREFIX).stream()
+            .filter(
+                key -> leader.core.state().markers().isUnknown(MarkerKey.parse(key).orElseThrow()))
+            .flatMap(
+                key ->
+                    CatalogObjects.decode(bucket.get(key).orElseThrow(), CommitId.parser())
+                        .stream())
+            .mapToLong(CommitId::getSequence)
+            .reduce(isCurrent ? logged.lastServed().getSequence() : 0, Math::max);
     return bucket.list(CatalogObjects.MARKS).stream()
         .flatMap(key -> bucket.get(key).flatMap(CatalogObjects::anyMark).stream())
         .mapToLong(mark -> mark.getId().getSequence())
-        .reduce(isCurrent ? logged.lastServed().getSequence() : 0, Math::max);
+        .reduce(marked, Math::max);
   }
 
   private void restart(byte[] log) {

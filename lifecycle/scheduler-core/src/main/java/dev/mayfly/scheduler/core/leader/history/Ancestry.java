@@ -115,13 +115,13 @@ public final class Ancestry {
     Steps.forAll(
         ids,
         (id, done) ->
-            storage.run(
-                new Effect.Get(CatalogObjects.copyKey(id), CatalogObjects.MOST_BYTES),
-                got -> {
-                  CatalogObjects.copy(id, ((Event.Got) got).bytes())
-                      .ifPresent(copy -> sound.put(id, copy));
-                  done.run();
-                }),
+            new SpareCopies(storage)
+                .read(
+                    id,
+                    bytes -> {
+                      CatalogObjects.copy(id, bytes).ifPresent(copy -> sound.put(id, copy));
+                      done.run();
+                    }),
         () -> {
           List<Commit> commits = new ArrayList<>();
           for (CommitId id : ids) {

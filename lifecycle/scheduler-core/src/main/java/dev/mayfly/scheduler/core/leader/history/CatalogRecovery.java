@@ -14,14 +14,12 @@ import dev.mayfly.proto.RestoreCatalog;
 import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +60,8 @@ final class CatalogRecovery {
   private final DiskWitness witness;
   private final Fence fence;
   private final Catalog logged;
+  private final FailedMoves moves;
+  private final Set<CommitId> strays;
   private final CopyChain chain;
 
   /** It serves the commits that are kept. */
@@ -77,8 +77,7 @@ final class CatalogRecovery {
   private final Set<CommitSummary> keptOfJobs = new LinkedHashSet<>();
   private final Set<CommitSummary> givenUpOfJobs = new LinkedHashSet<>();
 
-  /** The commits whose copies lie above the rebuilt catalog. */
-  private final Set<CommitSummary> above = new LinkedHashSet<>();
+  private final GivenUpCommits givenUp = new GivenUpCommits();
 
   private final Map<String, LostObjects.Lost> damagedEntries = new LinkedHashMap<>();
   private final Set<CommitId> damagedCommits = new LinkedHashSet<>();
@@ -90,7 +89,7 @@ final class CatalogRecovery {
   /** The number of the newest commit that is kept without a sound copy. */
   private long newestGap;
 
-  /** A commit after the rebuilt catalog that a key's mark names. */
+  /** A commit after the rebuilt catalog that a key's mark or a marker names. */
   private @Nullable CommitId marked;
 
   CatalogRecovery(LeaderContext context, Vouching vouching, DiskWitness witness, Fence fence) {
@@ -99,7 +98,9 @@ final class CatalogRecovery {
     this.witness = witness;
     this.fence = fence;
     logged = context.state.catalog();
-    chain = new CopyChain(witness, logged.lastServed());
+    moves = new FailedMoves(logged);
+    strays = fence.foundStrays();
+    chain = new CopyChain(witness, logged.lastServed(), moves);
     jobs =
         context.state.jobs().stream()
             .filter(Job::changesCatalog)
@@ -115,14 +116,16 @@ final class CatalogRecovery {
     marks = new MarkSurvey(witness, rebuilt);
   }
 
-  /** Reads the copies and checks their objects. It changes nothing. */
+  /** Reads the copies and checks their objects. Its only change is to put back lost copies. */
   void survey(Runnable then) {
     List<Consumer<Runnable>> steps =
         List.of(
-            chain::find,
+            new SpareCopies(witness::run)::putBackUnlisted,
+            next -> chain.find(strays, next),
             this::replay,
             this::traceAncestry,
             this::readGivenUp,
+            this::findLaterMarker,
             this::findLaterMark,
             this::checkEarlier,
             this::checkHeads);
@@ -186,37 +189,59 @@ final class CatalogRecovery {
         unread = CatalogObjects.copyKey(commit.id());
       }
     } else {
-      summariesOf(commit.id(), commit.copy()).stream()
+      GivenUpCommits.summariesOf(commit.id(), commit.copy()).stream()
           .filter(summary -> jobs.contains(Layout.founderOf(CatalogObjects.jobOf(summary))))
           .forEach((kept ? keptOfJobs : givenUpOfJobs)::add);
     }
   }
 
-  private static List<CommitSummary> summariesOf(CommitId id, Optional<CatalogCommit> copy) {
-    return copy.map(CatalogObjects::summariesOf)
-        .orElseGet(() -> List.of(CommitSummary.newBuilder().setId(id).build()));
-  }
-
   private void readGivenUp(Runnable then) {
     Steps.inTurn(
-        chain.copiesAbove(rebuilt.lastServed()),
+        Stream.concat(moves.givenUp().stream(), chain.copiesAbove(rebuilt.lastServed()).stream())
+            .toList(),
         (id, next) ->
             chain.readIfThere(
                 id,
                 copy -> {
-                  above.addAll(summariesOf(id, copy));
-                  copy.ifPresent(rights::giveUp);
+                  givenUp.add(id);
+                  copy.ifPresent(this::giveUp);
                   next.run();
                 }),
         then);
   }
 
+  private void giveUp(CatalogCommit copy) {
+    CatalogObjects.summariesOf(copy).forEach(givenUp::add);
+    if (isLater(copy.getPrevious())) {
+      givenUp.add(copy.getPrevious());
+    }
+    rights.giveUp(copy);
+  }
+
+  private boolean isLater(CommitId commit) {
+    return commit.getSequence() > rebuilt.lastServed().getSequence();
+  }
+
+  private void findLaterMarker(Runnable then) {
+    fence.readUnknownMarkers(
+        commit -> {
+          if (isLater(commit)) {
+            marked = commit;
+            givenUp.add(commit);
+          }
+        },
+        then);
+  }
+
   private void findLaterMark(Runnable then) {
     marks.findLater(
-        later -> {
-          marked = later.orElse(null);
-          then.run();
-        });
+        commit -> {
+          if (!strays.contains(commit.getId())) {
+            marked = commit.getId();
+            givenUp.add(commit);
+          }
+        },
+        then);
   }
 
   /** No commit from before the start is given up, so what they lack leaves a table damaged. */
@@ -307,11 +332,12 @@ final class CatalogRecovery {
           .ifPresent(
               rival ->
                   costs.add(
-                      "%s and %s are of two histories, and the second would be lost, unless you delete the one that is not to count"
+                      "%s and %s are of two histories, and the second would be lost, unless you delete the one that is not to count, and its spare"
                           .formatted(
                               CatalogObjects.copyKey(rebuilt.lastServed()),
                               CatalogObjects.copyKey(rival))));
     }
+    moves.cost().ifPresent(costs::add);
     if (unread != null) {
       costs.add(
           unread
@@ -351,9 +377,9 @@ final class CatalogRecovery {
         && fence.foundDiskCurrent(logged.era() == rebuilt.era())) {
       return Optional.of(logged.lastServed());
     }
-    if (marked == null && chain.highest() > last) {
+    if (marked == null && chain.summarized() > last) {
       return Optional.of(
-          CommitId.newBuilder().setSequence(chain.highest()).setJob(Ancestry.ANY_JOB).build());
+          CommitId.newBuilder().setSequence(chain.summarized()).setJob(Ancestry.ANY_JOB).build());
     }
     return Optional.ofNullable(marked);
   }
@@ -362,13 +388,17 @@ final class CatalogRecovery {
   void close(LossReport report, Runnable then) {
     SavedCatalog after = afterLoss(report);
     shared.ofJobs().forEach(keptOfJobs::add);
-    nameLostCommits(report);
+    givenUp.tell(report, context.state, keptOfJobs, servedSinceShared());
     if (shared.last() < rebuilt.lastServed().getSequence()) {
       restartHistory();
     }
     CatalogCommit closing =
         CatalogCommit.newBuilder()
-            .setSummary(CommitSummary.newBuilder().setId(after.getLast()).setAtMs(context.wallMs()))
+            .setSummary(
+                CommitSummary.newBuilder()
+                    .setId(after.getLast())
+                    .setAtMs(context.wallMs())
+                    .setAnalyst(FailedMoves.FENCED))
             .setPrevious(rebuilt.lastServed())
             .setAfterLoss(after)
             .build();
@@ -383,12 +413,16 @@ final class CatalogRecovery {
                             .addAllGivenUp(givenUpOfJobs)
                             .addAllDamaged(damagedCommits)
                             .setOthersUnknown(newestGap > shared.last())));
-    marks.mend(
+    int level = Math.max(context.state.level(), fence.foundLevel());
+    Runnable store =
         () ->
-            witness.run(
-                new Effect.Put(
-                    CatalogObjects.copyKey(after.getLast()), CatalogObjects.encode(closing)),
-                _ -> vouching.log(record, then)));
+            Steps.inTurn(
+                SpareCopies.keysOf(after.getLast(), level),
+                (key, next) ->
+                    witness.run(
+                        new Effect.Put(key, CatalogObjects.encode(closing)), _ -> next.run()),
+                () -> vouching.log(record, then));
+    marks.mend(() -> StoredReports.write(witness, level, after.getEra(), report, store));
   }
 
   /**
@@ -411,25 +445,6 @@ final class CatalogRecovery {
     context.propose(LogRecord.newBuilder().setExpire(ExpireReservation.newBuilder().setJob(job)));
     context.propose(LogRecord.newBuilder().setSwept(MarkSwept.newBuilder().setJob(job)));
     context.propose(LogRecord.newBuilder().setForget(ForgetJob.newBuilder().setJob(job)));
-  }
-
-  private void nameLostCommits(LossReport report) {
-    Set<CommitSummary> lost = new LinkedHashSet<>(above);
-    context.state.jobs().stream()
-        .filter(job -> job.state() == JobState.SUCCEEDED && job.hasOwnCommit())
-        .map(Job::commit)
-        .filter(commit -> !keptOfJobs.contains(commit))
-        .forEach(lost::add);
-    lost.stream()
-        .sorted(Comparator.comparingLong(commit -> commit.getId().getSequence()))
-        .forEach(commit -> report.commit(commit, context.state.job(CatalogObjects.jobOf(commit))));
-    long named =
-        lost.stream()
-            .mapToLong(commit -> commit.getId().getSequence())
-            .filter(number -> logged.eraOf(number).isPresent())
-            .distinct()
-            .count();
-    report.unnamedCommits(servedSinceShared() - named);
   }
 
   /** How many commits only the log has, apart from those that accepted losses. */

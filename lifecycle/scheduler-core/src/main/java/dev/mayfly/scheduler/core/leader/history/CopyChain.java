@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +37,14 @@ final class CopyChain {
 
   private final DiskWitness witness;
   private final CommitId logged;
+  private final FailedMoves moves;
 
   /** For each copy from which a chain leads back to the start. */
   private final Map<CommitId, Link> links = new HashMap<>();
 
   private SavedCatalog start = SavedCatalog.getDefaultInstance();
   private long unreadUpTo;
+  private Set<CommitId> strays = Set.of();
   private long summarized;
   private List<CommitId> copies = List.of();
   private CommitId tip = CommitId.getDefaultInstance();
@@ -55,12 +58,15 @@ final class CopyChain {
   /**
    * @param logged the log's last commit, which wins over another of its number
    */
-  CopyChain(DiskWitness witness, CommitId logged) {
+  CopyChain(DiskWitness witness, CommitId logged, FailedMoves moves) {
+    this.moves = moves;
     this.witness = witness;
     this.logged = logged;
   }
 
-  void find(Runnable then) {
+  /** It leaves out the copies of some commits. */
+  void find(Set<CommitId> leftOut, Runnable then) {
+    strays = leftOut;
     witness.run(
         new Effect.ListKeys(CatalogObjects.SUMMARIES),
         listed -> {
@@ -91,11 +97,14 @@ final class CopyChain {
   }
 
   private void startFrom(Map.Entry<Long, String> summary, Runnable then, Runnable ifDamaged) {
-    get(
-        summary.getValue(),
-        bytes ->
-            CatalogObjects.summary(summary.getKey(), bytes)
-                .ifPresentOrElse(catalog -> follow(catalog, then), ifDamaged));
+    witness.run(
+        new Effect.Get(summary.getValue(), CatalogObjects.MOST_BYTES),
+        got -> {
+          ByteString bytes = ((Event.Got) got).bytes();
+          noteFormat(summary.getValue(), bytes);
+          CatalogObjects.summary(summary.getKey(), bytes)
+              .ifPresentOrElse(catalog -> follow(catalog, then), ifDamaged);
+        });
   }
 
   private void follow(SavedCatalog summary, Runnable then) {
@@ -116,7 +125,7 @@ final class CopyChain {
               keys.stream()
                   .sorted()
                   .flatMap(key -> CatalogObjects.commitAt(key).stream())
-                  .filter(copy -> copy.getSequence() > unreadUpTo)
+                  .filter(copy -> copy.getSequence() > unreadUpTo && !strays.contains(copy))
                   .toList();
           Steps.<CommitId, Read>inOrder(
               copies,
@@ -160,8 +169,11 @@ final class CopyChain {
 
   private void link(CommitId id, Optional<CatalogCommit> copy) {
     CommitId needed = copy.map(CatalogCommit::getPrevious).orElse(id);
+    copy.ifPresent(moves::see);
     if (copy.isPresent() && copy.get().hasAfterLoss()) {
-      startAt(copy.get().getAfterLoss());
+      if (moves.counts(copy.get(), copies)) {
+        startAt(copy.get().getAfterLoss());
+      }
     } else if (needed.getSequence() < id.getSequence()
         && (needed.equals(start.getLast()) || links.containsKey(needed))) {
       Link link =
@@ -186,17 +198,17 @@ final class CopyChain {
   }
 
   void readIfThere(CommitId id, Consumer<Optional<CatalogCommit>> then) {
-    get(CatalogObjects.copyKey(id), bytes -> then.accept(CatalogObjects.copy(id, bytes)));
+    new SpareCopies(witness::run)
+        .read(
+            id,
+            bytes -> {
+              noteFormat(CatalogObjects.copyKey(id), bytes);
+              then.accept(CatalogObjects.copy(id, bytes));
+            });
   }
 
-  private void get(String key, Consumer<ByteString> then) {
-    witness.run(
-        new Effect.Get(key, CatalogObjects.MOST_BYTES),
-        got -> {
-          ByteString bytes = ((Event.Got) got).bytes();
-          tooNew = CatalogObjects.isOfNewerFormat(bytes) ? key : tooNew;
-          then.accept(bytes);
-        });
+  private void noteFormat(String key, ByteString bytes) {
+    tooNew = CatalogObjects.isOfNewerFormat(bytes) ? key : tooNew;
   }
 
   SavedCatalog start() {
@@ -227,7 +239,14 @@ final class CopyChain {
 
   /** The copies that the disk has above a commit, on any chain or on none, oldest first. */
   List<CommitId> copiesAbove(CommitId commit) {
-    return copies.stream().filter(copy -> copy.getSequence() > commit.getSequence()).toList();
+    return copies.stream()
+        .filter(copy -> copy.getSequence() > commit.getSequence() && !moves.isPassedOver(copy))
+        .toList();
+  }
+
+  /** The highest number that a summary has. */
+  long summarized() {
+    return summarized;
   }
 
   /** The highest number that a copy or a summary has. */

@@ -36,30 +36,31 @@ public record EntryCopies(String entry, Storage storage) {
       then.accept(Optional.empty());
       return;
     }
-    storage.run(
-        new Effect.Get(CatalogObjects.copyKey(commit), CatalogObjects.MOST_BYTES),
-        got -> {
-          Optional<EntryObjects> own =
-              CatalogObjects.copy(commit, ((Event.Got) got).bytes()).stream()
-                  .flatMap(copy -> copy.getAddedList().stream())
-                  .filter(added -> added.getId().equals(entry))
-                  .filter(added -> added.getPrevious().getSequence() < commit.getSequence())
-                  .findFirst();
-          if (own.isEmpty()) {
-            then.accept(Optional.of(commit));
-            return;
-          }
-          EntryObjects added = own.get();
-          visitor.visit(
-              commit,
-              added,
-              () ->
-                  walk(
-                      isLast.test(added) ? CommitId.getDefaultInstance() : added.getPrevious(),
-                      visitor,
-                      isLast,
-                      then));
-        });
+    new SpareCopies(storage)
+        .read(
+            commit,
+            bytes -> {
+              Optional<EntryObjects> own =
+                  CatalogObjects.copy(commit, bytes).stream()
+                      .flatMap(copy -> copy.getAddedList().stream())
+                      .filter(added -> added.getId().equals(entry))
+                      .filter(added -> added.getPrevious().getSequence() < commit.getSequence())
+                      .findFirst();
+              if (own.isEmpty()) {
+                then.accept(Optional.of(commit));
+                return;
+              }
+              EntryObjects added = own.get();
+              visitor.visit(
+                  commit,
+                  added,
+                  () ->
+                      walk(
+                          isLast.test(added) ? CommitId.getDefaultInstance() : added.getPrevious(),
+                          visitor,
+                          isLast,
+                          then));
+            });
   }
 
   /** Calls back with the keys in a list of released objects, unless it is missing or damaged. */

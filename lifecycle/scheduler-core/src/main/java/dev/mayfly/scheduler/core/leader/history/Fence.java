@@ -1,14 +1,18 @@
 package dev.mayfly.scheduler.core.leader.history;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.CommitId;
+import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -61,8 +65,9 @@ final class Fence {
   }
 
   /**
-   * Whether the disk's markers say that it is no older than the log. After an accepted loss that it
-   * lacks, a higher marker says nothing.
+   * Whether the disk's markers say that it is no older than the log. A higher marker says nothing
+   * if the log has only intended it, since a write can land on any disk, or after an accepted loss
+   * that the disk lacks.
    */
   boolean foundDiskCurrent(boolean sameEra) {
     MarkerKey last = context.state.markers().confirmed();
@@ -70,7 +75,53 @@ final class Fence {
         && !context.state.markers().accepting()
         && ownMarkers()
             .anyMatch(
-                marker -> marker.equals(last) || (sameEra && marker.sequence() > last.sequence()));
+                marker ->
+                    marker.equals(last) || (sameEra && context.state.markers().isUnknown(marker)));
+  }
+
+  /**
+   * The commits that the log has sealed and never served, if the disk is older than the log. Their
+   * copies and marks can have come only from writes that were meant for another disk.
+   */
+  Set<CommitId> foundStrays() {
+    MarkerKey last = context.state.markers().confirmed();
+    boolean isOlder =
+        last != null
+            && !listed.contains(last)
+            && listed.stream()
+                .noneMatch(
+                    marker -> !marker.isFence() && context.state.markers().isUnknown(marker));
+    return context.state.catalog().pending().stream()
+        .filter(_ -> isOlder)
+        .map(commit -> commit.getSummary().getId())
+        .collect(Collectors.toSet());
+  }
+
+  /** Shows the commits that were the last ones stored, by the markers that are news to the log. */
+  void readUnknownMarkers(Consumer<CommitId> stored, Runnable then) {
+    List<String> keys =
+        listed.stream()
+            .filter(marker -> !marker.isFence() && marker.level() > 0)
+            .filter(
+                marker ->
+                    !marker.cluster().equals(cluster) || context.state.markers().isUnknown(marker))
+            .map(MarkerKey::toString)
+            .sorted()
+            .toList();
+    Steps.<String, Event.ChoreResult>inOrder(
+        keys,
+        CopyChain.READ_AT_ONCE,
+        (key, answer) -> witness.run(new Effect.Get(key, CatalogObjects.MARK_BYTES), answer),
+        (got, next) -> {
+          CatalogObjects.decode(((Event.Got) got).bytes(), CommitId.parser()).ifPresent(stored);
+          next.run();
+        },
+        then);
+  }
+
+  /** The highest level that a marker on the disk states, or zero. */
+  int foundLevel() {
+    return listed.stream().mapToInt(MarkerKey::level).max().orElse(0);
   }
 
   /** Whether the disk has no marker of this cluster. */

@@ -35,7 +35,7 @@ public final class Inquiries {
   private @Nullable String declined;
 
   /** That of the last acceptance, which may end between two tries of its request. */
-  private LossReport report = new LossReport();
+  private LossReport report = new LossReport(List.of());
 
   public Inquiries(LeaderContext context, Vouching vouching, LostManifests adoption) {
     this.context = context;
@@ -63,6 +63,16 @@ public final class Inquiries {
     boolean lost = vouching.loss() != null;
     if (kind.accepts() && lost) {
       accept(answer);
+    } else if (kind.accepts() && report.lines().isEmpty()) {
+      StoredReports.read(
+          adoption.chores()::runForAll,
+          context.state.catalog().era(),
+          lines -> {
+            if (awaitingAcceptance.isEmpty()) {
+              report = new LossReport(lines);
+            }
+            answer.run();
+          });
     } else if (kind == Event.Vouch.Kind.MARK && !lost) {
       vouching.mark(answer);
     } else {
@@ -114,9 +124,16 @@ public final class Inquiries {
         () -> {
           Optional<String> cost = catalog.objection(givesUpCommits);
           if (cost.isEmpty()) {
-            report =
-                new Restoration(context, vouching, adoption, witness, fence, catalog, ended)
-                    .start();
+            Restoration restoration =
+                new Restoration(context, vouching, adoption, witness, fence, catalog, ended);
+            if (context.state.markers().accepting()) {
+              StoredReports.read(
+                  witness::run,
+                  context.state.catalog().lastServed().getSequence(),
+                  lines -> report = restoration.start(lines));
+            } else {
+              report = restoration.start(List.of());
+            }
           } else {
             declined = cost.get();
             fence.lift(witness::giveUp);

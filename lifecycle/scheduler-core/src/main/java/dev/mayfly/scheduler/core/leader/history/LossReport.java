@@ -41,8 +41,19 @@ final class LossReport {
   private final Section rights = new Section();
   private final Section others = new Section();
 
+  private final List<String> earlier;
+
+  /** It begins with the lines of a try that did not finish. */
+  LossReport(List<String> earlier) {
+    this.earlier = earlier;
+  }
+
   List<String> lines() {
-    return Stream.of(commits, rights, others).flatMap(Section::lines).toList();
+    return Stream.concat(
+            earlier.stream(), Stream.of(commits, rights, others).flatMap(Section::lines))
+        .map(line -> line.replaceAll("\\p{Cntrl}", " "))
+        .distinct()
+        .toList();
   }
 
   void commit(CommitSummary commit, @Nullable Job job) {
@@ -77,7 +88,9 @@ final class LossReport {
     }
     Set<GrantRecord> standing = new HashSet<>(kept.getGrantsList());
     for (GrantRecord grant : stored.getGrantsList()) {
-      if (!standing.contains(grant)) {
+      GrantRecord direct = grant.toBuilder().clearGrantor().build();
+      if (Stream.of(grant, direct, direct.toBuilder().setGrantOption(true).build())
+          .noneMatch(standing::contains)) {
         rights.add(
             "the grant of %s on %s to %s%s"
                 .formatted(

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader.history;
 
-import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.core.Effect;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Brings the marks of keys into line with the commits that a rebuild keeps. */
 final class MarkSurvey {
@@ -25,7 +23,6 @@ final class MarkSurvey {
   private long oldestUnmarked = Long.MAX_VALUE;
   private long soundInLastEra;
   private long listedInLastEra;
-  private @Nullable CommitId later;
 
   MarkSurvey(DiskWitness witness, Catalog rebuilt) {
     this.witness = witness;
@@ -81,11 +78,10 @@ final class MarkSurvey {
   }
 
   /**
-   * Calls back with a commit after the rebuilt catalog that some mark names. Call it after {@link
-   * #check}, since it reads the marks only if there are more than the copies account for.
+   * Shows each commit after the rebuilt catalog that some mark names. Call it after {@link #check},
+   * since it reads the marks only if there are more than the copies account for.
    */
-  void findLater(Consumer<Optional<CommitId>> then) {
-    Runnable answer = () -> then.accept(Optional.ofNullable(later));
+  void findLater(Consumer<CommitSummary> later, Runnable then) {
     inLastEra(
         (keys, next) -> {
           listedInLastEra += keys.size();
@@ -93,9 +89,9 @@ final class MarkSurvey {
         },
         () -> {
           if (listedInLastEra > soundInLastEra) {
-            inLastEra(this::noteLater, answer);
+            inLastEra((keys, next) -> showLater(keys, later, next), then);
           } else {
-            answer.run();
+            then.run();
           }
         });
   }
@@ -113,15 +109,16 @@ final class MarkSurvey {
         then);
   }
 
-  private void noteLater(List<String> keys, Runnable then) {
+  private void showLater(List<String> keys, Consumer<CommitSummary> later, Runnable then) {
     BiConsumer<String, Runnable> note =
         (key, done) ->
             read(
                 key,
                 mark -> {
-                  mark.map(CommitSummary::getId)
-                      .filter(id -> id.getSequence() > rebuilt.lastServed().getSequence())
-                      .ifPresent(id -> later = id);
+                  mark.filter(
+                          commit ->
+                              commit.getId().getSequence() > rebuilt.lastServed().getSequence())
+                      .ifPresent(later);
                   done.run();
                 });
     Steps.inBatches(

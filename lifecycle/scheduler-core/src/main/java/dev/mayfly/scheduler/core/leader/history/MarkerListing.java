@@ -77,11 +77,6 @@ record MarkerListing(
             && expected.sequence() < log.floor());
   }
 
-  /** The highest level that any marker states, or zero. */
-  int level() {
-    return storedAtMs.keySet().stream().mapToInt(MarkerKey::level).max().orElse(0);
-  }
-
   boolean hasMarkerOf(String cluster) {
     return storedAtMs.keySet().stream().anyMatch(marker -> marker.cluster().equals(cluster));
   }

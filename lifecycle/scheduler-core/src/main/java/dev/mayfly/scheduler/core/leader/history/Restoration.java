@@ -2,7 +2,6 @@ package dev.mayfly.scheduler.core.leader.history;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.protobuf.ByteString;
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.RecallJob;
 import dev.mayfly.proto.Receipt;
@@ -49,7 +48,7 @@ final class Restoration {
   private final Fence fence;
   private final CatalogRecovery catalog;
   private final Runnable ended;
-  private final LossReport report = new LossReport();
+  private LossReport report = new LossReport(List.of());
   private final Map<String, PathAtLoss> sites = new LinkedHashMap<>();
 
   /** {@code ended} runs once the log and the bucket agree again, unless the disk has changed. */
@@ -71,7 +70,8 @@ final class Restoration {
   }
 
   /** The report is complete when the acceptance has ended. */
-  LossReport start() {
+  LossReport start(List<String> givenUpEarlier) {
+    report = new LossReport(givenUpEarlier);
     new ReceiptShelf(context, adoption.chores(), vouching).findLost(witness, this::listOutputs);
     return report;
   }
@@ -222,7 +222,7 @@ final class Restoration {
   /** A copy of the disk that has the new marker has all the changes too. */
   private void finish(MarkerKey marker) {
     witness.run(
-        new Effect.Put(marker.toString(), ByteString.EMPTY),
+        new Effect.Put(marker.toString(), vouching.contentOf(marker)),
         written ->
             witness.run(
                 new Effect.ListMarkers(marker),

@@ -3,11 +3,16 @@ package dev.mayfly.scheduler.core.leader.history;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.NameSpec;
+import dev.mayfly.proto.Right;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.scheduler.core.state.catalog.GrantLists;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Decides the owners and grants of a rebuilt catalog. No right comes back that a commit which is
@@ -59,23 +64,75 @@ final class SurvivingRights {
   }
 
   CatalogRecord of(CatalogRecord stored) {
+    CatalogRecord kept = ownRightsOf(stored);
+    if (stored.getKind() == WriteSpec.Kind.SCHEMA) {
+      for (CatalogRecord member : rebuilt.served().in(stored.getName().getSchema()).toList()) {
+        kept = afterMove(kept, latest.getOrDefault(member.getId(), member), rebuilt.served());
+        for (CatalogRecord later :
+            logHasChangedRights() ? laterStatesOf(member) : List.<CatalogRecord>of()) {
+          kept = afterMove(kept, later, logged.sealed());
+        }
+      }
+    }
+    return kept;
+  }
+
+  /** A right on a schema reaches all that is in it, so to move an entry out can revoke one. */
+  private static CatalogRecord afterMove(
+      CatalogRecord schema, CatalogRecord member, Entries later) {
+    NameSpec name = member.getName();
+    if (name.getName().isEmpty() || name.getSchema().equals(schema.getName().getSchema())) {
+      return schema;
+    }
+    CatalogRecord target =
+        Objects.requireNonNullElse(later.byName(name.toBuilder().clearName().build()), member);
+    List<String> owners = List.of(member.getOwner(), target.getOwner());
+    CatalogRecord reach =
+        member.toBuilder()
+            .addAllGrants(target.getGrantsList())
+            .addAllGrants(
+                schema.getGrantsList().stream()
+                    .filter(
+                        grant ->
+                            owners.contains(grant.getGrantee())
+                                || grant.getPrivilege() == Right.CREATE)
+                    .toList())
+            .setOwner(owners.contains(schema.getOwner()) ? schema.getOwner() : NOBODY)
+            .build();
+    return GrantLists.narrowed(schema, reach);
+  }
+
+  private CatalogRecord ownRightsOf(CatalogRecord stored) {
     CatalogRecord entry = afterCopies(stored);
     if (!logHasChangedRights()) {
       return entry;
     }
     CatalogRecord before = shared.stateOf(entry);
-    CatalogRecord later = logged.sealed().byId(entry.getId());
-    if (later == null) {
-      later = logged.sealed().byName(entry.getName());
+    List<CatalogRecord> states = laterStatesOf(entry);
+    if (states.isEmpty() && (before != null || logHasForgottenRights())) {
+      return GrantLists.narrowed(entry, null);
     }
-    if (later != null) {
+    for (CatalogRecord later : states) {
       boolean ownerChanged =
           before == null
               ? later.getId().equals(entry.getId())
               : !before.getOwner().equals(later.getOwner());
-      return narrowed(entry, later, ownerChanged);
+      entry = narrowed(entry, later, ownerChanged);
     }
-    return before != null || logHasForgottenRights() ? GrantLists.narrowed(entry, null) : entry;
+    return entry;
+  }
+
+  /** Once an entry has gone, a revocation on the last one of its name counts for it too. */
+  private List<CatalogRecord> laterStatesOf(CatalogRecord entry) {
+    CatalogRecord same = logged.sealed().byId(entry.getId());
+    return same != null
+        ? List.of(same)
+        : Stream.of(
+                logged.dropped().byId(entry.getId()),
+                logged.sealed().byName(entry.getName()),
+                logged.dropped().byName(entry.getName()))
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   private CatalogRecord afterCopies(CatalogRecord entry) {

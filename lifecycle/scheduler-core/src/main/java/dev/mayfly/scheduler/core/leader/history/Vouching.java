@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.leader.history;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Marker;
 import dev.mayfly.proto.RaiseLevel;
@@ -84,6 +85,7 @@ public final class Vouching {
   private @Nullable MarkerListing judged;
 
   private @Nullable String loss;
+  private CommitId copied = CommitId.getDefaultInstance();
 
   public Vouching(LeaderContext context, Chores chores, String cluster) {
     this.context = context;
@@ -136,6 +138,20 @@ public final class Vouching {
     advance();
   }
 
+  /** From now on, markers name this commit or a later one, so that its loss leaves a trace. */
+  public void noteCopied(CommitId commit) {
+    copied = commit;
+  }
+
+  ByteString contentOf(MarkerKey marker) {
+    CommitId served = context.state.catalog().lastServed();
+    CommitId last = copied.getSequence() > served.getSequence() ? copied : served;
+    boolean isBare =
+        last.getSequence() == context.state.catalog().era()
+            && context.state.catalog().served().all().isEmpty();
+    return marker.level() == 0 || isBare ? ByteString.EMPTY : CatalogObjects.encode(last);
+  }
+
   /** Has a marker begun within a moment, unless another begins sooner. */
   public void markSoon() {
     owedSinceMs = Objects.requireNonNullElse(owedSinceMs, context.nowMs());
@@ -177,7 +193,7 @@ public final class Vouching {
   void acceptLoss(Fence fence, Runnable then) {
     log(
         Vouch.newBuilder().setAcceptLoss(fence.sequence() + 1),
-        () -> raiseLevel(Objects.requireNonNull(judged).level(), then));
+        () -> raiseLevel(fence.foundLevel(), then));
   }
 
   /** No operator is asked, so this is only for a level that a cluster begins with, or has had. */
@@ -269,7 +285,7 @@ public final class Vouching {
         marker -> {
           writing = new Write(marker, served, context.nowMs());
           chores.runForAll(
-              new Effect.Put(marker.toString(), ByteString.EMPTY),
+              new Effect.Put(marker.toString(), contentOf(marker)),
               written -> {
                 if (writing != null && writing.marker().equals(marker)) {
                   writing = null;

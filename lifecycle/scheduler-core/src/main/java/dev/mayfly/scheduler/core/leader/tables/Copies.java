@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.SpareCopies;
 import dev.mayfly.scheduler.core.leader.history.Steps;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
@@ -75,11 +76,19 @@ final class Copies {
             keyed,
             (commit, done) ->
                 put(CatalogObjects.markKey(commit.getKey(), catalog.era()), commit, done),
-            () -> vouching.markAhead(this::findAll, this::end));
+            this::confirm);
       } else {
         CatalogCommit commit = commits.get(index);
-        put(CatalogObjects.copyKey(commit.getSummary().getId()), commit, () -> copy(index + 1));
+        Steps.forAll(
+            SpareCopies.keysOf(commit.getSummary().getId(), context.state.level()),
+            (key, done) -> put(key, commit, done),
+            () -> copy(index + 1));
       }
+    }
+
+    private void confirm() {
+      vouching.noteCopied(commits.getLast().getSummary().getId());
+      vouching.markAhead(this::findAll, this::end);
     }
 
     private void put(String key, MessageLite content, Runnable then) {

@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.EntryCopies;
+import dev.mayfly.scheduler.core.leader.history.SpareCopies;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Pins;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
@@ -108,8 +109,9 @@ final class Deletions {
       if (catalog.releases().of(step.getId()).getClosed() < step.getVersion()) {
         end(false);
       } else {
-        new ReleasedObjects(release, step.getVersion(), catalog.eras(), this)
-            .delete(all -> vouching.look(() -> conclude(all)));
+        var released = new ReleasedObjects(release, step.getVersion(), catalog.eras(), this);
+        new SpareCopies(this)
+            .read(release.getBy(), _ -> released.delete(all -> vouching.look(() -> conclude(all))));
       }
     }
 
@@ -140,13 +142,15 @@ final class Deletions {
         end(false);
         return;
       }
-      if (work instanceof Effect.Get) {
+      if (work instanceof Effect.Get get && !get.key().startsWith(CatalogObjects.SPARES)) {
         chores.runForAll(work, this::isCurrent, then);
         return;
       }
       new VouchedDisk(context.state.markers(), chores)
           .run(
-              new Effect.BesideWitness(CatalogObjects.copyKey(release.getBy()), work),
+              work instanceof Effect.Put || work instanceof Effect.Get
+                  ? work
+                  : new Effect.BesideWitness(CatalogObjects.copyKey(release.getBy()), work),
               this::isCurrent,
               result -> {
                 if (result instanceof Event.OtherDisk) {

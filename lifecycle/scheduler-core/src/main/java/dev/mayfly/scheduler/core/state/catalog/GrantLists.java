@@ -6,9 +6,10 @@ import dev.mayfly.proto.LapsedGrants;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.WriteSpec;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -72,19 +73,40 @@ public final class GrantLists {
    * @param later null if it has been dropped, when nothing shows which grants stood until then
    */
   public static CatalogRecord narrowed(CatalogRecord entry, @Nullable CatalogRecord later) {
+    if (entry.equals(later)) {
+      return entry;
+    }
     CatalogRecord.Builder narrow = entry.toBuilder().clearGrants();
     if (later != null) {
       narrow.setOwner(later.getOwner());
-      Set<GrantRecord> standing = new HashSet<>(later.getGrantsList());
-      for (GrantRecord grant : entry.getGrantsList()) {
-        if (standing.contains(withOption(grant, true))) {
-          narrow.addGrants(grant);
-        } else if (standing.contains(withOption(grant, false))) {
-          narrow.addGrants(withOption(grant, false));
-        }
-      }
+      Map<GrantRecord, Boolean> before = optionsIn(entry);
+      Map<GrantRecord, Boolean> after = optionsIn(later);
+      Map<GrantRecord, Boolean> both = new LinkedHashMap<>();
+      before.forEach(
+          (grant, option) -> {
+            // What was passed on may since have been granted directly.
+            for (GrantRecord form : List.of(grant, grant.toBuilder().clearGrantor().build())) {
+              Boolean laterOption = after.get(form);
+              if (laterOption != null) {
+                both.merge(form, option && laterOption, Boolean::logicalOr);
+              }
+            }
+          });
+      both.forEach((grant, option) -> narrow.addGrants(withOption(grant, option)));
     }
     return narrow.build();
+  }
+
+  /** For each grant without its option, whether it has that. */
+  private static Map<GrantRecord, Boolean> optionsIn(CatalogRecord entry) {
+    Map<GrantRecord, Boolean> options = new LinkedHashMap<>();
+    entry
+        .getGrantsList()
+        .forEach(
+            grant ->
+                options.merge(
+                    withOption(grant, false), grant.getGrantOption(), Boolean::logicalOr));
+    return options;
   }
 
   private static GrantRecord withOption(GrantRecord grant, boolean option) {

@@ -1,0 +1,13 @@
+# A commit's copy landed on a restored backup, and ruined a table
+
+**Found by** the tester of restores, a model that wrote none of the code. 0.5.0 has it too.
+
+**How it showed.** The disk failed while the leader stored the copy of an expiry. After the restore, `accept-loss` kept that unconfirmed commit, whose head the backup lacked, and the table could not be read.
+
+**Cause.** The write was retried until some disk took it, and a rebuild never goes back past a commit that releases files.
+
+**Fix.** On a disk that is older than the log, the rebuild ignores the copies and marks of commits that the log has sealed and never served.
+
+**Test.** `BusyRestoresTest.whatTheLeaderStillWritesThereDoesNotCount`, which failed without the fix.
+
+**Cost.** None.
