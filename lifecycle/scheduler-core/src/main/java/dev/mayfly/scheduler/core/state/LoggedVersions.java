@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.state;
 
-import dev.mayfly.manifest.ManifestKey;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import java.util.Comparator;
 import java.util.Optional;
