@@ -22,12 +22,12 @@ public interface LeaderChecks {
   Vouched markBucket() throws IOException;
 
   /** The outputs that the log knows to be published, and whose manifests' keys start so. */
-List<String> outputsUnder(String prefix) throws IOException;
+  List<String> outputsUnder(String prefix) throws IOException;
 
-/** Is refused if storage has lost the newest version that the log knows of an output. */
-void requireNewestOf(String output) throws IOException;
+  /** Is refused if storage has lost the newest version that the log knows of an output. */
+  void requireNewestOf(String output) throws IOException;
 
-/** Gives a put its place in the order, before it sends its files. */
+  /** Gives a put its place in the order, before it sends its files. */
   PutStatus beginPut(PutRequest request) throws IOException;
 
   /** Says that a put is still sending its files, so that it keeps its room in the log. */
@@ -57,11 +57,15 @@ void requireNewestOf(String output) throws IOException;
       return stamp();
     }
 
-    @Override public List<String> outputsUnder(String prefix) { return List.of(); }
+    @Override
+    public List<String> outputsUnder(String prefix) {
+      return List.of();
+    }
 
-@Override public void requireNewestOf(String output) {}
+    @Override
+    public void requireNewestOf(String output) {}
 
-@Override
+    @Override
     public PutStatus beginPut(PutRequest request) {
       return holdPut(UUID.randomUUID().toString().replace("-", ""));
     }

@@ -1,6 +1,5 @@
 package dev.mayfly.client;
 
-import java.util.TreeSet;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.bucket.ClusterBucket;
 import dev.mayfly.client.bucket.Stamp;
@@ -32,6 +31,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -204,23 +204,23 @@ public final class MayflyClient implements AutoCloseable {
 
   /** The newest manifest at an output path, which must have one. */
   public Manifest newest(String output) throws IOException {
-    Manifest newest = reading(() -> Downloads.newest(store, output)); api.requireNewestOf(newest.path()); return newest;
+    Manifest newest = reading(() -> Downloads.newest(store, output));
+    api.requireNewestOf(newest.path());
+    return newest;
   }
 
   /** The manifests of an output, of one version of it or of a folder of outputs. */
   public List<Manifest> select(String output) throws IOException {
     List<Manifest> found = reading(() -> Downloads.select(store, output));
-if (ManifestKey.parse(OutputPaths.normalise(output)).isEmpty()) {
-TreeSet<String> paths = new TreeSet<>(api.outputsUnder(OutputPaths.normalise(output) + "/"));
-found.forEach(manifest -> paths.add(manifest.path()));
-for (String path : ManifestKey.outermost(paths)) {
-api.requireNewestOf(path);
-}
-}
-return found;
+    if (ManifestKey.parse(OutputPaths.normalise(output)).isEmpty()) {
+      TreeSet<String> paths = new TreeSet<>(api.outputsUnder(OutputPaths.normalise(output) + "/"));
+      found.forEach(manifest -> paths.add(manifest.path()));
+      for (String path : ManifestKey.outermost(paths)) {
+        api.requireNewestOf(path);
+      }
+    }
+    return found;
   }
-
-  
 
   /**
    * Copies an output, one version of it or a folder of outputs: every file verified, or none at
@@ -253,11 +253,19 @@ return found;
   public List<Manifest> remove(String output) throws IOException {
     String path = OutputPaths.normalise(output);
     List<ManifestKey> keys = reading(() -> new Manifests(store).keys(path));
-    boolean lost = hasLostNewest(path); if (keys.isEmpty() && !lost) { throw new IOException("nothing is published at '" + path + "'"); }
-long newest = keys.isEmpty() ? 0 : keys.getLast().version();
-if (lost || !keys.getLast().isTombstone()) {
+    boolean lost = hasLostNewest(path);
+    if (keys.isEmpty() && !lost) {
+      throw new IOException("nothing is published at '" + path + "'");
+    }
+    long newest = keys.isEmpty() ? 0 : keys.getLast().version();
+    if (lost || !keys.getLast().isTombstone()) {
       String key = UUID.randomUUID().toString();
-      long now = System.currentTimeMillis(); var removal = lost ? ReserveRequest.of(key, "rm", now, path).remove(true).build() : ReserveRequest.removal(key, now, path, newest); JobStatus job = await(api.reserve(removal).id());
+      long now = System.currentTimeMillis();
+      var removal =
+          lost
+              ? ReserveRequest.of(key, "rm", now, path).remove(true).build()
+              : ReserveRequest.removal(key, now, path, newest);
+      JobStatus job = await(api.reserve(removal).id());
       if (job.state() != JobState.SUCCEEDED) {
         JobStatus.Failure failure = job.failure();
         throw new IOException(
@@ -272,18 +280,18 @@ if (lost || !keys.getLast().isTombstone()) {
   }
 
   private boolean hasLostNewest(String path) throws IOException {
-try {
-api.requireNewestOf(path);
-return false;
-} catch (RefusedException e) {
-if (e.refusal().reason() != Refusal.Reason.CONFLICT) {
-throw e;
-}
-return true;
-}
-}
+    try {
+      api.requireNewestOf(path);
+      return false;
+    } catch (RefusedException e) {
+      if (e.refusal().reason() != Refusal.Reason.CONFLICT) {
+        throw e;
+      }
+      return true;
+    }
+  }
 
-/** Deletes the rows of a query that a gateway ran. Several gateways may do so at once. */
+  /** Deletes the rows of a query that a gateway ran. Several gateways may do so at once. */
   public void expire(ManifestKey result) throws IOException {
     Stamp stamp = Stamp.take(store);
     try {

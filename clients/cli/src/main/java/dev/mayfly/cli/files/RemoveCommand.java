@@ -1,7 +1,5 @@
 package dev.mayfly.cli.files;
 
-import java.util.stream.Stream;
-import java.util.HashSet;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.client.MayflyClient;
@@ -13,9 +11,11 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.storage.ObjectInfo;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,9 +40,9 @@ public final class RemoveCommand extends ReportingCommand {
     try (MayflyClient client = connect()) {
       String named = OutputPaths.normalise(output);
       List<ManifestKey> found = manifestsAt(client, named);
-Set<String> lost = new HashSet<>(client.api().outputsUnder(named + "/"));
-found.forEach(key -> lost.remove(key.path()));
-List<String> paths = paths(named, found, lost);
+      Set<String> lost = new HashSet<>(client.api().outputsUnder(named + "/"));
+      found.forEach(key -> lost.remove(key.path()));
+      List<String> paths = paths(named, found, lost);
       List<String> removed = new ArrayList<>();
       List<Manifest> deleted = new ArrayList<>();
       boolean refused = false;
@@ -95,11 +95,20 @@ List<String> paths = paths(named, found, lost);
   }
 
   /** Inner paths come first. */
-  private List<String> paths(String path, List<ManifestKey> found, Set<String> lost) throws IOException { if (!recursive && lost.contains(path)) { return List.of(path); } if (found.isEmpty() && (lost.isEmpty() || !recursive)) {
+  private List<String> paths(String path, List<ManifestKey> found, Set<String> lost)
+      throws IOException {
+    if (!recursive && lost.contains(path)) {
+      return List.of(path);
+    }
+    if (found.isEmpty() && (lost.isEmpty() || !recursive)) {
       throw new IOException("nothing is published at '" + path + "', and rm removes only outputs");
     }
     if (recursive) {
-      return Stream.concat(found.stream().map(ManifestKey::path), lost.stream()).distinct().sorted().toList().reversed();
+      return Stream.concat(found.stream().map(ManifestKey::path), lost.stream())
+          .distinct()
+          .sorted()
+          .toList()
+          .reversed();
     }
     requireNoFolder(path, found);
     return List.of(path);

@@ -1,7 +1,5 @@
 package dev.mayfly.client.http;
 
-import dev.mayfly.scheduler.api.LoggedOutputs;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.client.LeaderChecks;
@@ -19,6 +17,7 @@ import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.LevelStatus;
+import dev.mayfly.scheduler.api.LoggedOutputs;
 import dev.mayfly.scheduler.api.Loop;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
@@ -40,6 +39,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -231,18 +231,19 @@ public final class SchedulerApi implements LeaderChecks {
   }
 
   @Override
-public void requireNewestOf(String output) throws IOException {
-var _ = leader.call(Request.get(vouching("output", output)));
-}
+  public void requireNewestOf(String output) throws IOException {
+    var _ = leader.call(Request.get(vouching("output", output)));
+  }
 
-@Override
-public List<String> outputsUnder(String prefix) throws IOException {
-return Objects.requireNonNullElse(get(vouching("under", prefix), LoggedOutputs.class).paths(), List.of());
-}
+  @Override
+  public List<String> outputsUnder(String prefix) throws IOException {
+    return Objects.requireNonNullElse(
+        get(vouching("under", prefix), LoggedOutputs.class).paths(), List.of());
+  }
 
-private static String vouching(String parameter, String value) {
-return "/v1/vouch?" + parameter + "=" + URLEncoder.encode(value, UTF_8).replace("+", "%20");
-}
+  private static String vouching(String parameter, String value) {
+    return "/v1/vouch?" + parameter + "=" + URLEncoder.encode(value, UTF_8).replace("+", "%20");
+  }
 
   @Override
   public Vouched markBucket() throws IOException {

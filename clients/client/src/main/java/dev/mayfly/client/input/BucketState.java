@@ -1,12 +1,12 @@
 package dev.mayfly.client.input;
 
-import dev.mayfly.client.bucket.ClusterBucket;
-import dev.mayfly.client.LeaderChecks;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.client.LeaderChecks;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Threads;
+import dev.mayfly.client.bucket.ClusterBucket;
 import dev.mayfly.client.bucket.HeldResult;
 import dev.mayfly.client.bucket.RememberedListings;
 import dev.mayfly.client.bucket.Stamp;
@@ -115,10 +115,10 @@ final class BucketState extends RememberedListings {
   }
 
   LeaderChecks referee() {
-return ClusterBucket.refereeOf(behind);
-}
+    return ClusterBucket.refereeOf(behind);
+  }
 
-/** Declares a location that the work reads, before it does so. */
+  /** Declares a location that the work reads, before it does so. */
   void watch(String location, Predicate<String> keys) throws IOException {
     watches.putIfAbsent(location, new Watch(keys, started().view()));
   }

@@ -1,9 +1,9 @@
 package dev.mayfly.client.input;
 
-import dev.mayfly.client.LeaderChecks;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
 import dev.mayfly.api.task.FolderChoice;
+import dev.mayfly.client.LeaderChecks;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.files.Downloads;
 import dev.mayfly.manifest.Manifest;
@@ -42,7 +42,9 @@ import java.util.function.Consumer;
  * @param onMissingOutput is told that the location names that path, which has no version yet
  */
 record Resolver(
-    ObjectStore store, LeaderChecks leader, Lister lister,
+    ObjectStore store,
+    LeaderChecks leader,
+    Lister lister,
     FolderChoice folders,
     HiddenFiles hidden,
     Optional<String> output,
@@ -111,7 +113,8 @@ record Resolver(
       ManagedTables.refuse(store, spelled, nearby, gathered);
     }
     parts.forEach(this::requireNoDoubt);
-    requireNoneLost(spelled, parts); requireMembers(location, name, parts);
+    requireNoneLost(spelled, parts);
+    requireMembers(location, name, parts);
     output.ifPresent(path -> parts.forEach(part -> requireOutside(path, part)));
     return members(
         name, parts, new HashSet<>(CommitMarkers.committed(store, spelled, nearby, gathered)));
@@ -140,28 +143,33 @@ record Resolver(
     return hidden == HiddenFiles.SKIP ? place.shows(key) : place.takes(key);
   }
 
-  /** An output that has lost its only manifest is in no listing, and only the log still knows it. */
-private void requireNoneLost(String prefix, List<Part> parts) throws IOException {
-List<Part> ofOutputs = parts.stream().filter(part -> !part.isOneFile() && !part.hasFiles() && !part.guesses()).toList();
-if (ofOutputs.isEmpty()) {
-return;
-}
-Set<String> listed = new HashSet<>();
-ofOutputs.forEach(part -> outputsAmong(part.listed()).forEach(key -> listed.add(key.path())));
-TreeSet<String> known = new TreeSet<>(listed);
-for (String path : leader.outputsUnder(prefix)) {
-if (ofOutputs.stream().anyMatch(part -> takes(part.place(), nextManifest(path)))) {
-known.add(path);
-}
-}
-for (String path : ManifestKey.outermost(known)) {
-if (!listed.contains(path) && isNeeded(path)) {
-leader.requireNewestOf(path);
-}
-}
-}
+  /**
+   * An output that has lost its only manifest is in no listing, and only the log still knows it.
+   */
+  private void requireNoneLost(String prefix, List<Part> parts) throws IOException {
+    List<Part> ofOutputs =
+        parts.stream()
+            .filter(part -> !part.isOneFile() && !part.hasFiles() && !part.guesses())
+            .toList();
+    if (ofOutputs.isEmpty()) {
+      return;
+    }
+    Set<String> listed = new HashSet<>();
+    ofOutputs.forEach(part -> outputsAmong(part.listed()).forEach(key -> listed.add(key.path())));
+    TreeSet<String> known = new TreeSet<>(listed);
+    for (String path : leader.outputsUnder(prefix)) {
+      if (ofOutputs.stream().anyMatch(part -> takes(part.place(), nextManifest(path)))) {
+        known.add(path);
+      }
+    }
+    for (String path : ManifestKey.outermost(known)) {
+      if (!listed.contains(path) && isNeeded(path)) {
+        leader.requireNewestOf(path);
+      }
+    }
+  }
 
-private void requireNoDoubt(Part part) {
+  private void requireNoDoubt(Part part) {
     Optional<ObjectInfo> doubtful = part.place().doubtful(part.listed()).stream().findFirst();
     if (hidden == HiddenFiles.AUTO && doubtful.isPresent()) {
       throw new BadInputException(

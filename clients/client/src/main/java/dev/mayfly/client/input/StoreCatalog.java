@@ -330,7 +330,8 @@ public final class StoreCatalog implements Catalog {
     TableListing.Resolving resolving =
         (lister, folders) ->
             new Resolver(
-                    store, snapshot.referee(),
+                    store,
+                    snapshot.referee(),
                     lister,
                     folders,
                     wanted.hidden(),

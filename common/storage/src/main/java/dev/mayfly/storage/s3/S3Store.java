@@ -1,6 +1,5 @@
 package dev.mayfly.storage.s3;
 
-import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.NoSuchObjectException;
@@ -11,6 +10,7 @@ import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RequestCounts;
 import dev.mayfly.storage.SentReads;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.http.Reply;
 import java.io.IOException;
 import java.io.InputStream;
@@ -215,7 +215,10 @@ public final class S3Store implements RemoteStore {
         throw e;
       }
       // Only a read has the safeguards against one node's wrong word.
-      Optional<String> witness = gate.witness().filter(_ -> transport.kind != StoreKind.BUNDLED); return has(key) || (witness.isPresent() && new WitnessedLook(transport).finds(key, witness.get())); }
+      Optional<String> witness = gate.witness().filter(_ -> transport.kind != StoreKind.BUNDLED);
+      return has(key)
+          || (witness.isPresent() && new WitnessedLook(transport).finds(key, witness.get()));
+    }
   }
 
   @Override

@@ -146,12 +146,15 @@ class MinioContractTest extends StoreContract {
   }
 
   @Test
-void aKeyThatMayNotAskWhetherNodesSyncIsRefused() throws Exception {
-var limited = new StorageSettings(minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnly("s3:*", "admin:StorageInfo"));
-assertThatThrownBy(() -> StorageNodes.requireSyncing(limited)).hasMessageContaining("admin:ServerInfo");
-}
+  void aKeyThatMayNotAskWhetherNodesSyncIsRefused() throws Exception {
+    var limited =
+        new StorageSettings(
+            minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnly("s3:*", "admin:StorageInfo"));
+    assertThatThrownBy(() -> StorageNodes.requireSyncing(limited))
+        .hasMessageContaining("admin:ServerInfo");
+  }
 
-@Test
+  @Test
   void aListingInWhichAFileHidesAFolderIsRefused() throws IOException {
     List<String> files =
         List.of("README", "day=1/a.csv", "day=1/[*]\\ é.csv", "day=2/a.csv", "day=2/late/b.csv");

@@ -253,14 +253,20 @@ public final class Restores {
   }
 
   /** Whether the table got its grant again after a revocation, and had it when it was dropped. */
-private static boolean isUndoneUntilADrop(Write revocation, List<Write> inLog) {
-List<Action> later = inLog.stream().dropWhile(write -> !write.equals(revocation))
-.filter(write -> write.table().equals(revocation.table()) && write.action() != Action.CREATE).map(Write::action).toList();
-int drop = later.indexOf(Action.DROP);
-return drop > 0 && later.get(drop - 1) == Action.GRANT;
-}
+  private static boolean isUndoneUntilADrop(Write revocation, List<Write> inLog) {
+    List<Action> later =
+        inLog.stream()
+            .dropWhile(write -> !write.equals(revocation))
+            .filter(
+                write ->
+                    write.table().equals(revocation.table()) && write.action() != Action.CREATE)
+            .map(Write::action)
+            .toList();
+    int drop = later.indexOf(Action.DROP);
+    return drop > 0 && later.get(drop - 1) == Action.GRANT;
+  }
 
-/** Whether the log has gone on from the disk, and still has the grant. */
+  /** Whether the log has gone on from the disk, and still has the grant. */
   private boolean isUntouched(String table, List<Write> inLog, Set<String> grantedInLog) {
     return inLog.containsAll(stored) && grantedInLog.contains(table);
   }

@@ -82,10 +82,10 @@ public final class Lineage {
   }
 
   public Set<String> paths() {
-return Collections.unmodifiableSet(byPath.keySet());
-}
+    return Collections.unmodifiableSet(byPath.keySet());
+  }
 
-/** The results at a path, in the order in which they became known. */
+  /** The results at a path, in the order in which they became known. */
   public List<Result> at(String path) {
     return Collections.unmodifiableList(byPath.getOrDefault(path, List.of()));
   }
