@@ -50,6 +50,9 @@ final class Levels {
   /** So that a merger's note and blocks are like those of a first level. */
   private static final int BUCKETS_PER_RANGE = 256;
 
+  /** The task that plans a stage holds about 20 bytes for each of its reads. */
+  private static final double MOST_READS = 12e6;
+
   /**
    * An exchange's size.
    *
@@ -176,7 +179,8 @@ final class Levels {
       double seconds =
           building + Math.max(each, large * costs.perRequest()) + NOT_OVERLAPPED * each;
       double bytes = load.bytes() + groups * table.bytes();
-      steps.add(new Step(ranges, groups, 0, stage(ranges * groups, seconds, reads - large, bytes)));
+      double time = stage(ranges * groups, seconds, reads - large, bytes);
+      steps.add(new Step(ranges, groups, 0, ifPlannable(reads, time)));
     }
     return Collections.min(steps, Comparator.comparingDouble(Step::seconds));
   }
@@ -184,8 +188,14 @@ final class Levels {
   private double stage(int tasks, double secondsEach, double reads, double bytes) {
     double waiting = (1 + reads / tasks / Fetcher.CONCURRENT_FETCHES) * costs.latency();
     double excess = Math.max(0, reads - READS_PER_SLOT * Math.max(slots, LEAST_BUDGETED_SLOTS));
-    return Math.max(Math.ceilDiv(tasks, slots) * (secondsEach + waiting), bytes / storeRate)
-        + (reads + 2 * excess + REQUESTS_PER_TASK * tasks) * costs.perRequest();
+    return ifPlannable(
+        reads,
+        Math.max(Math.ceilDiv(tasks, slots) * (secondsEach + waiting), bytes / storeRate)
+            + (reads + 2 * excess + REQUESTS_PER_TASK * tasks) * costs.perRequest());
+  }
+
+  private static double ifPlannable(double reads, double seconds) {
+    return reads > MOST_READS ? Double.POSITIVE_INFINITY : seconds;
   }
 
   /** The numbers that are worth trying, up to {@code most}. */
