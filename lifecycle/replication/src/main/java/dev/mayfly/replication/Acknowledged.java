@@ -8,8 +8,9 @@ import java.nio.file.Path;
 
 /**
  * The index of an entry that is known to be synced and committed. By it a lone member tells damage
- * from a torn write, and one of three tells its history from a tail that Raft may overwrite. The
- * file is never synced itself: after a power cut it may be behind, but never ahead.
+ * from a torn write, and one of three tells its history from a tail that Raft may overwrite. Only a
+ * lone member, whose entries nobody else has, syncs the file. Otherwise it may be behind after a
+ * power cut, but never ahead.
  */
 final class Acknowledged implements AutoCloseable {
   private static final int BYTES = 2 * Long.BYTES;
@@ -23,7 +24,9 @@ final class Acknowledged implements AutoCloseable {
    */
   Acknowledged(LogSettings settings, long last) throws IOException {
     long noted = read(settings);
-    file = new RandomAccessFile(file(settings).toFile(), "rw");
+    file =
+        new RandomAccessFile(
+            file(settings).toFile(), settings.members().size() == 1 ? "rwd" : "rw");
     write(Math.min(noted, last));
     if (noted > last) {
       file.getFD().sync();

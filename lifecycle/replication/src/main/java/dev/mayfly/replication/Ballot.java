@@ -36,6 +36,7 @@ final class Ballot {
           || awaitMajority(voter, marked.mark(), round)) {
         return reply;
       }
+      link.hangUp();
     }
   }
 

@@ -114,7 +114,11 @@ final class FollowerFeed extends LogAppenderBase {
   }
 
   private void sendNext() throws IOException {
-    askedIn = acknowledgements.round();
+    long round = acknowledgements.round();
+    if (round != askedIn) {
+      entryLink.hangUp();
+    }
+    askedIn = round;
     LogMachine machine = (LogMachine) getServer().getStateMachine();
     long overruled = machine.overruledIndex();
     TermIndex previous = next - 1 > overruled ? getPrevious(next) : snapshotEndingAt(next - 1);

@@ -9,7 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a connection: TLS if configured, then each side proves that it has the cluster secret with
- * an HMAC over both sides' nonces and names. Thread-safe.
+ * an HMAC over both sides' nonces and names. A nonce ends in the id of its sender's run, which is
+ * this object's life. Members of 0.5.0 have the empty id. Thread-safe.
  */
 final class Handshake {
   /**
@@ -32,25 +35,36 @@ final class Handshake {
   private static final int VERSION = 2;
 
   private static final int NONCE_BYTES = 32;
+  private static final int RUN_BYTES = 16;
   private static final int MAX_BYTES = 4096;
   private static final String HMAC = "HmacSHA256";
 
+  /** Shorter than the caller waits, so that it hears why it is refused. */
+  private static final Duration CALL_BACK = Duration.ofMillis(1500);
+
   /** A connection from a member that has proved itself, and the members as it knew them then. */
-  record Caller(Member member, List<Member> members, Wire wire) {}
+  record Caller(Member member, String run, List<Member> members, Wire wire) {}
+
+  /** A connection to the run that answered at a member's address. */
+  record Callee(Member member, String run, Wire wire) {}
 
   private final SecureRandom random = new SecureRandom();
+  private final byte[] run = new byte[RUN_BYTES];
+  private final Residents residents = new Residents();
   private final Member self;
   private final SecretKeySpec key;
   private final @Nullable SSLContext tls;
 
   Handshake(LogSettings settings) throws IOException {
+    random.nextBytes(run);
     self = settings.self();
     key = new SecretKeySpec(settings.secret().getBytes(StandardCharsets.UTF_8), HMAC);
     LogTls stores = settings.tls();
     tls = stores == null ? null : context(stores);
   }
 
-  Wire dial(Socket socket, Member target, List<Member> members) throws IOException {
+  Callee dial(Socket socket, Member target, List<Member> members) throws IOException {
+    long dial = residents.nextDial();
     socket.connect(new InetSocketAddress(target.host(), target.port()));
     Wire wire =
         new Wire(tls == null ? socket : Tls.secure(tls, socket, target.host(), target.port()));
@@ -65,7 +79,43 @@ final class Handshake {
     wire.send(0, me);
     wire.send(0, proof("caller", target, myNonce, theirNonce, me));
     check(wire.receive(MAX_BYTES).body(), proof("callee", target, myNonce, theirNonce, me));
-    return wire;
+    residents.answered(target.name(), runIn(theirNonce), dial);
+    return new Callee(target, runIn(theirNonce), wire);
+  }
+
+  /** False once another run has answered at its address. */
+  boolean isResident(Callee callee) {
+    return residents.includes(callee.member().name(), callee.run());
+  }
+
+  /**
+   * Throws unless the caller also answers at its member's address. A new run is called back.
+   *
+   * @param orNobody whether it is enough that nobody answers there
+   */
+  void checkResident(Caller caller, AddressBook addresses, boolean orNobody) throws IOException {
+    Member known = addresses.other(caller.member().name());
+    if (residents.includes(known.name(), caller.run())) {
+      return;
+    }
+    String problem = known.name() + " has been replaced by the one at " + known.address();
+    long dial = residents.nextDial();
+    try (Socket socket = new Socket()) {
+      var _ = Wire.within(CALL_BACK, socket, _ -> dial(socket, known, addresses.members()));
+    } catch (IOException e) {
+      residents.answered(known.name(), null, dial);
+      if (orNobody) {
+        return;
+      }
+      problem = "it cannot call back at %s: %s".formatted(known.address(), e.getMessage());
+    }
+    if (!residents.includes(known.name(), caller.run())) {
+      throw new IOException(
+          known.equals(caller.member())
+              ? problem
+              : "it has missed this member's replacement, and calls it at %s; repeat that"
+                  .formatted(known.address()));
+    }
   }
 
   Caller accept(Socket socket) throws IOException {
@@ -87,7 +137,8 @@ final class Handshake {
       for (String line : new String(caller, StandardCharsets.UTF_8).split("\n", -1)) {
         named.add(AddressBook.parse(line));
       }
-      return new Caller(named.getFirst(), named.subList(1, named.size()), wire);
+      return new Caller(
+          named.getFirst(), runIn(hello.body()), named.subList(1, named.size()), wire);
     } catch (IOException e) {
       wire.sendFailure(String.valueOf(e.getMessage()));
       throw e;
@@ -119,7 +170,11 @@ final class Handshake {
   private byte[] nonce() {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
-    return nonce;
+    return ByteBuffer.allocate(NONCE_BYTES + RUN_BYTES).put(nonce).put(run).array();
+  }
+
+  private static String runIn(byte[] nonce) {
+    return HexFormat.of().formatHex(nonce, Math.min(NONCE_BYTES, nonce.length), nonce.length);
   }
 
   private static SSLContext context(LogTls stores) throws IOException {

@@ -19,8 +19,7 @@ final class PeerLink implements AutoCloseable {
   private final Runnable moved;
   private volatile Socket socket = new Socket();
   private volatile boolean closed;
-  private @Nullable Wire wire;
-  private @Nullable Member dialled;
+  private Handshake.@Nullable Callee callee;
 
   /** {@code moved} hears each time that a long request advances. */
   PeerLink(String name, AddressBook addresses, Handshake handshake, Runnable moved) {
@@ -33,18 +32,24 @@ final class PeerLink implements AutoCloseable {
   /** The limit starts again whenever more of a long request has gone. */
   byte[] call(PeerCall call, byte[] request, Duration limit) throws IOException {
     try {
-      Wire open = connect();
-      return Wire.within(
-          limit,
-          socket,
-          extend ->
-              open.call(
-                  call,
-                  request,
-                  () -> {
-                    extend.run();
-                    moved.run();
-                  }));
+      Handshake.Callee open = connect();
+      byte[] answer =
+          Wire.within(
+              limit,
+              socket,
+              extend ->
+                  open.wire()
+                      .call(
+                          call,
+                          request,
+                          () -> {
+                            extend.run();
+                            moved.run();
+                          }));
+      if (!handshake.isResident(open)) {
+        throw new IOException(name + " has been replaced or restarted since it was asked");
+      }
+      return answer;
     } catch (IOException e) {
       hangUp();
       throw e;
@@ -55,18 +60,20 @@ final class PeerLink implements AutoCloseable {
     return !socket.isClosed() && socket.isConnected();
   }
 
-  private Wire connect() throws IOException {
+  private Handshake.Callee connect() throws IOException {
     Member target = addresses.other(name);
-    if (wire == null || !isConnected() || !target.equals(dialled)) {
+    if (callee == null
+        || !isConnected()
+        || !target.equals(callee.member())
+        || !handshake.isResident(callee)) {
       hangUp();
       socket = new Socket();
       if (closed) {
         throw new IOException("the link to " + name + " is closed");
       }
-      wire = Wire.within(QUICK, socket, _ -> handshake.dial(socket, target, addresses.members()));
-      dialled = target;
+      callee = Wire.within(QUICK, socket, _ -> handshake.dial(socket, target, addresses.members()));
     }
-    return wire;
+    return callee;
   }
 
   /** Fails the call in progress, if any. The next one dials again. */

@@ -20,9 +20,11 @@ final class PeerRequests implements PeerServer.Handler {
   private final Succession succession;
   private final SelfReport self;
   private final Growth growth;
+  private final Handshake handshake;
   private final StartMark mark = new StartMark();
 
-  PeerRequests(SelfReport self, Succession succession, Growth growth) {
+  PeerRequests(SelfReport self, Succession succession, Growth growth, Handshake handshake) {
+    this.handshake = handshake;
     this.growth = growth;
     this.self = self;
     raft = self.raft();
@@ -32,7 +34,7 @@ final class PeerRequests implements PeerServer.Handler {
   }
 
   @Override
-  public void admit(Handshake.Caller caller, PeerCall call) throws IOException {
+  public void admit(Handshake.Caller caller, PeerCall call, byte[] request) throws IOException {
     if (call == PeerCall.GROWTH) {
       return;
     }
@@ -41,6 +43,11 @@ final class PeerRequests implements PeerServer.Handler {
     // These two are how a member learns of a replacement.
     if (call != PeerCall.HISTORY && call != PeerCall.MOVE) {
       addresses.checkMoves(caller.members());
+    }
+    if (call != PeerCall.MOVE) {
+      // A member with no log may be the replacement of one that is only silent.
+      boolean restarted = call == PeerCall.HISTORY && !StartMark.isEmpty(request);
+      handshake.checkResident(caller, addresses, restarted);
     }
   }
 

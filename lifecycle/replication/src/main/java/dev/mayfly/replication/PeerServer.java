@@ -24,7 +24,7 @@ final class PeerServer implements AutoCloseable {
   /** What is done with the calls of members that have proved themselves. */
   interface Handler {
     /** Throws if this caller may not make this call. */
-    void admit(Handshake.Caller caller, PeerCall call) throws IOException;
+    void admit(Handshake.Caller caller, PeerCall call, byte[] request) throws IOException;
 
     byte[] answer(Member caller, PeerCall call, byte[] request) throws IOException;
 
@@ -107,7 +107,7 @@ final class PeerServer implements AutoCloseable {
     byte[] answer;
     try {
       PeerCall call = PeerCall.values()[request.kind()];
-      handler.admit(caller, call);
+      handler.admit(caller, call, request.body());
       answer = handler.answer(caller.member(), call, request.body());
     } catch (IOException | RuntimeException e) {
       caller.wire().sendFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));

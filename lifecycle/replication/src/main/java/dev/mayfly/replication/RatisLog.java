@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.protocol.exceptions.TimeoutIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,7 +83,11 @@ final class RatisLog implements ReplicatedLog {
     stalls = new StallWatch(settings, raft, transport, appends, delivery, fitness);
     self = new SelfReport(raft, floor, addresses, folder, delivery);
     probers = probers(PeerCall.REPORT, new byte[0], Report::decode);
-    historians = probers(PeerCall.HISTORY, StartMark.newStart(), History::decode);
+    historians =
+        probers(
+            PeerCall.HISTORY,
+            StartMark.newStart(raft.last().equals(Position.EMPTY)),
+            History::decode);
     overrides = new Overrides(settings);
     floorSearch = new FloorSearch(self, historians, overrides, reopener::startAfresh);
     growth = new Growth(wanted, settings, handshake);
@@ -108,7 +113,7 @@ final class RatisLog implements ReplicatedLog {
       folder = new LogFolder(settings);
       RatisLog log =
           new RatisLog(wanted, settings, listener, folder, port, handshake, floor, reopener);
-      log.start();
+      log.start(handshake);
       return log;
     } catch (IOException | RuntimeException e) {
       port.close();
@@ -119,12 +124,12 @@ final class RatisLog implements ReplicatedLog {
     }
   }
 
-  private void start() {
+  private void start(Handshake handshake) {
     if (probers.isEmpty()) {
       floor.learn(List.of());
     }
     Succession succession = new Succession(settings.name(), raft, floor, probers, elections::wake);
-    port.start(new PeerRequests(self, succession, growth));
+    port.start(new PeerRequests(self, succession, growth, handshake));
     stalls.start();
     elections.start(
         "log-elections",
@@ -183,6 +188,9 @@ final class RatisLog implements ReplicatedLog {
       if (raft.machine().wantsSnapshot()) {
         raft.snapshot();
       }
+    } catch (TimeoutIOException e) {
+      // Ratis lets the timer of an earlier request end this one, and logs a real failure itself.
+      LOG.debug("No longer waiting for a snapshot", e);
     } catch (IOException e) {
       LOG.warn("Could not take a snapshot: {}", rootCause(e));
     }
@@ -273,6 +281,10 @@ final class RatisLog implements ReplicatedLog {
         stopped ? null : problem != null ? problem : floorSearch.gatedBecause(),
         addresses.members(),
         growth.waitingFor());
+  }
+
+  Report report() {
+    return self.report();
   }
 
   private boolean gaveWay() {

@@ -89,7 +89,7 @@ final class ReopeningLog implements ReplicatedLog, RatisLog.Reopener {
     }
   }
 
-  private RatisLog log() {
+  RatisLog log() {
     return Objects.requireNonNull(log);
   }
 

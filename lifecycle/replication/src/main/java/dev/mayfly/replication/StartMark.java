@@ -26,8 +26,16 @@ final class StartMark {
   private long mark = RANDOM.nextLong();
 
   /** What a starting member sends with each of its questions, to tell this start from others. */
-  static byte[] newStart() {
-    return ByteBuffer.allocate(Long.BYTES).putLong(RANDOM.nextLong()).array();
+  static byte[] newStart(boolean empty) {
+    return ByteBuffer.allocate(Long.BYTES + 1)
+        .putLong(RANDOM.nextLong())
+        .put((byte) (empty ? 1 : 0))
+        .array();
+  }
+
+  /** Whether the member started with no log. One of 0.5.0 does not say. */
+  static boolean isEmpty(byte[] start) {
+    return start.length > Long.BYTES && start[Long.BYTES] != 0;
   }
 
   /** Call it before reading what the starting member is told. */

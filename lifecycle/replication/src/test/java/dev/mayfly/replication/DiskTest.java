@@ -3,6 +3,7 @@ package dev.mayfly.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -179,6 +180,23 @@ class DiskTest {
       Files.createFile(segment.resolveSibling("log_inprogress_" + (last + 1)));
       members.startAll();
       members.commit(1);
+    }
+  }
+
+  @Test
+  void aLoneMemberSyncsItsNoteOfTheLastAcknowledgedEntry() throws IOException {
+    int dataSync = 0x1000;
+    try (Members members = new Members(root, "a")) {
+      members.startAll();
+      File note = Acknowledged.file(members.settings("a")).toFile().getCanonicalFile();
+      int flags = 0;
+      for (File open : new File("/proc/self/fd").listFiles()) {
+        if (open.getCanonicalFile().equals(note)) {
+          String line = Files.readAllLines(Path.of("/proc/self/fdinfo", open.getName())).get(1);
+          flags = Integer.parseInt(line.replace("flags:", "").strip(), 8);
+        }
+      }
+      assertThat(flags & dataSync).isNotZero();
     }
   }
 }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ForgottenReplyTest {
   @TempDir Path root;
   private Members members;
+  private ServerSocket portOfA;
 
   /** No election times out, so only the first name stands, and it never steps down by itself. */
   @BeforeEach
@@ -48,6 +51,9 @@ class ForgottenReplyTest {
   @AfterEach
   void stop() {
     members.close();
+    if (portOfA != null) {
+      Wire.close(portOfA);
+    }
   }
 
   @Test
@@ -115,23 +121,28 @@ class ForgottenReplyTest {
     return outcome;
   }
 
-  /** Asks past the relays, in E's name. */
   private Report report(String name) {
-    var direct =
-        new LogSettings(
-            "e", members.addresses, root, "127.0.0.1", members.secret, null, members.tuning);
-    try (PeerLink link = transport(direct).link(name)) {
-      return Report.decode(link.call(PeerCall.REPORT, new byte[0], PeerLink.SLOW));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return ((ReopeningLog) members.node(name).log()).log().report();
   }
 
-  private static PeerTransport transport(LogSettings settings) throws IOException {
+  /** Makes A's calls, and answers those who call it back. */
+  private PeerTransport transport(LogSettings settings) throws IOException {
     VoteFloor floor = new VoteFloor();
     floor.learn(List.of());
-    return new PeerTransport(
-        new AddressBook(settings), new Handshake(settings), floor, new Fitness());
+    Handshake handshake = new Handshake(settings);
+    portOfA = new ServerSocket(settings.self().port(), 50, InetAddress.getLoopbackAddress());
+    Thread.ofPlatform().daemon().start(() -> greetCallers(handshake));
+    return new PeerTransport(new AddressBook(settings), handshake, floor, new Fitness());
+  }
+
+  private void greetCallers(Handshake handshake) {
+    while (!portOfA.isClosed()) {
+      try (Socket socket = portOfA.accept()) {
+        Wire.within(Duration.ofMillis(500), socket, _ -> handshake.accept(socket));
+      } catch (IOException e) {
+        // The caller has given up, or the test has ended.
+      }
+    }
   }
 
   private static FutureTask<Boolean> vote(PeerTransport candidate, String voter, Report before) {

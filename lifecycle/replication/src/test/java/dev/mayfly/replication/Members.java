@@ -116,6 +116,20 @@ final class Members implements AutoCloseable {
     return start(settings(name));
   }
 
+  /**
+   * Points the relays to a member at a new machine, as one does with a host name. The caller must
+   * close the old one, which keeps running.
+   */
+  void startAtTheSameAddress(String name) throws IOException {
+    Member machine = new Member(name, "127.0.0.1", TestPorts.reserve());
+    relays.keySet().stream()
+        .filter(ends -> ends.getLast().equals(name))
+        .forEach(ends -> relays.get(ends).target = machine.port());
+    List<Member> seen =
+        settings(name).members().stream().map(m -> m.name().equals(name) ? machine : m).toList();
+    start(new LogSettings(name, seen, dir(name + ".new"), "127.0.0.1", secret, tls, tuning));
+  }
+
   /** Starts a member whose settings list only a, b and c. */
   Node startAmongThree(String name) throws IOException {
     return start(settings(name).among(List.of("a", "b", "c")));

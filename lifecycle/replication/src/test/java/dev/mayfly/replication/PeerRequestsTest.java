@@ -203,7 +203,8 @@ class PeerRequestsTest {
           new PeerRequests(
               new SelfReport(raft, floor, addresses, folder, delivery),
               new Succession("a", raft, floor, List.of(), () -> {}),
-              new Growth(settings, settings, new Handshake(settings)));
+              new Growth(settings, settings, new Handshake(settings)),
+              new Handshake(settings));
       return new Receiver(raft, machine, delivery, requests, addresses.other("b"));
     }
 

@@ -17,8 +17,12 @@ final class Relay implements AutoCloseable {
   /** For each connection. */
   volatile long bytesPerSecond = Long.MAX_VALUE;
 
+  /** The port that new connections go to. */
+  volatile int target;
+
   Relay(int target) throws IOException {
-    Thread.startVirtualThread(() -> acceptAll(target));
+    this.target = target;
+    Thread.startVirtualThread(this::acceptAll);
   }
 
   int port() {
@@ -37,17 +41,17 @@ final class Relay implements AutoCloseable {
     }
   }
 
-  private void acceptAll(int target) {
+  private void acceptAll() {
     while (!listener.isClosed()) {
       try {
-        join(listener.accept(), target);
+        join(listener.accept());
       } catch (IOException e) {
         // The target is down, or the relay is closed.
       }
     }
   }
 
-  private void join(Socket caller, int target) throws IOException {
+  private void join(Socket caller) throws IOException {
     try {
       Socket callee = new Socket(InetAddress.getLoopbackAddress(), target);
       Thread.startVirtualThread(() -> pump(caller, callee));

@@ -3,11 +3,13 @@ package dev.mayfly.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mayfly.testports.KnownBug;
 import dev.mayfly.testports.TestPorts;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,14 +154,74 @@ class TwoMajoritiesTest {
         members.start("c");
         members.awaitAgreement();
 
-        KnownBug.shows(
-            "replacement-under-the-same-name-has-two-votes",
-            "Expecting code to raise a throwable",
-            () ->
-                assertThatThrownBy(
-                        () -> ofOldMachine.call(PeerCall.REPORT, new byte[0], PeerLink.SLOW))
-                    .hasMessageContaining("has been replaced"));
+        assertThatThrownBy(() -> ofOldMachine.call(PeerCall.REPORT, new byte[0], PeerLink.SLOW))
+            .hasMessageContaining("has been replaced");
       }
+    }
+  }
+
+  /** Both machines run, and the old one keeps its connections in both directions. */
+  @Test
+  void aLeaderWhoseAddressLeadsToANewMachineCommitsNothingMore() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.useRelays();
+      members.startAll();
+      Members.Node old = members.leader();
+      long term = old.ledger().leadingTerm;
+      try (ReplicatedLog oldLog = old.log()) {
+        members.startAtTheSameAddress(old.name());
+        members.awaitFloor(old.name());
+
+        assertThat(oldLog.readBarrier().join()).isFalse();
+        assertThat(oldLog.append(term, new byte[] {'x'}).join()).isNotEqualTo(AppendOutcome.DONE);
+        members.awaitAgreement();
+      }
+    }
+  }
+
+  /** The leader is the one of five that the new member does not reach. */
+  @Test
+  void aLeaderThatHasNotHeardOfTheNewMachineDoesNotCountTheOld() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c", "d", "e")) {
+      members.tuning = new LogTuning(Duration.ofMinutes(5), 1000, 1 << 20, 0);
+      members.useRelays();
+      members.startAll();
+      members.commit(1);
+      members.awaitAgreement();
+      Members.Node a = members.leader();
+      assertThat(a.name()).isEqualTo("a");
+      members.cut("e", "a");
+      members.cut("a", "c");
+      members.cut("a", "d");
+      try (var _ = members.node("e").log()) {
+        members.startAtTheSameAddress("e");
+        members.awaitFloor("e");
+        members.stop("e");
+
+        var outcome = a.log().append(a.ledger().leadingTerm, new byte[] {'x'});
+        assertThatThrownBy(() -> outcome.get(1, TimeUnit.SECONDS))
+            .isInstanceOf(TimeoutException.class);
+        members.heal("a", "c");
+        assertThat(outcome.get()).isEqualTo(AppendOutcome.DONE);
+      }
+    }
+  }
+
+  @Test
+  void aReplacementThatOnlyASilentMemberKnowsOfTakesNoPart() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c", "d", "e")) {
+      members.startAll();
+      Member replacement = new Member("e", "127.0.0.1", TestPorts.reserve());
+      members.stop("a");
+      members.stop("e");
+      new AddressBook(members.settings("a")).move(replacement);
+      members.wipe("e");
+      members.addresses.set(4, replacement);
+
+      members.start("e");
+
+      members.awaitGated("e", "b (it has missed this member's replacement");
+      assertThat(members.node("e").log().status().role()).isEqualTo(LogStatus.Role.GATED);
     }
   }
 }
