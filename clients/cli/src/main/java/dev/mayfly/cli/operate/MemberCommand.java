@@ -67,7 +67,7 @@ public final class MemberCommand {
     The cluster's certificate does not cover %s, so %s has one of its own:
       1. Copy %s to each scheduler, gateway and host, and its trust.p12 to each analyst.
       2. Start %2$s with %s=%s
-      3. Restart the other schedulers, one at a time, the gateways and the hosts.
+      3. Once it follows, restart the other schedulers, one at a time, the gateways and the hosts.
     """
         .formatted(host, name, keystore.getParent(), Tls.KEYSTORE, keystore);
   }

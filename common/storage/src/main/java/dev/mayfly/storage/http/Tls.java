@@ -14,6 +14,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -40,17 +41,17 @@ public record Tls(@Nullable String keystore, @Nullable String truststore, String
   /** The context to serve with, or null if there is no keystore. */
   public @Nullable SSLContext serverContext() throws IOException {
     KeyManagerFactory keys = keyManagers();
-    return keys == null ? null : context(keys, trustManagers());
+    return keys == null ? null : context(keys, clusterTrust());
   }
 
   /** The context to dial the cluster with. It checks no host name, as {@link #secure} does. */
   public SSLContext clientContext() throws IOException {
-    return context(null, trustManagers());
+    return context(null, clusterTrust());
   }
 
   /** The context to dial storage with. */
   SSLContext serviceContext() throws IOException {
-    return context(null, serviceTrust());
+    return context(null, serviceTrust().getTrustManagers());
   }
 
   /** An engine that dials a host, and verifies its name. */
@@ -78,6 +79,11 @@ public record Tls(@Nullable String keystore, @Nullable String truststore, String
   /** Trusts the truststore's certificates, or the JDK's authorities if there is none. */
   public TrustManagerFactory trustManagers() throws IOException {
     return trusting(truststore == null ? null : load(TRUSTSTORE, truststore));
+  }
+
+  /** The same, and also the certificates that are added to the truststore later. */
+  public TrustManager clusterTrust() throws IOException {
+    return new CurrentTrust(this);
   }
 
   /**
@@ -126,11 +132,11 @@ public record Tls(@Nullable String keystore, @Nullable String truststore, String
     return parameters;
   }
 
-  private static SSLContext context(@Nullable KeyManagerFactory keys, TrustManagerFactory trust)
+  private static SSLContext context(@Nullable KeyManagerFactory keys, TrustManager... trust)
       throws IOException {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keys == null ? null : keys.getKeyManagers(), trust.getTrustManagers(), null);
+      context.init(keys == null ? null : keys.getKeyManagers(), trust, null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot set up TLS: " + e.getMessage(), e);

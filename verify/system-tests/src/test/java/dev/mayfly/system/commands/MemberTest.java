@@ -10,7 +10,6 @@ import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.SchedulerPorts;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -127,20 +126,11 @@ class MemberTest {
     try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3).tls(true))) {
       SchedulerPorts moved = loseAndReplace(cluster);
       Path keystore = cluster.folder().resolve("tls/member-" + LOST + ".p12");
-      URI url = URI.create("https://" + NEW_HOST + ":" + moved.api());
 
       Process replacement =
           startReplacement(cluster, moved, Map.of(Tls.KEYSTORE, keystore.toString()));
       try {
-        Eventually.until(
-            "it has its floor",
-            () -> !String.valueOf(cluster.member(url).waitingFor()).startsWith("waiting"));
-        Thread.sleep(TestCluster.LEASE);
-
-        KnownBug.shows(
-            "tls-replacement-of-two-of-five-stops-the-cluster",
-            "catching up",
-            () -> assertThat(cluster.member(url).waitingFor()).isNull());
+        awaitCatchUp(cluster, "https", moved);
       } finally {
         replacement.destroyForcibly().waitFor();
       }
