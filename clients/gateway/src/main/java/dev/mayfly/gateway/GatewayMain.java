@@ -7,6 +7,7 @@ import dev.mayfly.gateway.flow.StatementFlow;
 import dev.mayfly.gateway.iceberg.IcebergCatalog;
 import dev.mayfly.gateway.planning.Planners;
 import dev.mayfly.gateway.protocol.ClientStatement;
+import dev.mayfly.http.Carriers;
 import dev.mayfly.http.Durations;
 import dev.mayfly.http.HttpServer;
 import dev.mayfly.http.LogRotation;
@@ -64,6 +65,7 @@ public final class GatewayMain {
 
   public static void main(String[] arguments) {
     LogRotation.start();
+    Carriers.watch();
     var gateway = new GatewayMain();
     try {
       if (!CommandLine.printHelpIfRequested(

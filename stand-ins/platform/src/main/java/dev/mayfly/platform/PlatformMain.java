@@ -1,5 +1,6 @@
 package dev.mayfly.platform;
 
+import dev.mayfly.http.Carriers;
 import dev.mayfly.http.Durations;
 import dev.mayfly.http.LogRotation;
 import java.io.IOException;
@@ -26,6 +27,7 @@ public final class PlatformMain {
 
   public static void main(String[] arguments) {
     LogRotation.start();
+    Carriers.watch();
     CommandLine command =
         new CommandLine(new PlatformMain())
             // The worker's command line has @files that are meant for its JVM.

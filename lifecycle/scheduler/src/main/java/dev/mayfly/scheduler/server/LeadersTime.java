@@ -9,15 +9,21 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class LeadersTime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeadersTime.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration RETRY = Duration.ofMillis(50);
 
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -40,16 +48,16 @@ final class LeadersTime implements AutoCloseable {
 
   private Duration stored = Duration.ZERO;
 
+  /** Whether its time still comes from its own machine and disk alone. */
+  private volatile boolean own = true;
+
   LeadersTime(MemberClock clock, Peers peers, Path file) {
     this.clock = clock;
     this.peers = peers;
     this.file = file;
   }
 
-  /**
-   * Takes the time from the first of the other members to answer, or else from its own last run. A
-   * member may lead before it has followed, so this comes before it opens its log.
-   */
+  /** Takes the cluster's time from a member that has it, or else the offset of its own last run. */
   void recall(List<String> otherUrls) throws IOException {
     try {
       stored = Files.exists(file) ? Duration.parse(Files.readString(file)) : Duration.ZERO;
@@ -58,9 +66,48 @@ final class LeadersTime implements AutoCloseable {
       Files.delete(file);
     }
     clock.setOffset(stored);
+    var _ = ask(otherUrls);
+  }
+
+  boolean isOwn() {
+    return own;
+  }
+
+  /**
+   * Comes before this member leads. If no member has the cluster's time, as after an outage of all,
+   * it takes the median of their own times, so that one wrong clock is outvoted. A member opens its
+   * log before its API, so it may be asked again.
+   */
+  void settle(List<String> otherUrls) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (own) {
+      List<Duration> ahead = ask(otherUrls);
+      ahead.add(Duration.ZERO);
+      Collections.sort(ahead);
+      // Of two, the earlier fails no job.
+      Duration median = ahead.get((ahead.size() - 1) / 2);
+      long agreeing = ahead.stream().filter(each -> isSmall(each.minus(median))).count();
+      if (own
+          && (agreeing > otherUrls.size() / 2
+              || ahead.size() > otherUrls.size()
+              || System.nanoTime() - deadline > 0)) {
+        clock.alignWith(clock.instant().plus(median), Duration.ZERO);
+        own = false;
+      } else if (own) {
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+  }
+
+  /**
+   * Takes the cluster's time from the first member that has it. Returns how far ahead of this
+   * member's time those are that have only their own.
+   */
+  private List<Duration> ask(List<String> urls) {
+    Queue<Duration> ahead = new ConcurrentLinkedQueue<>();
     ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor();
     try {
-      var _ = askers.invokeAny(otherUrls.stream().map(this::alignment).toList());
+      var _ = askers.invokeAny(urls.stream().map(url -> question(url, ahead::add)).toList());
     } catch (ExecutionException e) {
       LOG.debug("No other member has told the time", e);
     } catch (InterruptedException e) {
@@ -68,18 +115,32 @@ final class LeadersTime implements AutoCloseable {
     } finally {
       askers.shutdownNow();
     }
+    return new ArrayList<>(ahead);
   }
 
-  private Callable<Peers.Greeting> alignment(String url) {
-    return () -> alignWith(url).orElseThrow();
+  private Callable<Peers.Greeting> question(String url, Consumer<Duration> ownTimes) {
+    return () -> alignWith(url, ownTimes).filter(other -> !other.ownTime()).orElseThrow();
   }
 
-  private Optional<Peers.Greeting> alignWith(String url) {
+  private Optional<Peers.Greeting> alignWith(String url, Consumer<Duration> ownTimes) {
     long askedAt = System.nanoTime();
     Optional<Peers.Greeting> answer = peers.greet(url);
+    Duration age = Duration.ofNanos(System.nanoTime() - askedAt);
     answer.ifPresent(
-        other -> clock.alignWith(other.time(), Duration.ofNanos(System.nanoTime() - askedAt)));
+        other -> {
+          if (other.ownTime()) {
+            Duration ahead = Duration.between(clock.instant(), other.time());
+            ownTimes.accept(ahead.abs().compareTo(age) <= 0 ? Duration.ZERO : ahead);
+          } else {
+            clock.alignWith(other.time(), age);
+            own = false;
+          }
+        });
     return answer;
+  }
+
+  private static boolean isSmall(Duration difference) {
+    return difference.abs().compareTo(MemberClock.STEP) <= 0;
   }
 
   void follow(Directory directory, BooleanSupplier leadsNoJob) {
@@ -88,7 +149,7 @@ final class LeadersTime implements AutoCloseable {
           if (leadsNoJob.getAsBoolean()) {
             clock.setOffset(Duration.ZERO);
           }
-          var _ = directory.otherLeaderUrl().flatMap(this::alignWith);
+          var _ = directory.otherLeaderUrl().flatMap(url -> alignWith(url, _ -> {}));
           store(clock.offset());
         };
     var _ = timer.scheduleWithFixedDelay(align, 0, PERIOD.toMillis(), TimeUnit.MILLISECONDS);
@@ -96,7 +157,7 @@ final class LeadersTime implements AutoCloseable {
 
   private void store(Duration offset) {
     try {
-      if (offset.minus(stored).abs().compareTo(MemberClock.STEP) > 0) {
+      if (!isSmall(offset.minus(stored))) {
         Path draft = Files.writeString(Path.of(file + ".partial"), offset.toString());
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         stored = offset;

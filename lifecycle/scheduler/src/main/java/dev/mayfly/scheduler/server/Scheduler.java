@@ -158,6 +158,7 @@ final class Scheduler implements AutoCloseable {
     List<String> others = directory.configuredUrlsOfOthers();
     if (!others.isEmpty()) {
       time.recall(others);
+      driver.beforeLeading(() -> time.settle(others));
     }
     ReplicatedLog log =
         own(ReplicatedLog.open(logSettings(), new Upgrade(driver.listener(), openLog)));
@@ -188,9 +189,13 @@ final class Scheduler implements AutoCloseable {
         HttpServer.start(
             HttpServer.Options.of("api", options.bind, options.self().httpPort())
                 .withTls(tls.serverContext()),
-            own(new Api(services, users))));
+            own(new Api(services, users, time::isOwn))));
     driver.start(log);
     own(new DemotedUsers(driver, users));
+  }
+
+  Driver driver() {
+    return running.join();
   }
 
   /** The address of this member's API and web page. */
@@ -226,9 +231,7 @@ final class Scheduler implements AutoCloseable {
 
   private @Nullable LogTls logTls() throws IOException {
     KeyManagerFactory keys = tls.keyManagers();
-    return keys == null
-        ? null
-        : new LogTls(keys.getKeyManagers()[0], tls.trustManagers().getTrustManagers()[0]);
+    return keys == null ? null : new LogTls(keys.getKeyManagers()[0], tls.clusterTrust());
   }
 
   private WorkerPort.Options workerPort() throws IOException {

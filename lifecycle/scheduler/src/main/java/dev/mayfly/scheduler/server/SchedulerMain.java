@@ -1,10 +1,12 @@
 package dev.mayfly.scheduler.server;
 
+import dev.mayfly.http.Carriers;
 import dev.mayfly.http.LogRotation;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
+import java.security.Security;
 import java.time.InstantSource;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
@@ -22,7 +24,10 @@ public final class SchedulerMain {
 
   public static void main(String[] arguments) {
     LogRotation.start();
+    Carriers.watch();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+    // A replaced member is shut out only once its host name leads to the new one.
+    Security.setProperty("networkaddress.cache.ttl", "1");
     SchedulerOptions options = new SchedulerOptions();
     CommandLine parser = options.parser();
     try {
@@ -33,6 +38,7 @@ public final class SchedulerMain {
       RemoteStore store = Stores.open(StorageSettings.fromEnvironment(environment));
       Scheduler scheduler =
           Scheduler.start(options, environment, InstantSource.system(), store, SchedulerMain::halt);
+      StuckWatch.start(scheduler.driver());
       System.out.println("ready " + scheduler.url());
     } catch (CommandLine.ParameterException | IllegalArgumentException e) {
       exit(BAD_USAGE, e);

@@ -68,6 +68,19 @@ class SkewedClocksTest {
     finishTheJob();
   }
 
+  @Test
+  void oneWrongClockIsOutvotedAlthoughItsMemberStartsFirst() throws Exception {
+    others.forEach(rig::stop);
+    rig.stop(first);
+    rig.clockErrors.put(first, AHEAD.multipliedBy(2));
+    rig.start(first);
+    for (int member : others) {
+      rig.start(member);
+    }
+
+    finishTheJob();
+  }
+
   private void finishTheJob() throws Exception {
     int leader = rig.leader();
     assertThat(worker.greet(rig.dial(leader)).hasWelcome()).isTrue();

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -87,6 +88,7 @@ public final class Api implements RequestHandler, AutoCloseable {
 
   private final Services services;
   private final Users users;
+  private final BooleanSupplier ownTime;
   private final Follower follower;
   private final Releases releases = new Releases(Release.CURRENT, System::nanoTime);
   private final MemberRoutes member;
@@ -97,7 +99,11 @@ public final class Api implements RequestHandler, AutoCloseable {
   private final OpenRequests budget = new OpenRequests(BUDGET_BYTES);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  public Api(Services services, Users users) throws IOException {
+  /**
+   * @param ownTime see {@link Peers#OWN_TIME_HEADER}
+   */
+  public Api(Services services, Users users, BooleanSupplier ownTime) throws IOException {
+    this.ownTime = ownTime;
     this.services = services;
     this.users = users;
     page = new WebPage(services.gateways());
@@ -263,7 +269,10 @@ public final class Api implements RequestHandler, AutoCloseable {
     } else if (exchange.method().equals("OPTIONS")) {
       respond(exchange, WebPage.PREFLIGHT);
     } else if (get && exchange.path().equals("/v1/member")) {
-      respond(exchange, Json.ok(member.status()));
+      respond(
+          exchange,
+          Json.ok(member.status())
+              .withHeader(Peers.OWN_TIME_HEADER, String.valueOf(ownTime.getAsBoolean())));
     } else {
       admit(exchange).ifPresent(Body::finish);
     }

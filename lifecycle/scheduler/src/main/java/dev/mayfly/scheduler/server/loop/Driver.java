@@ -118,6 +118,21 @@ public final class Driver implements AutoCloseable {
     return feed;
   }
 
+  /** Sets what runs on the log's thread each time before this member leads. */
+  public void beforeLeading(Runnable step) {
+    feed.beforeLeading = step;
+  }
+
+  /** Runs a step on the loop, to see that it answers. */
+  public void probe(Runnable step) {
+    loop.post(step);
+  }
+
+  /** Whether the loop waits, for a step or for a lock. */
+  public boolean isWaiting() {
+    return loop.isWaiting();
+  }
+
   /** Lets time pass and proposals flow, once the log is open. */
   public void start(ReplicatedLog openLog) {
     opened.complete(openLog);

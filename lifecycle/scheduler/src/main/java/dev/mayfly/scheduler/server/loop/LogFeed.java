@@ -24,6 +24,7 @@ final class LogFeed implements LogListener {
   /** A replay can read faster than the loop applies, and must not fill the heap. */
   private final Semaphore queuedBytes = new Semaphore(ReplicatedLog.MAX_ENTRY_BYTES);
 
+  volatile Runnable beforeLeading = () -> {};
   private volatile long leadingTerm;
 
   LogFeed(Driver driver, Loop loop, Consumer<Throwable> fatal) {
@@ -100,6 +101,7 @@ final class LogFeed implements LogListener {
 
   @Override
   public void becameLeader(long term) {
+    beforeLeading.run();
     // Posted first, so that whoever sees the flag posts behind it.
     loop.post(() -> driver.lead(term));
     leadingTerm = term;

@@ -67,6 +67,10 @@ final class Loop implements AutoCloseable {
     }
   }
 
+  boolean isWaiting() {
+    return thread.getState() != Thread.State.RUNNABLE;
+  }
+
   boolean isStopped() {
     return stopped;
   }

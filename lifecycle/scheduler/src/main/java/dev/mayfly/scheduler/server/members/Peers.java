@@ -19,11 +19,14 @@ public final class Peers implements AutoCloseable {
   /** The header with the time by which a member stamps its records. */
   public static final String TIME_HEADER = "Mayfly-Time";
 
+  /** True if a member has not led or taken the cluster's time from another since it started. */
+  public static final String OWN_TIME_HEADER = "Mayfly-Own-Time";
+
   private static final Duration CONNECT = Duration.ofSeconds(10);
   private static final Duration GREETING = Duration.ofSeconds(3);
 
   /** What a member states in every answer. */
-  public record Greeting(Release release, Instant time) {}
+  public record Greeting(Release release, Instant time, boolean ownTime) {}
 
   private final Tls tls;
   private @Nullable HttpClient client;
@@ -43,10 +46,11 @@ public final class Peers implements AutoCloseable {
           send(HttpRequest.newBuilder(URI.create(url + "/v1/member")).timeout(GREETING).build())
               .headers();
       Instant time = Instant.ofEpochMilli(headers.firstValueAsLong(TIME_HEADER).orElse(0));
+      boolean own = headers.allValues(OWN_TIME_HEADER).contains("true");
       return headers
           .firstValue(Release.HEADER)
           .flatMap(Release::parse)
-          .map(release -> new Greeting(release, time));
+          .map(release -> new Greeting(release, time, own));
     } catch (IOException | IllegalArgumentException e) {
       return Optional.empty();
     } catch (InterruptedException e) {
