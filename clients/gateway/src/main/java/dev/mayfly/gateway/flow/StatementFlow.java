@@ -224,9 +224,24 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
                 cursor.updateType(),
                 commit == null ? null : commit.rows(),
                 commit == null ? null : commit.job(),
-                outcome == CommitStatus.Outcome.REPEAT || cursor.origin().hasJoined())
+                (outcome == CommitStatus.Outcome.REPEAT || cursor.origin().hasJoined())
+                    && (commit == null || !isItsOwn(user, cursor.origin(), commit)))
             .withBadRecords(job.counts().badRecords()));
     return Optional.empty();
+  }
+
+  /**
+   * One copy of a send's first request may have joined a job that failed, while another copy did
+   * the work.
+   */
+  private static boolean isItsOwn(User user, Cursor.Planning send, CommitStatus commit)
+      throws IOException {
+    JobStatus own = user.api().key(send.submitKey()).job();
+    if (own == null) {
+      return false;
+    }
+    JobStatus last = remembered(() -> user.api().catalog().statement(own.id())).job();
+    return !last.repeat() && last.id().equals(commit.job());
   }
 
   /**

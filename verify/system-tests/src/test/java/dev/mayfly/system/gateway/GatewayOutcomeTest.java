@@ -124,6 +124,30 @@ class GatewayOutcomeTest {
   }
 
   @Test
+  void aSendThatHasJoinedIsNoRepeatIfALateCopyOfItDidTheWork() throws Exception {
+    ana.run("CREATE TABLE s.copied AS SELECT 1 AS n");
+    String update = "UPDATE s.copied SET n = n + 1";
+    JsonNode second = raw.post(1, update, "copied");
+    List<JsonNode> sends =
+        withoutWorkers(
+            () -> {
+              JsonNode first = untilItHasAJob(raw.post(1, update, "copied"));
+              List<JsonNode> both = List.of(first, untilItHasAJob(second));
+              ana.run("ALTER TABLE s.copied ADD COLUMN note varchar");
+              return both;
+            });
+    assertThat(cluster.client().await(jobOf(sends.getFirst())).needsANewPlan()).isTrue();
+
+    // As another gateway would that was still planning the first GET.
+    cluster.client().await(jobOf(untilItHasAJob(second)));
+
+    assertThat(sends)
+        .map(send -> raw.finish(send, 1).getLast().get("warnings").size())
+        .containsExactly(1, 0);
+    assertThat(ana.query("SELECT n FROM s.copied")).containsExactly("2");
+  }
+
+  @Test
   void onlyAColleagueIsToldOfAnothersCommit() throws Exception {
     RawClient bo = raw.as(Analyst.untrusted(cluster, "bo").token());
     String create = "CREATE TABLE s.shared (n integer)";
