@@ -27,9 +27,11 @@ import org.jspecify.annotations.Nullable;
  * @param jobs every job that has succeeded under the key
  * @param last the latest of them whose result was not lost, or else the latest
  * @param lost whether an accepted loss has given up the results of them all
+ * @param others the last successes of other users under a key of the same name
  */
-public record KeyMarks(Set<String> jobs, @Nullable SpentKey last, boolean lost) {
-  public static final KeyMarks NONE = new KeyMarks(Set.of(), null, false);
+public record KeyMarks(
+    Set<String> jobs, @Nullable SpentKey last, boolean lost, List<SpentKey> others) {
+  public static final KeyMarks NONE = new KeyMarks(Set.of(), null, false, List.of());
   public static final String PREFIX = Layout.ROOT + "keys/outputs/";
 
   private static final int MOST_BYTES = 8 << 10;
@@ -112,7 +114,18 @@ public record KeyMarks(Set<String> jobs, @Nullable SpentKey last, boolean lost) 
     return new KeyMarks(
         newestFirst.stream().map(name -> name.group("job")).collect(Collectors.toSet()),
         held.containsKey(last.group()) ? held.get(last.group()) : read(shelf, last, bare),
-        givenUp.contains(bare.getJob()));
+        givenUp.contains(bare.getJob()),
+        List.of());
+  }
+
+  /** The same, with what another user's marks of the key say. */
+  public KeyMarks beside(KeyMarks another) {
+    return new KeyMarks(
+        jobs,
+        last,
+        lost,
+        Stream.concat(others.stream(), Stream.ofNullable(another.lost ? null : another.last))
+            .toList());
   }
 
   private static Set<String> givenUp(Shelf shelf) throws IOException {

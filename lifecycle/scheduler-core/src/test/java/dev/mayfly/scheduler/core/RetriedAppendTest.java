@@ -110,6 +110,19 @@ class RetriedAppendTest {
   @Test
   void aRetryNoticesThatItsInputWasCorrectedFromItsResult() {
     flow.run("report", "total", "report");
+    flow.keyed = false;
+    flow.run("correction", "report", "total", 1);
+    flow.keyed = true;
+
+    assertThat(flow.run("report", "total", "report")).contains("this try reads version 2");
+    assertThat(flow.with(RERUN, () -> flow.run("report", "total", "report")))
+        .contains("made from its own result");
+    assertThat(flow.with(KEEP, () -> flow.run("report", "total", "report"))).isEqualTo(DONE);
+  }
+
+  @Test
+  void itDoesSoIfTheCorrectionHasAKey() {
+    flow.run("report", "total", "report");
     flow.run("correction", "report", "total", 1);
 
     KnownBug.shows(

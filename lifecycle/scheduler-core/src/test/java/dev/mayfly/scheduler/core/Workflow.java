@@ -41,6 +41,10 @@ final class Workflow {
   final Rig rig = new Rig(4);
   Event.Caller caller = ANA;
   boolean retry = true;
+
+  /** Whether a user has given the key, and the client has not drawn it. */
+  boolean keyed = true;
+
   boolean nextJobFails;
 
   boolean allowLoop;
@@ -92,13 +96,13 @@ final class Workflow {
             .replace(true)
             .readVersion(reads.contains(to) ? Long.valueOf(has(to) ? at(to).version() : 0) : null)
             .tryId("try" + rig.nextNumber())
-            .retry(retry)
+            .retry(retry && keyed)
             .onChange(onChange)
             .allowLoop(allowLoop)
             .inputHash(files + copies + keys)
             .reads(keys)
             .readsCut(readsCut)
-            .plannedAfter(rig.core.key(caller.analyst(), key).stamp())
+            .plannedAfter(keyed ? rig.core.key(caller.analyst(), key).stamp() : null)
             .inputListing(new InputListing(names, "etags" + copies, 1, files.length()))
             .build(),
         days);

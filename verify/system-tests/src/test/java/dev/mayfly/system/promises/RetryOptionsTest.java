@@ -3,9 +3,18 @@ package dev.mayfly.system.promises;
 import static dev.mayfly.system.fixture.TestCluster.SCHEDULER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.submit.PlannedTransaction;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.proto.SpentKey;
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ReceiptKey;
+import dev.mayfly.sql.Sql;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
@@ -21,6 +30,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The command says what has changed for a retry, and does what its caller then declares. */
 class RetryOptionsTest {
@@ -207,5 +218,40 @@ class RetryOptionsTest {
     Stream<String> always =
         Stream.of("sql", query, "--output=" + output, "--key=" + output, "--retry", "--replace");
     return Command.run(cluster.folder(), Stream.concat(always, Stream.of(options)).toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherUsersKeyOfWhichOnlyTheMarkIsLeftDoesNotRunAgain(boolean ownerRetries)
+      throws Exception {
+    String owner = "owner_" + ownerRetries;
+    Profile profile = cluster.nodes().profile().withToken(cluster.nodes().addUser(owner, false));
+    Submission query =
+        Submission.transacting(
+                "day",
+                List.of("day"),
+                storage ->
+                    PlannedTransaction.ofQuery(
+                        Planner.plan(new Output(Sql.compile("SELECT 1"), "csv"), storage),
+                        List.of()),
+                owner)
+            .replacing(true);
+    try (MayflyClient its = MayflyClient.connect(profile)) {
+      String job = its.await(its.submit(query).id()).id();
+      String first = (ownerRetries ? cluster.client() : its).api().me().name();
+      SpentKey mark =
+          SpentKey.newBuilder()
+              .setAnalyst(first)
+              .setKey(owner)
+              .setJob(job)
+              .setPath(owner)
+              .setVersion(1)
+              .build();
+      cluster.store().put(KeyMarks.nameOf(mark), mark.toByteArray());
+
+      MayflyClient other = ownerRetries ? its : cluster.client();
+      assertThatThrownBy(() -> other.submit(query.withKey(owner).retrying(true)))
+          .hasMessageContaining("only " + first + " can repeat");
+    }
   }
 }

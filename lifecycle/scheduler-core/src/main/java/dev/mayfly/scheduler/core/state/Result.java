@@ -142,7 +142,8 @@ public final class Result {
     return files;
   }
 
-  boolean needsMark() {
+  /** Whether its job had a key that a user gave it. */
+  public boolean needsMark() {
     return !isForeign() && !passingKey;
   }
 

@@ -39,6 +39,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -109,8 +111,14 @@ final class JobRoutes {
             ? PublishedVersion.getDefaultInstance()
             : look(
                 () -> {
-                  marks.set(marksOf(analyst, body));
-                  return outputs.lookToWrite(body.output(), analyst, body.remove(), false);
+                  KeyMarks own = marksOf(analyst, body);
+                  PublishedVersion found =
+                      outputs.lookToWrite(body.output(), analyst, body.remove(), false);
+                  marks.set(
+                      own.last() == null && found.getVersion() > 0
+                          ? othersMarks(analyst, found, body)
+                          : own);
+                  return found;
                 });
     long machineMs = System.currentTimeMillis();
     return await(
@@ -124,6 +132,19 @@ final class JobRoutes {
                     machineMs,
                     Objects.requireNonNull(marks.get()),
                     level)));
+  }
+
+  /** Only a path's owner and the administrators can have published there. */
+  private KeyMarks othersMarks(String analyst, PublishedVersion found, ReserveRequest body)
+      throws IOException {
+    Set<String> writers = new TreeSet<>(users.administrators());
+    writers.addAll(List.of(found.getOwner(), found.getFolderOwner()));
+    writers.removeAll(List.of("", analyst));
+    KeyMarks marks = KeyMarks.NONE;
+    for (String writer : writers) {
+      marks = marks.beside(marksOf(writer, body));
+    }
+    return marks;
   }
 
   /** The log is asked first, since a mark leaves it once the bucket has it. */

@@ -67,12 +67,18 @@ final class KeyHistory {
   }
 
   /** What another user has published at this path under a key of this name, if this has nothing. */
-  Optional<Result> anotherUsersResult() {
+  Optional<SpentKey> anotherUsersResult() {
     return SubmitKey.lasts(request) && lastSuccess().isEmpty()
         ? lineage.at(request.getOutput()).stream()
             .filter(result -> !result.isForeign() && !result.isLost())
             .filter(result -> result.key().key().equals(key.key()) && !result.key().equals(key))
+            .map(Result::success)
             .findFirst()
+            .or(
+                () ->
+                    marks.others().stream()
+                        .filter(mark -> mark.getPath().equals(request.getOutput()))
+                        .findFirst())
         : Optional.empty();
   }
 
@@ -125,7 +131,11 @@ final class KeyHistory {
         : Optional.empty();
   }
 
-  /** A version that was made from the key's own results stands for an earlier one of its path. */
+  /**
+   * A version that was made from the key's own results stands for an earlier one of its path. At
+   * another path than the key's own, it does so only as the later step of a workflow, which has a
+   * key too.
+   */
   private Optional<String> versionChange(Result result, List<Result> inputs) {
     if (lineage.hasDroppedSourceOf(result, 0)) {
       return Optional.of(FORGOTTEN);
@@ -136,12 +146,15 @@ final class KeyHistory {
     List<Result> added = inputs.stream().filter(input -> !unmatched.contains(input)).toList();
     inputs.forEach(unmatched::remove);
     before.stream().filter(unmatched::contains).forEach(old -> earlierAt.put(old.path(), old));
-    Trace fedBack = toOwnResults(added);
+    Trace fedBack = toOwnResults(added, List.of());
+    Trace byKeyedSteps =
+        toOwnResults(added, fedBack.onTheWay().stream().filter(step -> !step.needsMark()).toList());
     for (Result input : added) {
       Result earlier = earlierAt.remove(input.path());
       // The first job of an append in place found no version of its path, and read that.
       boolean hadPlace = earlier != null || input.path().equals(result.path());
-      if (!hadPlace || !fedBack.leadsBack(input)) {
+      Trace ways = input.path().equals(result.path()) ? fedBack : byKeyedSteps;
+      if (!hadPlace || !ways.leadsBack(input)) {
         return Optional.of(
             earlier == null
                 ? "it did not read " + Trace.name(input)
@@ -169,7 +182,7 @@ final class KeyHistory {
 
   /** Why running on these inputs could apply the key's rows twice, if it could. */
   Optional<String> feedback(List<Result> inputs) {
-    Trace trace = toOwnResults(inputs);
+    Trace trace = toOwnResults(inputs, List.of());
     return inputs.stream()
         .filter(trace::leadsBack)
         .findFirst()
@@ -177,14 +190,14 @@ final class KeyHistory {
         .or(() -> trace.unknown().map(at -> "the history of " + Trace.name(at) + " is not known"));
   }
 
-  private Trace toOwnResults(List<Result> from) {
+  private Trace toOwnResults(List<Result> from, List<Result> notThrough) {
     boolean allKnown =
         ownJobs.containsAll(marks.jobs()) && state.spentKeys().inherited(key).isEmpty();
     if (allKnown && own.isEmpty()) {
       return Trace.back(lineage, List.of(), 0, _ -> false);
     }
     long floor = allKnown ? own.getFirst().number() : 0;
-    return Trace.back(lineage, from, floor, result -> result.key().equals(key));
+    return Trace.back(lineage, from, floor, result -> result.key().equals(key), notThrough);
   }
 
   /** Why the key may not run again after a success, if it may not. */

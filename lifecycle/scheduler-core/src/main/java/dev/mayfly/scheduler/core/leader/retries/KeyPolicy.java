@@ -66,7 +66,10 @@ public final class KeyPolicy {
                     Reason.CONFLICT,
                     "job %s has published at '%s' under the key '%s', which only %s can repeat; give a new key only if its rows are missing"
                         .formatted(
-                            result.job(), result.path(), request.getKey(), result.key().analyst())))
+                            result.getJob(),
+                            result.getPath(),
+                            request.getKey(),
+                            result.getAnalyst())))
         .orElseGet(() -> request.getRetry() ? retry() : plain());
   }
 
