@@ -2,6 +2,8 @@ package dev.mayfly.statements;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
@@ -11,12 +13,13 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.Alteration;
+import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.StoredDefinition;
-import dev.mayfly.tables.Table;
+import dev.mayfly.tables.Disturbances;
 import dev.mayfly.tables.commit.OwnRows;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,21 +39,29 @@ import java.util.stream.Stream;
  * key would then be spent on that run's rows.
  */
 final class EarlierSteps {
+  private final MayflyClient client;
   private final SqlFile file;
   private final int place;
+  private final Planning planning;
 
   /** What has filled each name, since it was last given to an entry. */
   private final Map<EntryName, List<Step>> fills = new HashMap<>();
 
-  private record Step(int place, Statement.Change change) {}
+  private record Step(int place, Script script) {
+    Statement.Change change() {
+      return (Statement.Change) script.statement();
+    }
+  }
 
   /** For the statement at a place. */
-  EarlierSteps(SqlFile file, int place) {
+  EarlierSteps(Planning planning, SqlFile file, int place) {
+    this.planning = planning;
+    client = planning.client();
     this.file = file;
     this.place = place;
     for (int earlier = 0; earlier < place && file.sessionAt(place).key() != null; earlier++) {
-      for (Statement.Change change : file.changesAt(earlier)) {
-        follow(new Step(earlier, change));
+      for (Script step : file.stepsAt(earlier)) {
+        follow(new Step(earlier, step));
       }
     }
   }
@@ -58,6 +69,9 @@ final class EarlierSteps {
   private void follow(Step step) {
     Statement.Change change = step.change();
     EntryName name = SqlFile.nameOf(change.target());
+    if (change instanceof Statement.Rename && change.target().kind() != Target.Kind.SCHEMA) {
+      fills.putIfAbsent(name, new ArrayList<>(List.of(step)));
+    }
     var _ = OwnDrops.follow(change, fills);
     // A view of tables that the file has not filled is as good after anyone's refresh.
     boolean refreshes = change instanceof Statement.RefreshMaterializedView && !fills.isEmpty();
@@ -100,13 +114,19 @@ final class EarlierSteps {
         continue;
       }
       for (Step step : steps) {
-        require(isStillOf(step, entry, catalog), entry, "replaced");
+        require(
+            isStillOf(step, entry, catalog),
+            entry,
+            "is not known to be the one that an earlier statement left there");
         needed.add(step.place());
       }
+      List<Step> writes =
+          steps.stream().filter(step -> !(step.change() instanceof Statement.Rename)).toList();
       require(
-          hasItsRows(entry, steps, renamed.contains(read) ? List.of() : queries, catalog),
+          writes.isEmpty()
+              || hasItsRows(entry, writes, renamed.contains(read) ? List.of() : queries, catalog),
           entry,
-          "changed");
+          "has other rows than those that an earlier statement wrote");
     }
     return planned.noting(file.notesOn(needed));
   }
@@ -131,8 +151,26 @@ final class EarlierSteps {
           StoredDefinition.ofView(stored.schema(), null, create.text(), settings).query());
     } else if (OwnDrops.creates(step.change())) {
       return entry.id().substring(0, entry.id().lastIndexOf('-')).equals(commit.job());
+    } else if (step.change() instanceof Statement.Rename rename) {
+      return hasMoved(rename, Objects.requireNonNull(commit.job()), entry);
     }
     return commit.written().isEmpty() || versionsIn(commit, entry).findAny().isPresent();
+  }
+
+  /** No commit says which entry a rename moved, so this is known only while its job can be read. */
+  private boolean hasMoved(Statement.Rename rename, String job, CatalogEntry entry)
+      throws IOException {
+    try {
+      EarlierTry sent = Replanning.earlierTry(client, job);
+      return NewerWork.idFound(sent, SqlFile.nameOf(rename.target()))
+          .map(entry.id()::equals)
+          .orElse(rename.ifExists() && sent.hasNotes());
+    } catch (RefusedException e) {
+      return switch (e.refusal().reason()) {
+        case NOT_FOUND, EXPIRED, FORBIDDEN -> false;
+        default -> throw e;
+      };
+    }
   }
 
   private boolean hasItsRows(
@@ -154,18 +192,61 @@ final class EarlierSteps {
     if (entry.kind() != EntryKind.TABLE || versions.isEmpty()) {
       return true;
     }
-    Stream<Statement.Change> later =
-        IntStream.range(place, file.size())
+    // Rows that go back into their own table are checked by whichever statement takes them from
+    // there.
+    boolean staysThere =
+        file.changesAt(place).stream()
+            .allMatch(
+                change ->
+                    change instanceof Statement.RowChange
+                        && OwnDrops.concerns(change, entry.name()));
+    List<OwnRows.Claim> claims = claims(entry, steps, staysThere, catalog);
+    if (staysThere && claims.isEmpty()) {
+      return true;
+    }
+    long written =
+        steps.stream()
+            .filter(
+                step ->
+                    !(step.change() instanceof Statement.Delete
+                        || step.change() instanceof Statement.AlterTable))
+            .map(this::commitOf)
+            .distinct()
+            .mapToLong(commit -> Objects.requireNonNullElse(commit.rows(), 0L))
+            .sum();
+    var own = new OwnRows(withDefinitions(versions, steps, entry), folders, claims);
+    return !new Disturbances(
+            catalog.table(entry),
+            own,
+            written,
+            query -> new Statements(client).count(query, Read.of(entry)))
+        .concern(queries, staysThere);
+  }
+
+  private List<OwnRows.Claim> claims(
+      CatalogEntry entry, List<Step> steps, boolean onlyEarlier, CatalogReader catalog)
+      throws IOException {
+    List<Script> later =
+        IntStream.range(place, onlyEarlier ? place : file.size())
             .boxed()
-            .flatMap(at -> file.changesAt(at).stream())
-            .filter(change -> OwnDrops.concerns(change, entry.name()));
-    boolean alone =
-        created
-            || Stream.concat(steps.stream().map(Step::change), later)
-                .anyMatch(EarlierSteps::empties);
-    var own = new OwnRows(withDefinitions(versions, steps, entry), folders, alone);
-    Table table = catalog.table(entry);
-    return !(queries.isEmpty() ? table.hasDisturbed(own) : table.hasDisturbed(own, queries));
+            .flatMap(at -> file.stepsAt(at).stream())
+            .filter(
+                step ->
+                    OwnDrops.concerns((Statement.Change) step.statement(), entry.name())
+                        || (step.statement() instanceof Statement.Rename rename
+                            && SqlFile.nameOf(rename.to()).equals(entry.name())))
+            .toList();
+    // What other statements read is no input of this one.
+    return planning.run(
+        client.catalog(),
+        aside -> {
+          var claims = new Claims(aside, catalog.table(entry));
+          List<OwnRows.Claim> earlier = claims.ofEarlier(steps.stream().map(Step::script).toList());
+          boolean appends =
+              earlier.isEmpty()
+                  && steps.stream().anyMatch(step -> step.change() instanceof Statement.Insert);
+          return Stream.concat(earlier.stream(), claims.ofLater(later, appends).stream()).toList();
+        });
   }
 
   /**
@@ -190,17 +271,10 @@ final class EarlierSteps {
                             && !(alter.alteration() instanceof Alteration.Execute)))
             .filter(step -> versionsIn(commitOf(step), entry).findAny().isEmpty())
             .count();
-    List<Long> all = LongStream.rangeClosed(versions.getFirst(), entry.version()).boxed().toList();
     // Some of those may have had nothing to do.
-    return hasUpkeep && all.size() <= versions.size() + unnamed ? all : versions;
-  }
-
-  private static boolean empties(Statement.Change change) {
-    return change instanceof Statement.Truncate
-        || change instanceof Statement.Delete
-        || change instanceof Statement.Drop
-        || OwnDrops.creates(change)
-        || (change instanceof Statement.Insert insert && insert.overwrites());
+    return hasUpkeep && entry.version() - versions.getFirst() < versions.size() + unnamed
+        ? LongStream.rangeClosed(versions.getFirst(), entry.version()).boxed().toList()
+        : versions;
   }
 
   private static Stream<Long> versionsIn(CommitStatus commit, CatalogEntry entry) {
@@ -216,7 +290,7 @@ final class EarlierSteps {
   private void require(boolean holds, CatalogEntry entry, String how) {
     if (!holds) {
       throw new BadInputException(
-          "statement %d of this file reads %s, which has been %s since an earlier statement wrote it under the key '%s', so it could take another run's rows. Send what is missing under a new key, with the statements that fill %2$s"
+          "statement %d of this file reads %s, which %s under the key '%s', so it could take another run's rows. Send what is missing under a new key, with statements that empty and fill %2$s"
               .formatted(place + 1, entry.name(), how, file.sessionAt(0).key()));
     }
   }

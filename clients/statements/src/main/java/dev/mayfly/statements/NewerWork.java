@@ -4,10 +4,11 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
-import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
@@ -31,13 +32,11 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps a later try of a change from undoing what has been written since an earlier one was
- * planned. That holds for every try of a resumed statement, and for any try that would replace rows
- * with an outdated reading of the clock. Each plan notes what it found under the names that it
- * writes.
- *
- * @param changes those of the statement or transaction
+ * planned. That holds for every try of a statement that is resumed or retried under its key, and
+ * for any try that would replace rows with an outdated reading of the clock. Each plan notes what
+ * it found under the names that it writes.
  */
-record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session session) {
+record NewerWork(EarlierTry earlier, StatementText text, Session session) {
   private static final String FOUND = "found ";
 
   /** What a name meant. The id is empty if it was free. */
@@ -67,32 +66,111 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
       StoreCatalog storage,
       Planning.Step<CatalogReader, PlannedTransaction> step)
       throws IOException {
-    // A job of 0.5.0 has noted nothing, so only the leader checks its resume.
-    boolean hasNotes = earlier.origin().containsKey(RecipeInSource.TRY);
-    // Unless it is resumed, a statement that reads its table works on the rows that it finds.
-    Set<String> reread = new HashSet<>();
-    if (!hasNotes || earlier.resumes().isEmpty()) {
-      PlannedTransaction plain = planning.run(storage, step);
-      if (!hasNotes || !isOutdated(storage.clockReadings())) {
-        return plain.noting(notes(plain, Found::by));
-      }
-      plain.transaction().reads().forEach(read -> reread.add(read.id()));
+    // Only the leader checks the resume of a job with no notes.
+    if (earlier.hasNotes() && earlier.resumes().isPresent()) {
+      return checked(planning.run(storage, sparing(step, Set.of())), Set.of());
     }
-    PlannedTransaction planned =
-        planning.run(
-            storage,
-            catalog -> {
-              for (EntryName table : refilled()) {
-                before(table)
-                    .filter(found -> !reread.contains(found.id()))
-                    .ifPresent(
-                        found ->
-                            catalog.spare(found.id(), found.version(), refusal(table, "written")));
-              }
-              return step.with(catalog);
-            });
+    PlannedTransaction plain = planning.run(storage, step);
+    boolean isLate =
+        earlier.retries().isPresent()
+            || ((earlier.hasNotes() || earlier.isOnlyAClock())
+                && isOutdated(storage.clockReadings()));
+    if (!isLate) {
+      return plain.noting(notes(plain, Found::by));
+    }
+    Set<EntryName> free =
+        planning.run(planning.client().catalog(), catalog -> freeToReplace(plain, catalog));
+    NewerWork late =
+        planning.run(planning.client().catalog(), catalog -> withNotesOn(plain, catalog));
+    return late.checked(
+        free.containsAll(refilled()) ? plain : planning.run(storage, late.sparing(step, free)),
+        free);
+  }
+
+  /** The id that a name had when a try was planned. */
+  static Optional<String> idFound(EarlierTry earlier, EntryName name) {
+    return Optional.ofNullable(earlier.origin().get(FOUND + name)).map(Found::parse).map(Found::id);
+  }
+
+  /** The tables whose newer rows a try may replace, unless it is resumed. */
+  private Set<EntryName> freeToReplace(PlannedTransaction plain, CatalogReader catalog)
+      throws IOException {
+    // A statement that reads its table works on the rows that it finds.
+    Set<String> read =
+        plain.transaction().reads().stream().map(Read::id).collect(Collectors.toSet());
+    Set<EntryName> free = new HashSet<>();
+    firstWrites(plain).stream()
+        .filter(write -> read.contains(write.id()))
+        .forEach(write -> free.add(write.name()));
+    // But the INSERT that follows a DELETE has not seen them.
+    Set<EntryName> deleted = refilled();
+    deleted.retainAll(
+        text.changes().stream()
+            .filter(Statement.Delete.class::isInstance)
+            .map(NewerWork::nameOf)
+            .toList());
+    boolean isRetry = earlier.retries().isPresent();
+    if (!deleted.isEmpty()
+        && (isRetry
+            || !text.onlyStamps(catalog, session.clock().instant(), session.sql().timeZone()))) {
+      free.removeAll(deleted);
+    }
+    if (isRetry || earlier.isOnlyAClock()) {
+      // A file stages its rows there, and any other run of it notices that they have been replaced.
+      free.addAll(text.readLater(catalog));
+    }
+    return free;
+  }
+
+  /** Adds what the earlier try would have found under the names that it has no fitting note of. */
+  private NewerWork withNotesOn(PlannedTransaction plain, CatalogReader catalog)
+      throws IOException {
+    Map<String, String> origin = new HashMap<>(earlier.origin());
+    for (Write write : firstWrites(plain)) {
+      Found now = Found.by(write);
+      if (earlier.isOnlyAClock()) {
+        origin.put(FOUND + write.name(), new Found(now.id(), versionThen(write, catalog)).text());
+      } else if (earlier.retries().isPresent()
+          && refilled().contains(write.name())
+          && !idFound(earlier, write.name()).equals(Optional.of(now.id()))) {
+        // The table may have been made again to mend the failure. All its rows are newer.
+        origin.put(FOUND + write.name(), new Found(now.id(), 0).text());
+      }
+    }
+    return new NewerWork(new EarlierTry(origin), text, session);
+  }
+
+  private long versionThen(Write write, CatalogReader catalog) throws IOException {
+    if (replaces(write) || refilled().contains(write.name())) {
+      for (CatalogEntry entry :
+          catalog.list(CatalogRequest.selecting(List.of(write.name()), List.of()))) {
+        if (entry.id().equals(write.id()) && entry.kind().hasRows()) {
+          return catalog
+              .table(entry)
+              .versionAt(earlier.clock().orElseThrow())
+              .orElse(write.version());
+        }
+      }
+    }
+    return write.version();
+  }
+
+  private Planning.Step<CatalogReader, PlannedTransaction> sparing(
+      Planning.Step<CatalogReader, PlannedTransaction> step, Set<EntryName> free) {
+    return catalog -> {
+      for (EntryName table : refilled()) {
+        before(table)
+            .filter(_ -> !free.contains(table))
+            .ifPresent(
+                found -> catalog.spare(found.id(), found.version(), refusal(table, "written")));
+      }
+      return step.with(catalog);
+    };
+  }
+
+  private PlannedTransaction checked(PlannedTransaction planned, Set<EntryName> free) {
     firstWrites(planned).stream()
-        .filter(write -> !reread.contains(write.id()))
+        .filter(write -> !free.contains(write.name()))
         .forEach(this::requireAsFound);
     return conflictingWithNewRows(planned)
         .noting(notes(planned, write -> before(write.name()).orElse(Found.by(write))));
@@ -123,13 +201,16 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
             .anyMatch(reading -> !(sameDay && reading.startsWith("current_date")));
   }
 
+  private static boolean replaces(Write write) {
+    return (write.action() == Write.Action.CREATE && write.id() != null)
+        || write.action() == Write.Action.DROP
+        || write.rolledBackTo() != null;
+  }
+
   private void requireAsFound(Write write) {
-    boolean replaces =
-        (write.action() == Write.Action.CREATE && write.id() != null)
-            || write.action() == Write.Action.DROP
-            || write.rolledBackTo() != null;
+    boolean replaces = replaces(write);
     boolean refreshes =
-        changes.stream().anyMatch(Statement.RefreshMaterializedView.class::isInstance);
+        text.changes().stream().anyMatch(Statement.RefreshMaterializedView.class::isInstance);
     if (earlier.resumes().isEmpty() && !replaces && !refilled().contains(write.name())) {
       return;
     }
@@ -149,7 +230,7 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
     Transaction plain = planned.transaction();
     List<Read> reads = new ArrayList<>(plain.reads());
     Set<EntryName> tables =
-        changes.stream()
+        text.changes().stream()
             .filter(change -> change.target().kind() == Target.Kind.TABLE)
             .map(NewerWork::nameOf)
             .collect(Collectors.toSet());
@@ -178,7 +259,7 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
   private Set<EntryName> refilled() {
     Set<EntryName> emptied = new HashSet<>();
     Set<EntryName> refilled = new HashSet<>();
-    for (Statement.Change change : changes) {
+    for (Statement.Change change : text.changes()) {
       switch (change) {
         case Statement.Delete delete when delete.where() != null -> emptied.add(nameOf(change));
         case Statement.Delete _, Statement.Truncate _ -> refilled.add(nameOf(change));
@@ -215,9 +296,9 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
   }
 
   private RuntimeException refused(EntryName name, String how) {
-    return changes.isEmpty()
+    return text.changes().isEmpty()
         ? new BadInputException(refusal(name, how))
-        : changes
+        : text.changes()
             .getFirst()
             .target()
             .place()
@@ -225,6 +306,10 @@ record NewerWork(EarlierTry earlier, List<Statement.Change> changes, Session ses
   }
 
   private String refusal(EntryName name, String how) {
+    if (earlier.resumes().isEmpty() && earlier.retries().isPresent()) {
+      return "%s has been %s since an earlier try of this key failed, so a retry could undo newer work. If it is still wanted, send it under a new key"
+          .formatted(name, how);
+    }
     return earlier
         .resumes()
         .map(

@@ -5,6 +5,9 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.submit.NoJobNeeded;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.CloseRequest;
+import dev.mayfly.scheduler.api.Closing;
+import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
@@ -12,7 +15,7 @@ import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
-import java.time.LocalDate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,8 +31,11 @@ public final class PreparedChange implements TryPlanner {
   private final String type;
   private final @Nullable CommitKey key;
   private final Function<EarlierTry, Submission> submissions;
-  private final Consumer<CommitStatus> committed;
+  private final CommitListener committed;
   private final @Nullable OwnDrops drops;
+
+  /** As {@link SqlFile#sentAt}. */
+  private final AtomicReference<@Nullable Instant> sentAt;
 
   /** Stays with a job until it has ended. */
   @FunctionalInterface
@@ -37,19 +43,26 @@ public final class PreparedChange implements TryPlanner {
     JobStatus follow(JobStatus job) throws IOException;
   }
 
+  /** Hears of the change's commit, or of the one that it repeats, which it may refuse. */
+  @FunctionalInterface
+  interface CommitListener {
+    void accept(CommitStatus commit) throws IOException;
+  }
+
   /** Stops the submit of a change that turns out to have nothing to commit. */
   static final class NothingToCommit extends NoJobNeeded {
     private static final long serialVersionUID = 1;
   }
 
-  /** The consumer hears of its commit, or of the one that it repeats. */
   PreparedChange(
       MayflyClient client,
       String type,
       @Nullable CommitKey key,
       Function<EarlierTry, Submission> submissions,
       @Nullable OwnDrops drops,
-      Consumer<CommitStatus> committed) {
+      AtomicReference<@Nullable Instant> sentAt,
+      CommitListener committed) {
+    this.sentAt = sentAt;
     this.committed = committed;
     this.drops = drops;
     this.client = client;
@@ -66,6 +79,7 @@ public final class PreparedChange implements TryPlanner {
         key,
         submissions.andThen(plain -> plain.repeatable(declared)),
         drops,
+        sentAt,
         committed);
   }
 
@@ -87,11 +101,16 @@ public final class PreparedChange implements TryPlanner {
     Outcome earlier = earlierSend(failed::set).orElse(null);
     if (earlier == null) {
       CommitKeyStatus known = failed.get();
+      Submission sent = known == null ? thisTry : retry(known, before, options);
       try {
-        return submit(known == null ? thisTry : retry(known, before, options), reserved);
+        return submit(sent, reserved);
       } catch (SqlException | BadInputException e) {
         // Another send may have committed meanwhile, and taken the name that this one wants.
-        earlier = earlierSend(_ -> {}).orElseThrow(() -> e);
+        earlier = earlierSend(_ -> {}).orElse(null);
+        if (earlier == null) {
+          keepClock(sent, e);
+          throw e;
+        }
       }
     }
     // What was found may be this very try, which another client has just started.
@@ -102,12 +121,42 @@ public final class PreparedChange implements TryPlanner {
       CommitKeyStatus known, EarlierTry before, UnaryOperator<Submission> options)
       throws IOException {
     EarlierTry earlier = before;
-    if (before.equals(EarlierTry.NONE) && known.lastTry() != null) {
-      LocalDate today =
-          new EarlierTry(submissions.apply(before).resumption().origin()).day().orElseThrow();
-      earlier = Replanning.earlierTry(client, known.lastTry()).forRetryOn(today);
+    if (before.equals(EarlierTry.NONE)) {
+      String job = known.lastTry();
+      EarlierTry last = job == null ? before : Replanning.earlierTry(client, job);
+      // After a conflict its statement may still be going on, and this send is as good as its next
+      // try.
+      if (job != null && !client.api().status(job).needsANewPlan()) {
+        last = last.retriedAfter(job);
+      }
+      earlier =
+          last.forRetry(
+              new EarlierTry(submissions.apply(before).resumption().origin()), sentAt.get());
     }
-    return options.apply(submissions.apply(earlier)).resumingIfKept(known.resumable());
+    return options
+        .apply(earlier.passOn(submissions.apply(earlier)))
+        .resumingIfKept(known.resumable());
+  }
+
+  /** Leaves the clock of a try that has failed with no job, for a retry on a later day. */
+  private void keepClock(Submission failed, Exception failure) {
+    if (key != null) {
+      long timeMs =
+          new EarlierTry(failed.resumption().origin()).clock().orElseThrow().toEpochMilli();
+      try {
+        var _ =
+            client
+                .api()
+                .catalog()
+                .close(
+                    new CloseRequest(
+                        JobSource.clockKeyOf(key),
+                        System.currentTimeMillis(),
+                        Closing.refused(String.valueOf(timeMs))));
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
   }
 
   /** A try that has spent the key is no repeat of itself. */
@@ -132,6 +181,10 @@ public final class PreparedChange implements TryPlanner {
         return Optional.of(new Outcome.Finished(type, null, null, true));
       }
       throw e;
+    }
+    if (known.clockMs() != null) {
+      Instant time = Instant.ofEpochMilli(known.clockMs());
+      var _ = sentAt.updateAndGet(other -> other == null || time.isBefore(other) ? time : other);
     }
     if (known.repeat() != null) {
       return Optional.of(finished(known.repeat(), true));
@@ -180,7 +233,7 @@ public final class PreparedChange implements TryPlanner {
     return commit(submissions.apply(EarlierTry.NONE).name(), job -> client.await(job.id()));
   }
 
-  private Outcome.Finished finished(CommitStatus commit, boolean sentBefore) {
+  private Outcome.Finished finished(CommitStatus commit, boolean sentBefore) throws IOException {
     committed.accept(commit);
     return new Outcome.Finished(
         type,

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public record PreparedJob(
         key,
         earlier -> submission(Submission.NO_OUTPUT, key, earlier),
         null,
+        new AtomicReference<>(),
         _ -> {});
   }
 
@@ -59,7 +61,7 @@ public record PreparedJob(
     boolean appends = output.equals(Submission.NO_OUTPUT);
     Submission.TablePlanning planning =
         (job, storage) ->
-            new NewerWork(earlier, List.of(), session)
+            new NewerWork(earlier, StatementText.NONE, session)
                 .plan(
                     scope,
                     storage,

@@ -129,13 +129,13 @@ public final class PreparedSql {
     Planning.Step<CatalogReader, PlannedTransaction> step =
         checked(planner -> planner.change(change, key, !earlier.equals(EarlierTry.NONE)));
     if (!(change instanceof Statement.RefreshMaterializedView) || earlier.resumes().isPresent()) {
-      return new NewerWork(earlier, file.changesAt(place), session)
+      return new NewerWork(earlier, StatementText.at(file, place), session)
           .plan(planningAt(earlier.clock().orElse(file.received)), storage, step);
     }
     // A refresh reads the clock after its view's head, so no earlier refresh had a later time.
     var read = new AtomicReference<>(file.received);
     InstantSource clock = () -> read.updateAndGet(_ -> session.clock().instant());
-    return new NewerWork(EarlierTry.NONE, List.of(change), session)
+    return new NewerWork(EarlierTry.NONE, StatementText.at(file, place), session)
         .plan(new Planning(client, system, clock, session.sql().timeZone()), storage, step)
         .noting(SessionOrigin.ofClock(Objects.requireNonNull(read.get())));
   }
@@ -145,11 +145,11 @@ public final class PreparedSql {
    */
   public PreparedSql retrying(String key) throws IOException {
     JobStatus last = client.api().key(key).job();
-    if (last == null || !last.state().ended() || last.state() == JobState.SUCCEEDED) {
+    if (last != null && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
       return this;
     }
-    return Replanning.earlierTry(client, last.id())
-        .forRetryOn(session.dayAt(file.received))
+    return (last == null ? EarlierTry.NONE : Replanning.earlierTry(client, last.id()))
+        .forRetry(new EarlierTry(SessionOrigin.of(session, file.received)), file.sentAt.get())
         .clock()
         .map(then -> new PreparedSql(client, system, file.receivedAt(then), place))
         .orElse(this);
@@ -160,7 +160,8 @@ public final class PreparedSql {
     return catalog -> {
       StatementPlanner planner = plannerIn(catalog);
       PlannedTransaction planned = step.with(planner);
-      return new EarlierSteps(file, place).check(planned, planner.compiled(), catalog);
+      return new EarlierSteps(planningAt(file.received), file, place)
+          .check(planned, planner.compiled(), catalog);
     };
   }
 
@@ -231,7 +232,11 @@ public final class PreparedSql {
         key,
         earlier -> submission(change, key, earlier),
         new OwnDrops(file, place),
-        commit -> file.committed(place, commit));
+        file.sentAt,
+        commit -> {
+          new UndoneColumns(planningAt(file.received), file.changesAt(place)).refuse(commit);
+          file.committed(place, commit);
+        });
   }
 
   private Submission submission(

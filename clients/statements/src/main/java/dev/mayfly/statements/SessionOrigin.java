@@ -34,11 +34,12 @@ final class SessionOrigin {
   }
 
   static Map<String, String> ofClock(Instant now) {
-    return Map.of("clock", String.valueOf(ChronoUnit.NANOS.between(Instant.EPOCH, now)));
+    return Map.of(
+        RecipeInSource.CLOCK, String.valueOf(ChronoUnit.NANOS.between(Instant.EPOCH, now)));
   }
 
   static Optional<Session> in(Map<String, String> origin) {
-    String clock = origin.get("clock");
+    String clock = origin.get(RecipeInSource.CLOCK);
     if (clock == null) {
       return Optional.empty();
     }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -33,6 +34,9 @@ final class SqlFile {
 
   /** What its statements take for the present. */
   final Instant received;
+
+  /** The earliest clock of the earlier sends that its keys have shown so far. */
+  final AtomicReference<@Nullable Instant> sentAt = new AtomicReference<>();
 
   private final List<Script> scripts;
   private final Session session;
@@ -124,10 +128,14 @@ final class SqlFile {
 
   /** The changes that a statement makes: a transaction has several, and a query none. */
   List<Statement.Change> changesAt(int place) {
+    return stepsAt(place).stream().map(step -> (Statement.Change) step.statement()).toList();
+  }
+
+  /** The same, each with its declarations. */
+  List<Script> stepsAt(int place) {
     return switch (scriptAt(place).statement()) {
-      case Statement.Transaction(List<Script> steps) ->
-          steps.stream().map(step -> (Statement.Change) step.statement()).toList();
-      case Statement.Change change -> List.of(change);
+      case Statement.Transaction(List<Script> steps) -> steps;
+      case Statement.Change _ -> List.of(scriptAt(place));
       default -> List.of();
     };
   }

@@ -2,12 +2,17 @@ package dev.mayfly.statements;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.submit.PlannedTransaction;
+import dev.mayfly.client.submit.Submission;
 import dev.mayfly.manifest.Manifest;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.statements.catalog.SystemTable;
 import dev.mayfly.statements.catalog.SystemTables;
@@ -125,17 +130,13 @@ public final class Statements {
     if (query.changeType().isPresent()) {
       throw new IllegalArgumentException("this is no query, so call execute");
     }
-    String path = Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
+    String path = newPath();
     TryPlanner planner = query.planner(new QueryOutput.Parquet(path));
     Outcome outcome = planner.start(EarlierTry.NONE, plain -> plain, _ -> {});
     if (!(outcome instanceof Outcome.Query started)) {
       return (Outcome.Rows) outcome;
     }
-    JobStatus job = new StatementDriver(client).finish(started.job(), planner);
-    if (job.state() != JobState.SUCCEEDED) {
-      throw new StatementFailedException(job);
-    }
-    Manifest result = client.newest(path);
+    Manifest result = resultOf(started.job(), planner, path);
     if (result.rows() > MOST_ROWS || result.bytes() > MOST_BYTES) {
       throw new IOException("the result is too large to hold in memory; it is kept at " + path);
     }
@@ -143,5 +144,33 @@ public final class Statements {
     List<Row> rows = client.catalog().inOneState(storage -> LocalRun.read(storage, path, columns));
     var _ = client.remove(path);
     return new Outcome.Rows(columns, rows);
+  }
+
+  /** Counts the rows of a plan that reads some data files of one table. */
+  long count(Plan rows, Read table) throws IOException {
+    String path = newPath();
+    Submission query =
+        Submission.transacting(
+            "check of a keyed file",
+            List.of(path),
+            storage ->
+                PlannedTransaction.ofQuery(
+                    Planner.plan(LocalRun.asParquet(rows), storage), List.of(table)),
+            path);
+    long count = resultOf(client.submit(query), TryPlanner.of(client, query), path).rows();
+    var _ = client.remove(path);
+    return count;
+  }
+
+  private String newPath() throws IOException {
+    return Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
+  }
+
+  private Manifest resultOf(JobStatus first, TryPlanner planner, String path) throws IOException {
+    JobStatus job = new StatementDriver(client).finish(first, planner);
+    if (job.state() != JobState.SUCCEEDED) {
+      throw new StatementFailedException(job);
+    }
+    return client.newest(path);
   }
 }

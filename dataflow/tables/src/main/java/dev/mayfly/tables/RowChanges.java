@@ -54,8 +54,13 @@ final class RowChanges {
 
   /** A scan of some of a table's files. A plan may have one such choice for each table. */
   static Plan.Scan only(List<InputFile> files, Plan.Scan whole, Table table) {
+    return only(files, whole, table, "to be changed");
+  }
+
+  /** The same, for a plan that tells several choices apart by their names. */
+  static Plan.Scan only(List<InputFile> files, Plan.Scan whole, Table table, String choice) {
     List<StoredField> fields = Objects.requireNonNull(whole.index()).fields();
-    var identity = new SnapshotIndex.Identity(table.metadata.uuid(), null, fields, "to be changed");
+    var identity = new SnapshotIndex.Identity(table.metadata.uuid(), null, fields, choice);
     return whole.withIndex(new SnapshotIndex(identity, null, _ -> files));
   }
 

@@ -11,7 +11,6 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.KeptCommits;
-import dev.mayfly.tables.commit.OwnRows;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
@@ -115,19 +115,30 @@ public final class Table implements Snapshots {
     return new Table(name, bucket, metadata, storage, new Commit.Spared(version, refusal));
   }
 
-  /** Whether other commits have changed what some plans would read of those rows. */
-  public boolean hasDisturbed(OwnRows own, List<Plan> plans) {
-    List<Wanted> reads = new ArrayList<>();
-    for (Plan plan : plans) {
-      // A statement that changes rows in place takes them nowhere else.
-      reads.addAll(readsOf(plan, index -> !index.fields().contains(StoredField.PATH)));
+  /**
+   * The version in the catalog that had the rows of some time, if later commits have changed them.
+   */
+  public Optional<Long> versionAt(Instant time) {
+    Snapshot current = metadata.currentSnapshot();
+    if (current == null || current.timestampMillis() <= time.toEpochMilli()) {
+      return Optional.empty();
     }
-    return own.areDisturbedIn(holding(reads));
+    return Optional.of(
+        History.whole(metadata, storage).snapshots().stream()
+            .filter(snapshot -> snapshot.timestampMillis() <= time.toEpochMilli())
+            .mapToLong(
+                snapshot -> Long.parseLong(snapshot.summary().getOrDefault(Commit.VERSION, "0")))
+            .max()
+            .orElse(0));
   }
 
-  /** The same for a reader of the whole table. */
-  public boolean hasDisturbed(OwnRows own) {
-    return own.areDisturbedIn(holding(List.of(Wanted.EVERYTHING)));
+  /** Whether a roll-back since some time has gone to a snapshot from before it. */
+  public boolean wasRolledBackPast(Instant time) {
+    TableMetadata whole = History.whole(metadata, storage);
+    return whole.snapshotLog().stream()
+        .filter(entry -> entry.timestampMillis() > time.toEpochMilli())
+        .flatMap(entry -> Stream.ofNullable(whole.snapshot(entry.snapshotId())))
+        .anyMatch(snapshot -> snapshot.timestampMillis() <= time.toEpochMilli());
   }
 
   /** Taken from the plan as it is written, since planning may answer a scan from the metadata. */

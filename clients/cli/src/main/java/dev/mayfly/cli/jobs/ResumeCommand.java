@@ -1,6 +1,8 @@
 package dev.mayfly.cli.jobs;
 
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.statements.PreparedResume;
@@ -42,15 +44,39 @@ public final class ResumeCommand extends FollowingCommand {
   protected boolean run() throws IOException {
     try (MayflyClient client = connectPatiently()) {
       abandonSubmitsAtExit(client);
-      var resume = new PreparedResume(client, id, limits.with(null), repeatable, jar);
-      if (!detach) {
-        return conclude(resume.run(job -> follow(client, job)));
+      try {
+        return resume(client);
+      } catch (SqlException e) {
+        noteKeptWork(client, e);
+        throw new IllegalArgumentException("the job's SQL, " + e.getMessage(), e);
+      } catch (RefusedException | BadInputException e) {
+        noteKeptWork(client, e);
+        throw e;
       }
-      JobStatus job = resume.start();
-      report(job, List.of(job.id()));
-      return true;
-    } catch (SqlException e) {
-      throw new IllegalArgumentException("the job's SQL, " + e.getMessage(), e);
+    }
+  }
+
+  private boolean resume(MayflyClient client) throws IOException {
+    var resume = new PreparedResume(client, id, limits.with(null), repeatable, jar);
+    if (!detach) {
+      return conclude(resume.run(job -> follow(client, job)));
+    }
+    JobStatus job = resume.start();
+    report(job, List.of(job.id()));
+    return true;
+  }
+
+  /** A refusal ends only this request. What stood in its way may pass, as a table's rename can. */
+  private void noteKeptWork(MayflyClient client, Exception refusal) {
+    try {
+      if (client.api().catalog().statement(id).asOneJob().canBeResumed()) {
+        terminal()
+            .note(
+                "the job's work is still kept, so a later resume may still commit it; run `mayfly cancel %s` before you send it anew"
+                    .formatted(id));
+      }
+    } catch (IOException e) {
+      refusal.addSuppressed(e);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecipeInSource {
   /** In an origin, which try of its statement a job is. A job without it has only one. */
   public static final String TRY = "try";
+
+  /** In an origin, what its statement took for the present, in nanoseconds. */
+  public static final String CLOCK = "clock";
 
   /** In an origin, the text of a statement's file. */
   public static final String SQL = "sql";
@@ -36,7 +40,10 @@ public final class RecipeInSource {
     }
     String encoded = recipe.isEmpty() ? "" : encode(recipe.get(), text);
     boolean fits = encoded.length() <= Limits.JOB_SOURCE * 3 / 4;
-    return JobSource.heading(Integer.parseInt(number), key, fits ? encoded : "") + text;
+    long clockMs =
+        TimeUnit.NANOSECONDS.toMillis(
+            Long.parseLong(submission.resumption().origin().getOrDefault(CLOCK, "0")));
+    return JobSource.heading(Integer.parseInt(number), key, clockMs, fits ? encoded : "") + text;
   }
 
   private static String encode(Recipe recipe, String text) throws IOException {

@@ -11,6 +11,8 @@ import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.QueryText;
@@ -25,6 +27,7 @@ import dev.mayfly.tables.TableWrites;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +125,43 @@ public final class StatementPlanner {
     return graph == null
         ? PlannedTransaction.ofDefinitions(transaction, draft.uploads())
         : new PlannedTransaction(graph, transaction, draft.uploads());
+  }
+
+  /** The query from which a statement takes rows, and the entries that it reads. */
+  public record Source(Plan rows, List<Read> reads) {}
+
+  /** That of a single change, even if the change could not run again. */
+  public Optional<Source> source() throws IOException {
+    QueryText text = sourceText();
+    ParsedQuery query;
+    if (script.statement() instanceof Statement.RefreshMaterializedView(Target view)) {
+      query = binder.resolveWithItsQuery(view).query();
+    } else if (text != null) {
+      query = binder.parse(text);
+      var _ = binder.resolve(List.of(), query.tables());
+    } else {
+      return Optional.empty();
+    }
+    return Optional.of(new Source(binder.plans(query).findFirst().orElseThrow(), binder.reads()));
+  }
+
+  /** The entries that its query names. */
+  public List<EntryName> sourceNames() {
+    QueryText text = sourceText();
+    return text == null ? List.of() : binder.entryNames(binder.parse(text).tables());
+  }
+
+  private @Nullable QueryText sourceText() {
+    return switch (script.statement()) {
+      case Statement.Query(QueryText text) -> text;
+      case Statement.Insert insert -> insert.query();
+      case Statement.Delete delete when delete.where() != null -> ChangeQueries.of(delete);
+      case Statement.Update update -> ChangeQueries.of(update);
+      case Statement.Merge merge -> ChangeQueries.of(merge);
+      case Statement.CreateTableAs create -> create.withData() ? create.query() : null;
+      case Statement.CreateMaterializedView create -> create.query();
+      default -> null;
+    };
   }
 
   private TableWrites.Rows noted(TableWrites.Rows rows) {

@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param recipe what another client needs for the statement's next try. It may be empty
  */
 public record JobSource(String text, boolean cut, String recipe) {
+  /** How each {@link #clockKeyOf} starts. */
+  public static final String CLOCK_KEYS = "the clock of ";
+
   /** The first line of a stored source. No SQL starts so. */
   private static final Pattern HEADING =
-      Pattern.compile("try (\\d{1,9})(?: of (\\w+))?: (\\S*)\\n");
+      Pattern.compile(
+          "try (\\d{1,9})(?: of (\\w+)(?: at (?<clock>\\d{1,15}))?)?: (?<recipe>\\S*)\\n");
 
   /** That of a statement which 0.5.0 detached. It stays in the text, where that release looks. */
   private static final Pattern DETACHED = Pattern.compile("detached: \\{.*?\"tries\":(\\d{1,9})");
@@ -29,9 +33,16 @@ public record JobSource(String text, boolean cut, String recipe) {
    * How the stored source starts if its client makes another try after a conflict.
    *
    * @param key the change's, which the log does not keep once its job has failed
+   * @param clockMs what that change took for the present
    */
-  public static String heading(int tryNumber, @Nullable CommitKey key, String recipe) {
-    return "try " + tryNumber + (key == null ? "" : " of " + tagOf(key)) + ": " + recipe + "\n";
+  public static String heading(
+      int tryNumber, @Nullable CommitKey key, long clockMs, String recipe) {
+    return "try "
+        + tryNumber
+        + (key == null ? "" : " of " + tagOf(key) + " at " + Math.max(0, clockMs))
+        + ": "
+        + recipe
+        + "\n";
   }
 
   /** Tests whether a stored source is that of a try of a keyed change. */
@@ -43,6 +54,18 @@ public record JobSource(String text, boolean cut, String recipe) {
     };
   }
 
+  /** What such a try took for the present, in milliseconds. */
+  public static Optional<Long> clockIn(String stored) {
+    Matcher heading = HEADING.matcher(stored);
+    return Optional.ofNullable(heading.lookingAt() ? heading.group("clock") : null)
+        .map(Long::valueOf);
+  }
+
+  /** The submit key that a keyed change closes if it fails with no job. The detail is its clock. */
+  public static String clockKeyOf(CommitKey key) {
+    return CLOCK_KEYS + tagOf(key);
+  }
+
   private static String tagOf(CommitKey key) {
     byte[] both = (key.statementHash() + " " + key.key()).getBytes(StandardCharsets.UTF_8);
     return UUID.nameUUIDFromBytes(both).toString().replace("-", "");
@@ -52,7 +75,7 @@ public record JobSource(String text, boolean cut, String recipe) {
   public static JobSource of(String stored, boolean cut) {
     Matcher heading = HEADING.matcher(stored);
     return heading.lookingAt()
-        ? new JobSource(stored.substring(heading.end()), cut, heading.group(3))
+        ? new JobSource(stored.substring(heading.end()), cut, heading.group("recipe"))
         : new JobSource(stored, cut, "");
   }
 

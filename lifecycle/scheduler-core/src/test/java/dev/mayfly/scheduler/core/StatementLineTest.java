@@ -73,7 +73,7 @@ class StatementLineTest {
 
   @Test
   void queriesThatLeaveTheHistoryNeitherBarATryNorReopenIt() {
-    String job = conflicted("a", JobSource.heading(1, null, ""));
+    String job = conflicted("a", JobSource.heading(1, null, 0, ""));
     String key = nextAfter(job).key();
     long endedAt = lastEnd();
     passManyQueries();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.plan.Output;
+import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.OnChange;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement reads its clock once, and a key never passes one day off as another. */
 class ClockTest {
@@ -75,6 +78,61 @@ class ClockTest {
     tuesday.withKey("tuesday").run(load);
     assertThat(sql.rows("SELECT * FROM days"))
         .containsExactlyInAnyOrder("2027-01-04", "2027-01-05");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LOAD",
+        "COMMENT ON TABLE gate IS 'passed'; LOAD",
+        "COMMENT ON TABLE days IS 'begun'; COMMENT ON TABLE gate IS 'passed'; LOAD"
+      })
+  void aRetryAfterMidnightKeepsTheDayOfASendThatHadNoJob(String outline) throws IOException {
+    String name = "unplanned" + outline.length();
+    Analyst sql = Analyst.inNewSchema(cluster, name);
+    sql.run("CREATE TABLE days (day DATE)");
+    String file = outline.replace("LOAD", "INSERT OVERWRITE days SELECT current_date FROM gate");
+    at(sql, MONDAY, "UTC").withKey(name).assertRefused(file, "gate");
+    sql.run("CREATE TABLE gate AS SELECT 1 AS n");
+
+    at(sql, MONDAY.plusSeconds(3600), "UTC").withKey(name).run(file);
+
+    assertThat(sql.rows("SELECT * FROM days")).containsExactly("2027-01-04");
+  }
+
+  @Test
+  void theDayOfASendThatHadNoJobReplacesNoNewerRows() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "newer");
+    sql.run("CREATE TABLE days (day DATE)");
+    String load = "INSERT OVERWRITE days SELECT current_date FROM gate";
+    Instant then = Instant.parse("2020-01-01T23:30:00Z");
+    at(sql, then, "UTC").withKey("newer").assertRefused(load, "gate");
+    Analyst nextDay = at(sql, then.plusSeconds(3600), "UTC");
+    nextDay.run("CREATE TABLE gate AS SELECT 1 AS n; " + load);
+
+    nextDay.withKey("newer").assertRefused(load, "has been written since");
+
+    assertThat(sql.rows("SELECT * FROM days")).containsExactly("2020-01-02");
+  }
+
+  @Test
+  void aColleaguesRetryAfterMidnightLoadsTheDayOfItsKey() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "shift");
+    String token = cluster.nodes().addUser("bo", false);
+    sql.run(
+        "CREATE TABLE days (day DATE); CREATE TABLE gate AS SELECT 0 AS n; GRANT ALL PRIVILEGES ON"
+            + " SCHEMA shift TO bo");
+    String load = "INSERT INTO days SELECT current_date FROM gate WHERE 1 % n = 0";
+    at(sql, MONDAY, "UTC").withKey("shift").assertRefused(load, "zero");
+    sql.run("UPDATE gate SET n = 1");
+
+    try (MayflyClient bo = MayflyClient.connect(cluster.nodes().profile().withToken(token))) {
+      at(new Analyst(new Statements(bo), sql.session()), MONDAY.plusSeconds(3600), "UTC")
+          .withKey("shift")
+          .run(load);
+    }
+
+    assertThat(sql.rows("SELECT * FROM days")).containsExactly("2027-01-04");
   }
 
   private static Submission retry(Instant time) throws IOException {

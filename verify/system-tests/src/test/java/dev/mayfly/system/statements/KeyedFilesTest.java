@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
+import dev.mayfly.client.submit.PlannedTransaction;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.Statements;
+import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
@@ -21,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement of a keyed file reads what the file has written, or is refused. */
@@ -63,6 +69,7 @@ class KeyedFilesTest {
   private static String file(String outline) {
     return outline
         .replace("STAGE", "CREATE TABLE IF NOT EXISTS stage (day INT)")
+        .replace("SETTINGS", "CREATE TABLE IF NOT EXISTS stage (id, day) AS VALUES (1, 0), (2, 4)")
         .replace("DAY", "SELECT CAST($day AS INT) AS day")
         .replace("LOAD", LOAD);
   }
@@ -77,6 +84,11 @@ class KeyedFilesTest {
         "CREATE TABLE IF NOT EXISTS stage AS SELECT 0 AS day; UPDATE stage SET day = CAST($day AS"
             + " INT); LOAD",
         "CREATE OR REPLACE VIEW stage AS DAY; LOAD",
+        "STAGE; DELETE FROM stage WHERE abs(day) > 0; INSERT INTO stage DAY; LOAD",
+        "SETTINGS; UPDATE stage SET day = CAST($day AS INT) WHERE id = 1; LOAD AND id = 1",
+        "SETTINGS; UPDATE stage SET day = CAST($day AS INT) WHERE id = 2; LOAD AND id = 2",
+        "STAGE; INSERT OVERWRITE stage DAY; INSERT OVERWRITE stage SELECT * FROM stage WHERE day"
+            + " NOT IN (SELECT day FROM gate); LOAD",
         "CREATE TABLE IF NOT EXISTS raw (day INT); CREATE OR REPLACE VIEW stage AS SELECT * FROM"
             + " raw; INSERT OVERWRITE raw DAY; LOAD",
         "CREATE TABLE IF NOT EXISTS raw (day INT); CREATE MATERIALIZED VIEW IF NOT EXISTS stage AS"
@@ -97,6 +109,7 @@ class KeyedFilesTest {
   @ValueSource(
       strings = {
         "TRUNCATE TABLE stage; INSERT INTO stage DAY; LOAD",
+        "DELETE FROM stage WHERE day > 0; INSERT INTO stage DAY; LOAD",
         "STAGE; INSERT INTO stage DAY; LOAD; TRUNCATE TABLE stage"
       })
   void twoDaysThatOverlapDoNotLoadEachOthersRows(String outline) throws IOException {
@@ -112,8 +125,7 @@ class KeyedFilesTest {
       }
     }
 
-    // A file that does not empty the table first asks for whatever was there before it.
-    for (List<PreparedSql> day : outline.startsWith("TRUNCATE") ? days : days.subList(0, 1)) {
+    for (List<PreparedSql> day : days) {
       assertThatThrownBy(day.get(2).asChange()::commit).hasMessageContaining("another run's rows");
     }
     assertThat(sql.rows("SELECT * FROM total")).isEmpty();
@@ -134,6 +146,69 @@ class KeyedFilesTest {
 
     on(sql, 4).run(file(outline));
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "UPDATE stage SET day = 4 WHERE id = 1; LOAD | UPDATE stage SET day = 7 WHERE id = 2 | 11",
+        "INSERT INTO stage VALUES (3, 4, 0); LOAD | DELETE FROM stage WHERE id = 2 | 5",
+        "DELETE FROM stage WHERE id = 1; LOAD | INSERT INTO stage VALUES (1, 7, 0) | 9",
+        "DELETE FROM stage WHERE id % 2 = 1; INSERT INTO stage VALUES (1, 4, 0); LOAD | UPDATE"
+            + " stage SET day = 7 WHERE id = 2 | 11",
+        "INSERT OVERWRITE stage VALUES (3, 4, 4); LOAD | INSERT OVERWRITE stage VALUES (4, 5, 5) |"
+            + " 12",
+        "INSERT INTO stage VALUES (3, 4, 0); LOAD; DELETE FROM stage WHERE day < 2 | INSERT INTO"
+            + " stage VALUES (4, 5, 0) | 12",
+        "UPDATE stage SET day = 4; INSERT INTO stage SELECT 3, max(day), 0 FROM stage WHERE day NOT"
+            + " IN (SELECT day FROM gate); INSERT INTO total VALUES 1 | UPDATE stage SET day = 7 |"
+            + " 1"
+      })
+  void aFileReadsATableThatItSharesAsItIsNow(String outline, String rival, String sum)
+      throws IOException {
+    Analyst sql = withATotal();
+    sql.run(
+        "CREATE TABLE stage (id, day, part) WITH (partitioning = ARRAY['part']) AS VALUES (1, 1,"
+            + " 0), (2, 2, 0)");
+    on(sql, 4).assertRefused(file(outline), "gate");
+    sql.run(OPEN + "; " + rival);
+
+    on(sql, 4).run(file(outline));
+
+    assertThat(sql.rows("SELECT sum(day) FROM total")).containsExactly(sum);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"TRUNCATE TABLE stage", "DELETE FROM stage WHERE day > 0", "DROP TABLE stage"})
+  void aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft(String emptying)
+      throws IOException {
+    Analyst sql = withATotal();
+    String file = file("STAGE; INSERT INTO stage DAY; LOAD; " + emptying);
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 5).assertRefused(file, "another run's rows");
+    sql.run("TRUNCATE TABLE stage");
+    on(sql, 6).run(file);
+
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("6");
+  }
+
+  @Test
+  void aRetryDoesNotLoadATableThatAnotherDayHasRenamedToItsName() throws IOException {
+    Analyst sql = withATotal();
+    sql.run("CREATE TABLE day_4 AS SELECT 4 AS day; CREATE TABLE day_5 AS SELECT 5 AS day");
+    String file = file("DROP TABLE IF EXISTS stage; ALTER TABLE day_N RENAME TO stage; LOAD");
+    on(sql, 4).assertRefused(file.replace("_N", "_4"), "gate");
+    on(sql, 5).assertRefused(file.replace("_N", "_5"), "gate");
+    sql.run(OPEN);
+
+    on(sql, 4).assertRefused(file.replace("_N", "_4"), "another run's rows");
+    on(sql, 5).run(file.replace("_N", "_5"));
+
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
   }
 
   @Test
@@ -251,5 +326,41 @@ class KeyedFilesTest {
     sql.run("INSERT INTO total VALUES (1)");
 
     mayfly(rerun).assertFailedWith("CREATE TABLE has committed under its key", "give a new key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ADD COLUMN c INT", "DROP COLUMN b", "RENAME COLUMN b TO c"})
+  void aKeyWhoseMarkNamesNoTableIsRefusedOnceItsColumnsAreRolledBack(String change)
+      throws IOException {
+    Analyst sql = withATotal();
+    sql.run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b");
+    String snapshot = sql.rows("SELECT snapshot_id FROM \"t$snapshots\"").getFirst();
+    String alter = "ALTER TABLE t " + change;
+    // 0.5.0 planned it in the same way with a key as without.
+    Submission.Transacting asBefore =
+        storage -> {
+          PlannedTransaction plain =
+              sql.statements().prepare(alter, sql.session()).plan(storage, LocalRun::asParquet);
+          CommitKey key =
+              sql.statements()
+                  .prepare(alter, on(sql, 4).session())
+                  .plan(storage, LocalRun::asParquet)
+                  .transaction()
+                  .key();
+          return PlannedTransaction.ofDefinitions(
+              new Transaction(List.of(), plain.transaction().writes(), key), plain.uploads());
+        };
+    String job =
+        cluster
+            .client()
+            .submit(Submission.transacting("alter", List.of(alter), asBefore, Submission.NO_OUTPUT))
+            .id();
+    cluster.client().await(job);
+    sql.run("INSERT INTO t (a) VALUES 3");
+    assertThat(on(sql, 4).run(alter).job()).isEqualTo(job);
+
+    sql.run("ALTER TABLE t EXECUTE rollback_to_snapshot(" + snapshot + ")");
+
+    on(sql, 4).assertRefused(alter, job, "rolled back");
   }
 }

@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.EarlierTry;
 import dev.mayfly.statements.Outcome;
+import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
@@ -149,6 +150,27 @@ class MaterializedViewsTest {
     sql = addDay(sql, 5);
     assertThat(stagesOf(sql.run(REFRESH).job())).contains("0 of 3 parts reused");
     assertFresh(sql);
+  }
+
+  @Test
+  void whoeverWaitsForADetachedRefreshGetsItPastADamagedPart() throws IOException {
+    Analyst sql = withTables("detached");
+    for (String key : partsOf(sql.run(CREATE).job())) {
+      cluster.rot(key);
+    }
+    sql = addDay(sql, 4);
+    var started =
+        (Outcome.Change)
+            sql.statements()
+                .prepare(REFRESH, sql.session())
+                .asChange()
+                .start(EarlierTry.NONE, plain -> plain, _ -> {});
+    assertThat(cluster.client().await(started.job().id()).metADamagedPart()).isTrue();
+
+    JobStatus ended = new StatementDriver(cluster.client()).finish(started.job().id());
+
+    assertThat(ended.state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(ended.id()).isNotEqualTo(started.job().id());
   }
 
   @Test

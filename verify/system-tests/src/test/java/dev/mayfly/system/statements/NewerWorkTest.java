@@ -68,7 +68,7 @@ class NewerWorkTest {
                 StatementFailedException.class, () -> sql.run(statement.replace("ROWS", ROWS)))
             .job();
     assertThat(job.canBeResumed()).isTrue();
-    sql.run("UPDATE rates SET rate = '3'");
+    new Analyst(sql.statements(), sql.session().withKey(null)).run("UPDATE rates SET rate = '3'");
     return job.id();
   }
 
@@ -215,5 +215,80 @@ class NewerWorkTest {
           .assertRefused(overwrite, "since the statement read the clock");
       assertThat(sql.rows("SELECT * FROM t")).containsExactlyInAnyOrder("1", "2", "3");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1, count(*) FROM events WHERE seen <= localtimestamp",
+        "SELECT 1, count(*) FILTER (WHERE seen <= localtimestamp) FROM events"
+      })
+  void anOvertakenDeleteAndInsertDoNotBringBackAnOlderTime(String query) throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "s" + SCHEMAS.incrementAndGet());
+    String event = "INSERT INTO events VALUES localtimestamp";
+    sql.run("CREATE TABLE events (seen TIMESTAMP); CREATE TABLE t (id INT, n BIGINT); " + event);
+    String refill = "BEGIN; DELETE FROM t WHERE id = 1; INSERT INTO t " + query + "; COMMIT";
+
+    try (Proxied slow = Proxied.to(cluster).overtakenBy(sql, event + "; " + refill)) {
+      slow.as(sql).assertRefused(refill, "since the statement read the clock");
+    }
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE t ROWS",
+        "CREATE OR REPLACE TABLE t AS ROWS",
+        "BEGIN; DELETE FROM t WHERE day = 4; INSERT INTO t ROWS; COMMIT"
+      })
+  void aRetryUnderAKeyKeepsNewerRows(String statement) throws IOException {
+    Analyst sql = withTables();
+    Analyst keyed = sql.withKey(statement);
+    failedAndMended(keyed, statement);
+    sql.run(NEWER);
+
+    keyed.assertRefused(statement.replace("ROWS", ROWS), ".t has been written since", "new key");
+    keyed.assertRefused(statement.replace("ROWS", ROWS), ".t has been written since", "new key");
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
+  }
+
+  @Test
+  void aRetriedOverwriteGoesOnBesideNewerRowsOfAnotherPartition() throws IOException {
+    Analyst sql = withTables();
+    failedAndMended(sql.withKey("beside"), "INSERT OVERWRITE t ROWS");
+    sql.run("INSERT INTO t VALUES (5, 777)");
+
+    sql.withKey("beside").run("INSERT OVERWRITE t " + ROWS);
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("6", "777");
+  }
+
+  @Test
+  void aRetriedOverwriteFillsATableThatWasMadeAgainForIt() throws IOException {
+    Analyst sql = withTables();
+    failedAndMended(sql.withKey("again"), "INSERT OVERWRITE t ROWS");
+    sql.run("CREATE OR REPLACE TABLE t (day INT, n BIGINT)");
+
+    sql.withKey("again").run("INSERT OVERWRITE t " + ROWS);
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("6");
+  }
+
+  @Test
+  void aResumeThatIsRefusedWhileItsTableIsAwaySaysThatALaterOneMayCommit() throws Exception {
+    Analyst sql = withTables();
+    String job = failedAndMended(sql, "INSERT INTO t ROWS");
+    sql.run("ALTER TABLE t RENAME TO away");
+
+    Command.run(cluster.folder(), "resume", job)
+        .assertFailedWith("later resume may still commit", "mayfly cancel " + job);
+    sql.run("ALTER TABLE away RENAME TO t");
+    Command.run(cluster.folder(), "resume", job).assertSucceeded();
+    Command.run(cluster.folder(), "resume", job).assertSucceeded();
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "6");
   }
 }

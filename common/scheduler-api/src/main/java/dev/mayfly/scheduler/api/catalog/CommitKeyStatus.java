@@ -10,12 +10,26 @@ import org.jspecify.annotations.Nullable;
  * @param running the caller's own job that is running the same statement under the key
  * @param resumable the caller's own job that has failed under the key, if its work is kept
  * @param lastTry the caller's own last job of the same statement under the key
+ * @param clockMs what the last such try, by the caller or a colleague, took for the present
  */
 public record CommitKeyStatus(
     @Nullable CommitStatus repeat,
     @Nullable String running,
     @Nullable String resumable,
-    @Nullable String lastTry) {
+    @Nullable String lastTry,
+    @Nullable Long clockMs) {
+  public CommitKeyStatus(
+      @Nullable CommitStatus repeat,
+      @Nullable String running,
+      @Nullable String resumable,
+      @Nullable String lastTry) {
+    this(repeat, running, resumable, lastTry, null);
+  }
+
+  public CommitKeyStatus triedAt(long timeMs) {
+    return new CommitKeyStatus(repeat, running, resumable, lastTry, timeMs);
+  }
+
   /** A new key for a whole file or transaction would write the rest of it twice. */
   public static final String ADVICE = "; send only what is missing, under a new key";
 

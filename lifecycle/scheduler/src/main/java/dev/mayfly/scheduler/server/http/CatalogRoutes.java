@@ -13,8 +13,10 @@ import dev.mayfly.scheduler.api.catalog.KeyQuestion;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
+import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.catalog.OpenCommits;
+import dev.mayfly.scheduler.core.state.KeyClock;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.time.Duration;
@@ -95,19 +97,29 @@ record CatalogRoutes(Driver driver, ReplicatedLog log) {
     targets.forEach(SubmittedTransactions::checkName);
     SubmittedTransactions.checkKey(key);
     Call.confirmLead(log);
-    boolean colleague =
-        call.access().trusted()
-            || (!targets.isEmpty()
-                && Call.await(
-                    driver.query(
-                        core ->
-                            mayChange(
-                                new CatalogView(core.state().catalog().served()), call, targets))));
-    return Call.await(driver.askKey(call.caller(), key, colleague));
+    boolean colleague = call.access().trusted() || mayChange(call.caller(), targets);
+    CommitKeyStatus status = Call.await(driver.askKey(call.caller(), key, colleague));
+    for (KeyClock clock :
+        Call.await(driver.query(core -> KeyClock.of(core.state(), key))).reversed()) {
+
+      // A stranger's try must not choose the day of this one.
+      if (clock.analyst().equals(call.caller().analyst())
+          || (colleague && mayChange(new Event.Caller(clock.analyst(), clock.admin()), targets))) {
+        return status.triedAt(clock.timeMs());
+      }
+    }
+    return status;
+  }
+
+  private boolean mayChange(Event.Caller user, List<EntryName> names) {
+    return !names.isEmpty()
+        && Call.await(
+            driver.query(
+                core -> mayChange(new CatalogView(core.state().catalog().served()), user, names)));
   }
 
   /** Whether a user has every right to these tables, or to create those that are not there. */
-  private static boolean mayChange(CatalogView catalog, Call call, List<EntryName> names) {
+  private static boolean mayChange(CatalogView catalog, Event.Caller user, List<EntryName> names) {
     List<Write> writes = new ArrayList<>();
     for (EntryName name : names) {
       CatalogEntry entry = catalog.byName(name);
@@ -119,9 +131,6 @@ record CatalogRoutes(Driver driver, ReplicatedLog log) {
               ? Write.create(name, EntryKind.TABLE, null, null)
               : Write.commit(entry, List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)));
     }
-    return catalog
-        .rightsOf(call.caller())
-        .denial(new Transaction(List.of(), writes, null))
-        .isEmpty();
+    return catalog.rightsOf(user).denial(new Transaction(List.of(), writes, null)).isEmpty();
   }
 }

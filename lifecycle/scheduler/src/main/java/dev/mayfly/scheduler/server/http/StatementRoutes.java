@@ -57,7 +57,7 @@ record StatementRoutes(Driver driver, ReplicatedLog log) {
       } else if (statement.next() != null) {
         var _ =
             close(
-                last.analyst(),
+                new Caller(last.analyst(), false),
                 new CloseRequest(
                     statement.next().key(), last.endedAt(), Closing.cancelledBy(caller.analyst())));
       } else if (closing != null && closing.cause() != Closing.Cause.CANCELLED) {
@@ -91,14 +91,14 @@ record StatementRoutes(Driver driver, ReplicatedLog log) {
     Json.check(!Json.text(body.key(), "key", JobRoutes.KEY_CHARACTERS).isEmpty(), "key is empty");
     Json.required(Json.required(body.closing(), "closing").cause(), "closing.cause");
     Json.text(body.closing().detail(), "closing.detail", Closing.MOST_DETAIL);
-    return close(call.caller().analyst(), body);
+    return close(call.caller(), body);
   }
 
   /**
    * Takes the key with a reservation, and cancels that. Any other reservation is released first.
    */
-  private CloseRequest.Result close(String analyst, CloseRequest request) {
-    var owner = new Caller(analyst, false);
+  private CloseRequest.Result close(Caller owner, CloseRequest request) {
+    String analyst = owner.analyst();
     String key = request.key();
     for (int look = 0; look < MOST_LOOKS; look++) {
       // In this order, since a reservation that comes after the closing can start nothing.

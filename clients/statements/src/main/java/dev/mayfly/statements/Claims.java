@@ -1,0 +1,97 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.plan.StatementPlanner;
+import dev.mayfly.tables.Disturbances;
+import dev.mayfly.tables.Table;
+import dev.mayfly.tables.commit.OwnRows;
+import dev.mayfly.tables.scan.Wanted;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads from a file's statements which rows of a table it expects to have to itself. */
+record Claims(CatalogReader catalog, Table table) {
+  /** Those of the changes that it has made. */
+  List<OwnRows.Claim> ofEarlier(List<Script> steps) throws IOException {
+    List<OwnRows.Claim> claims = new ArrayList<>();
+    boolean isFilledLater = false;
+    for (Script step : steps.reversed()) {
+      switch ((Statement.Change) step.statement()) {
+        case Statement.Delete delete when delete.where() != null -> {
+          if (isFilledLater) {
+            deletedBy(queryOf(step)).forEach(rows -> claims.add(new OwnRows.Refilled(rows)));
+          }
+        }
+        case Statement.Insert insert when insert.overwrites() -> {
+          claims.add(new OwnRows.Partitions());
+          isFilledLater = true;
+        }
+        case Statement.Insert _, Statement.Merge _ -> isFilledLater = true;
+        case Statement.Change change -> {
+          if (empties(change)) {
+            claims.add(new OwnRows.Whole());
+          }
+        }
+      }
+    }
+    return claims;
+  }
+
+  /** Those of the changes that it has yet to make. */
+  List<OwnRows.Claim> ofLater(List<Script> steps, boolean hasOnlyAppended) throws IOException {
+    // A file that fills the table again keeps rows there.
+    boolean leavesItEmpty =
+        hasOnlyAppended
+            && steps.stream()
+                .map(Script::statement)
+                .allMatch(
+                    change ->
+                        change instanceof Statement.Truncate
+                            || change instanceof Statement.Delete
+                            || change instanceof Statement.Drop
+                            || change instanceof Statement.AlterTable
+                            || change instanceof Statement.CreateTable);
+    List<OwnRows.Claim> claims = new ArrayList<>();
+    for (Script step : steps) {
+      if (step.statement() instanceof Statement.Delete delete && delete.where() != null) {
+        Optional<Plan> query = queryOf(step);
+        boolean surely = leavesItEmpty && query.flatMap(Plan::streamedScan).isPresent();
+        deletedBy(query).forEach(rows -> claims.add(new OwnRows.Cleared(rows, surely)));
+      } else if (empties((Statement.Change) step.statement())) {
+        claims.add(new OwnRows.Whole());
+        claims.add(new OwnRows.Cleared(Wanted.EVERYTHING, leavesItEmpty));
+      }
+    }
+    return claims;
+  }
+
+  private static boolean empties(Statement.Change change) {
+    return change instanceof Statement.Truncate
+        || change instanceof Statement.Delete
+        || change instanceof Statement.Drop
+        || OwnDrops.creates(change)
+        || (change instanceof Statement.Insert insert && insert.overwrites());
+  }
+
+  private List<Wanted> deletedBy(Optional<Plan> query) {
+    return query
+        .map(plan -> Disturbances.deletedBy(plan, table))
+        .orElse(List.of(Wanted.EVERYTHING));
+  }
+
+  /** It has none at present if it names what the file has dropped, or has yet to make. */
+  private Optional<Plan> queryOf(Script delete) throws IOException {
+    try {
+      return StatementText.plannerOf(delete, catalog).source().map(StatementPlanner.Source::rows);
+    } catch (SqlException | BadInputException e) {
+      return Optional.empty();
+    }
+  }
+}
