@@ -101,6 +101,12 @@ class OddParquetTest {
                     + "\"u\":\"00112233-4455-6677-8899-aabbccddeeff\"}"));
   }
 
+  @Test
+  void aCodecThatIsNotSupportedIsNamed() throws Exception {
+    MemoryTable table = table("n BIGINT", "SELECT 7::BIGINT AS n", ", COMPRESSION brotli");
+    assertThatThrownBy(table::rows).hasMessageContainingAll("a.parquet", "BROTLI is not supported");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {", SHREDDING {'v': 'INTEGER'}", ", SHREDDING {'v': 'BLOB'}"})
   void aVariantsBytesAreBase64(String shredding) throws Exception {

@@ -236,7 +236,7 @@ class MisbehavingServerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, AmazonS3", "1, MinIO"})
+  @CsvSource({"2, AmazonS3", "1, MinIO", "1, nginx"})
   void aListingCountsOnlyAtANodeThatCanReadEveryErasureSet(int endpoints, String name)
       throws IOException {
     beCareful();

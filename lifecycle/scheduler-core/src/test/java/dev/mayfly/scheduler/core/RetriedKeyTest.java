@@ -52,7 +52,7 @@ class RetriedKeyTest {
 
   private PublishedVersion newestAt(String path) {
     long versions = rig.manifests.stream().filter(each -> each.path().equals(path)).count();
-    return PublishedVersion.newBuilder().setVersion(versions).setOwner("ana").build();
+    return anasVersion(versions);
   }
 
   @Test
@@ -238,6 +238,45 @@ class RetriedKeyTest {
 
     assertThat(rig.manifests).hasSize(1);
     assertThat(rig.status(rerun).failure().message()).contains("was to replace version 1");
+  }
+
+  @Test
+  void aTryThatTakesOverIsHeldToTheVersionThatItWasJudgedBy() {
+    rig.published = anasVersion(1);
+    String job = idOf(rig.reserve(ANA, attempt("query", "monday", null)));
+    assertThat(start(ofUnknownHistory("late data"))).isEqualTo(job);
+    rig.published = anasVersion(2);
+    rig.nextAttempt("host").finish();
+
+    assertThat(rig.manifests).isEmpty();
+    assertThat(rig.status(job).failure().message()).contains("was to replace version 1");
+  }
+
+  @Test
+  void aTryThatTakesOverMayReplaceAVersionThatTheFirstTryNeverSaw() {
+    rig.published = anasVersion(1);
+    String job = idOf(rig.reserve(ANA, ofUnknownHistory("monday")));
+    rig.published = anasVersion(2);
+    assertThat(start(ofUnknownHistory("late data"))).isEqualTo(job);
+    rig.nextAttempt("host").finish();
+
+    assertThat(rig.manifests).extracting(Effect.WriteManifest::version).containsExactly(3L);
+  }
+
+  private static PublishedVersion anasVersion(long version) {
+    return PublishedVersion.newBuilder().setVersion(version).setOwner("ana").build();
+  }
+
+  /** Its input may have been made from its output, so it is judged by the version there. */
+  private ReserveRequest ofUnknownHistory(String input) {
+    return ReserveRequest.of("night", "query", rig.now.toEpochMilli(), "daily")
+        .replace(true)
+        .tryId("try" + rig.nextNumber())
+        .retry(true)
+        .readsCut(true)
+        .allowLoop(true)
+        .inputHash(input)
+        .build();
   }
 
   private void assertRunsAgainOnlyIfAsked(String job, String input) {

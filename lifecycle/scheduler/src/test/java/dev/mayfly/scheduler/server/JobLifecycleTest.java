@@ -15,9 +15,12 @@ import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ToWorker.MessageCase;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.Release;
+import dev.mayfly.protocol.Tickets;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
@@ -25,6 +28,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SignedIn;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +85,31 @@ class JobLifecycleTest {
       rig.store.put(newest, bytes);
       assertThat(api.send("GET", "/v1/vouch?output=out", "").statusCode()).isEqualTo(200);
       assertThat(api.send("POST", "/v1/jobs", reader).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void onlyAGatewaysResultIsReservedUnseenAndItsSealStillReplacesNothing() throws Exception {
+    try (Rig rig = Rig.started(dir, 1)) {
+      ApiClient api = rig.api(0);
+      String[] gateway = {SignedIn.GATEWAY_HEADER, new Tickets(Rig.SECRET).gatewaySecret()};
+      String result = GatewayKeys.RESULTS + "taken";
+      for (String path : List.of("out", result)) {
+        rig.store.put(new ManifestKey(path, 1, "unlogged").toString(), ROWS);
+      }
+
+      assertThat(
+              api.send("POST", "/v1/jobs", ApiClient.reservation("out", false), gateway)
+                  .statusCode())
+          .isEqualTo(409);
+      assertThat(api.send("POST", "/v1/jobs", ApiClient.reservation(result, false)).statusCode())
+          .isEqualTo(409);
+      var reserved = api.send("POST", "/v1/jobs", ApiClient.reservation(result, false), gateway);
+      String job = ApiClient.parse(reserved, JobStatus.class).id();
+      api.send("PUT", "/v1/jobs/" + job + "/plan", ApiClient.plan("empty", 0), gateway);
+
+      assertThat(api.awaitEnd(job).failure().message()).contains(result, "is taken");
+      assertThat(rig.store.list(result + "/")).hasSize(1);
     }
   }
 

@@ -35,6 +35,7 @@ class CleanUpTest {
       storage.interceptStorage(cluster);
       RunningJob cancelled = cancelMidway(cluster);
       RunningJob failed = failLate(cluster);
+      cluster.client().api().cancel(failed.id());
       var crashed = new CountDownLatch(1);
       Eventually.until(
           "those are cleaned up", () -> cancelled.keys().isEmpty() && failed.keys().isEmpty());
@@ -77,6 +78,19 @@ class CleanUpTest {
     }
   }
 
+  @Test
+  void aFailedJobsKeptWorkGoesWhenItsTimeIsOver() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(folder, spec -> spec.schedulerOption("keep-failed", "20s"))) {
+      RunningJob job = failLate(cluster);
+      assertThat(job.keys()).isNotEmpty();
+      cluster.crashAndRestart(TestCluster.SCHEDULER);
+
+      Eventually.until("its work is gone", job::keys, List::isEmpty);
+      assertThat(job.status().canBeResumed()).isFalse();
+    }
+  }
+
   /** Its tasks are never released, so only the cancel can stop the workers. */
   private RunningJob cancelMidway(TestCluster cluster) throws Exception {
     Counting counting = Counting.of(folder, 4).withStoredState().holdingFrom(2);
@@ -96,7 +110,6 @@ class CleanUpTest {
     job.awaitFailure();
     assertThat(job.audit().results()).isNotEmpty();
     assertThat(job.status().canBeResumed()).isTrue();
-    cluster.client().api().cancel(job.id());
     return job;
   }
 

@@ -148,6 +148,11 @@ class UpgradeTest {
     try {
       String numbers =
           "CREATE EXTERNAL TABLE t (n BIGINT) LOCATION '%s'; SELECT n FROM t ORDER BY n";
+      retry("direct/1", "add.sql", "--param=day=1", "--output=total")
+          .assertFailedWith("has succeeded under the key 'direct/1'", "--on-change keep");
+      retry("add/3", "add.sql", "--param=day=3", "--output=staged")
+          .assertFailedWith("has succeeded under the key 'add/3'", "--on-change keep");
+      retried("copy/3", "copy.sql", "--output=total");
       String keep = "--on-change=keep";
       retried("direct/1", "add.sql", "--param=day=1", "--output=total", keep);
       retried("add/3", "add.sql", "--param=day=3", "--output=staged", keep);
