@@ -38,6 +38,21 @@ class PublishingTest {
   }
 
   @Test
+  void aSealedJobFailsIfTheStoreCanNeverHoldItsManifest() {
+    String job = rig.submit(ANA, stage(1));
+    rig.storageFails = work -> work instanceof Effect.WriteManifest;
+    rig.dial().finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.PUBLISHING);
+
+    rig.failure = new Event.Unstorable("the key is too long");
+    rig.failOver();
+    rig.passSeconds(1);
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED);
+    assertThat(rig.status(job).failure().message()).contains("the key is too long");
+  }
+
+  @Test
   void aJobWhoseFileIsDeletedAfterTheSealDoesNotSucceed() {
     String job = rig.submit(ANA, stage(1));
     rig.storageFails = work -> work instanceof Effect.WriteManifest;

@@ -66,6 +66,7 @@ final class Rig {
   boolean storageIsSilent;
   private final List<Effect.Chore> unanswered = new ArrayList<>();
   Predicate<Effect.StorageWork> storageFails = _ -> false;
+  Event.ChoreResult failure = new Event.Failed("503 SlowDown");
   boolean logStalled;
   int clientLevel;
   SchedulerCore core;
@@ -403,6 +404,7 @@ final class Rig {
               .addAllRecords(proposed)
               .build();
       proposed.clear();
+      LastRelease.assertCouldRead(entry);
       core.apply(entry, now);
     }
   }
@@ -447,7 +449,7 @@ final class Rig {
 
   private Event.ChoreResult work(Effect.StorageWork work) {
     if (storageFails.test(work)) {
-      return new Event.Failed("503 SlowDown");
+      return failure;
     }
     switch (work) {
       case Effect.CheckOutput check -> {
