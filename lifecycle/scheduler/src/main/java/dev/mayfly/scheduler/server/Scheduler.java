@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
 import dev.mayfly.scheduler.server.http.DemotedUsers;
+import dev.mayfly.scheduler.server.http.DenialLog;
 import dev.mayfly.scheduler.server.http.Users;
 import dev.mayfly.scheduler.server.incidents.IncidentBook;
 import dev.mayfly.scheduler.server.incidents.OutageWatch;
@@ -133,6 +134,10 @@ final class Scheduler implements AutoCloseable {
   private void startParts(
       ObjectStore store, Supplier<List<String>> silentNodes, Consumer<Throwable> fatal)
       throws IOException {
+    // `up` has checked the store of a cluster on one machine.
+    if (store instanceof RemoteStore remote && !ClearText.isLoopback(options.bind)) {
+      remote.settings().endpoints().forEach(url -> ClearText.refuseTo(url, System.getenv()));
+    }
     Users users = new Users(options.users, tickets.gatewaySecret());
     Files.createDirectories(options.dir);
     Upgrade.check(options.dir, logSettings());
@@ -189,7 +194,12 @@ final class Scheduler implements AutoCloseable {
         HttpServer.start(
             HttpServer.Options.of("api", options.bind, options.self().httpPort())
                 .withTls(tls.serverContext()),
-            own(new Api(services, users, time::isOwn))));
+            own(
+                new Api(
+                    services,
+                    users,
+                    time::isOwn,
+                    new DenialLog(options.dir.resolve("denied.jsonl"))))));
     driver.start(log);
     own(new DemotedUsers(driver, users));
   }

@@ -56,6 +56,15 @@ class UntrustedUsersTest {
   }
 
   @Test
+  void aDenialIsRecordedWithItsUser() {
+    Refusal refusal = ana.refused("POST", "/v1/jobs/" + umasJob + "/cancel", "");
+
+    assertThat(rig.users.resolveSibling("s0/denied.jsonl"))
+        .content()
+        .contains("\"user\":\"ana\"", umasJob + "/cancel", refusal.message());
+  }
+
+  @Test
   void aLineWithNoWordAfterItsHashIsTrusted() {
     assertThat(ana.get("/v1/me", SignedIn.class).trusted()).isTrue();
     assertThat(uma.get("/v1/me", SignedIn.class).trusted()).isFalse();

@@ -89,6 +89,7 @@ public final class Api implements RequestHandler, AutoCloseable {
   private final Services services;
   private final Users users;
   private final BooleanSupplier ownTime;
+  private final DenialLog denials;
   private final Follower follower;
   private final Releases releases = new Releases(Release.CURRENT, System::nanoTime);
   private final MemberRoutes member;
@@ -102,8 +103,10 @@ public final class Api implements RequestHandler, AutoCloseable {
   /**
    * @param ownTime see {@link Peers#OWN_TIME_HEADER}
    */
-  public Api(Services services, Users users, BooleanSupplier ownTime) throws IOException {
+  public Api(Services services, Users users, BooleanSupplier ownTime, DenialLog denials)
+      throws IOException {
     this.ownTime = ownTime;
+    this.denials = denials;
     this.services = services;
     this.users = users;
     page = new WebPage(services.gateways());
@@ -339,6 +342,14 @@ public final class Api implements RequestHandler, AutoCloseable {
           call.exchange(),
           largeBodies.inTurn(call.body().length, () -> route.action().apply(call)));
     } catch (RefusedException e) {
+      if (e.refusal().reason() == Reason.FORBIDDEN) {
+        denials.add(
+            new DenialLog.Line(
+                services.driver().now().toEpochMilli(),
+                call.caller().analyst(),
+                call.exchange().method() + " " + call.exchange().path(),
+                e.refusal().message()));
+      }
       respond(call.exchange(), Json.refusal(e.refusal()));
     } catch (RuntimeException e) {
       respond(call.exchange(), Json.refusal(Call.failed(e).refusal()));
