@@ -8,5 +8,6 @@ enum PeerCall {
   SNAPSHOT,
   MOVE,
   HISTORY,
-  GROWTH
+  GROWTH,
+  SHORTAGE
 }

@@ -59,6 +59,7 @@ final class PeerRequests implements PeerServer.Handler {
         mark.heard(caller.name(), request);
         yield self.history().encode();
       }
+      case SHORTAGE -> self.folder().shortage().orElse("").getBytes(StandardCharsets.UTF_8);
       case GROWTH -> growth.answer(request, raft.last());
       case VOTE -> mark.addTo(vote(RequestVoteRequestProto.parseFrom(request)).toByteArray());
       case APPEND -> mark.addTo(append(AppendEntriesRequestProto.parseFrom(request)).toByteArray());

@@ -26,6 +26,8 @@ final class RatisLog implements ReplicatedLog {
   private final LogThreads.Loop elections = new LogThreads.Loop();
   private final LogThreads.Loop compaction = new LogThreads.Loop();
   private final LogThreads.Loop growing = new LogThreads.Loop();
+  private final LogThreads.Loop measuring = new LogThreads.Loop();
+  private final DiskReserves reserves;
   private final VoteFloor floor;
   private final Reopener reopener;
   private final Overrides overrides;
@@ -88,6 +90,11 @@ final class RatisLog implements ReplicatedLog {
             PeerCall.HISTORY,
             StartMark.newStart(raft.last().equals(Position.EMPTY)),
             History::decode);
+    reserves =
+        new DiskReserves(
+            probers(
+                PeerCall.SHORTAGE, new byte[0], reply -> new String(reply, StandardCharsets.UTF_8)),
+            settings.quorum());
     overrides = new Overrides(settings);
     floorSearch = new FloorSearch(self, historians, overrides, reopener::startAfresh);
     growth = new Growth(wanted, settings, handshake);
@@ -144,6 +151,14 @@ final class RatisLog implements ReplicatedLog {
         });
     upkeep.start("log-upkeep", STEP.multipliedBy(2), this::watch);
     compaction.start("log-compaction", STEP.multipliedBy(2), this::compact);
+    measuring.start(
+        "log-reserves",
+        Duration.ofSeconds(1),
+        () -> {
+          if (delivery.leadingTerm() != 0) {
+            reserves.refresh();
+          }
+        });
     if (growth.isPending()) {
       growing.start(
           "log-growth",
@@ -304,7 +319,7 @@ final class RatisLog implements ReplicatedLog {
 
   @Override
   public Optional<String> diskShortage() {
-    return folder.shortage();
+    return folder.shortage().or(reserves::shortage);
   }
 
   @Override
@@ -370,11 +385,12 @@ final class RatisLog implements ReplicatedLog {
     }
     closed = true;
     delivery.stop();
-    List.of(upkeep, elections, compaction, growing).forEach(LogThreads.Loop::close);
+    List.of(upkeep, elections, compaction, growing, measuring).forEach(LogThreads.Loop::close);
     port.close();
     stalls.close();
     probers.forEach(Prober::close);
     historians.forEach(Prober::close);
+    reserves.close();
     appends.close();
     raft.close();
     folder.close();

@@ -78,6 +78,22 @@ class DiskTest {
     }
   }
 
+  @Test
+  void aLeaderReportsThatAMajorityIsShortOfRoom() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      // No election times out, so the first name leads.
+      members.tuning = new LogTuning(Duration.ofMinutes(5), 1000, 1 << 20, 0);
+      members.start("a");
+      members.tuning = new LogTuning(Duration.ofMinutes(5), 1000, 1 << 20, Long.MAX_VALUE);
+      members.start("b");
+      members.start("c");
+      ReplicatedLog leader = members.leader().log();
+
+      Members.await("a shortage", () -> leader.diskShortage().isPresent());
+      assertThat(leader.diskShortage().orElseThrow()).contains("disk on b", "disk on c");
+    }
+  }
+
   private static void overwrite(Path file, String text, byte[] with) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int at = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(text);

@@ -3,6 +3,7 @@ package dev.mayfly.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -109,6 +110,26 @@ class GrowthTest {
       Members.await(
           name + " to grow", () -> members.node(name).log().status().members().size() == 5);
     }
+    members.awaitAgreement();
+  }
+
+  @Test
+  void aMemberThatDiesAsTheOthersGrowCanBeReplaced() throws IOException {
+    members.stopAll();
+    for (String name : List.of("a", "b")) {
+      StoredMembers.store(members.settings(name));
+    }
+    for (String name : List.of("a", "b", "d", "e")) {
+      members.start(name);
+    }
+    members.awaitGated("a", "waiting to hear from c");
+
+    members.addresses.set(2, new Member("c", "127.0.0.1", TestPorts.reserve()));
+    members.node("a").log().replaceMember(members.addresses.get(2)).join();
+    members.wipe("c");
+    members.start("c");
+
+    members.commit(1);
     members.awaitAgreement();
   }
 }
