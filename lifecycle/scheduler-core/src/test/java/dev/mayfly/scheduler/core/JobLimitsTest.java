@@ -61,6 +61,21 @@ class JobLimitsTest {
   }
 
   @Test
+  void aJobThatIsCancelledJustAfterAnOutageIsNotBilledForIt() {
+    String job = submit(ANA, JobSpec.newBuilder(), 1);
+    ScriptedWorker saving = rig.dial();
+    rig.passSeconds(3);
+    saving.commit(Commit.Kind.PERIODIC, 10);
+    rig.now = rig.now.plus(Duration.ofHours(1));
+    rig.failOver();
+
+    rig.request(number -> new Event.Cancel(number, ANA, job));
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(rig.status(job).stages().getFirst().cost().workerSeconds()).isEqualTo(3);
+  }
+
+  @Test
   void aCostLimitCountsAttemptsThatAreStillRunning() {
     // Two workers of 2 GB spend this in 15 s.
     String job = submit(ANA, JobSpec.newBuilder().setMaxDollars(0.001), 2);

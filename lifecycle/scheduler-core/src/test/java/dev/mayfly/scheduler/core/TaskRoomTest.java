@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.CommitCheckpoint;
+import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
@@ -86,6 +89,32 @@ class TaskRoomTest {
         .isFalse();
     plan(second, 7000);
     assertThat(rig.status(second).stages().getLast().tasks()).isEqualTo(7000);
+  }
+
+  @Test
+  void aPlanDoesNotWaitForTheRoomOfAJobThatWaitsForItsKey() {
+    String holder = submitUnderOneKey(ANA, 1);
+    workerOf(holder);
+    String next = submitUnderOneKey(BO, 7000);
+    assertThat(rig.status(next).waitingFor()).contains("another job with its key");
+
+    plan(holder, 7000);
+
+    assertThat(rig.status(holder).state()).isEqualTo(JobState.FAILED);
+    assertThat(rig.status(holder).failure().message()).contains("submit it again");
+    assertThat(workerOf(next).working).isTrue();
+  }
+
+  private String submitUnderOneKey(Event.Caller caller, int tasks) {
+    TransactionSpec.Builder transaction =
+        TransactionSpec.newBuilder()
+            .setKey("day")
+            .setStatementHash(caller.analyst())
+            .addWrites(
+                WriteSpec.newBuilder().setName(TableRig.name("")).setKind(WriteSpec.Kind.SCHEMA));
+    String job = idOf(rig.reserve(caller, ""));
+    return idOf(
+        rig.plan(caller, job, JobSpec.newBuilder().setTransaction(transaction), stage(tasks)));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Tickets;
 import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
@@ -145,6 +146,10 @@ final class Rig implements AutoCloseable {
         };
     Class<?>[] types = {ObjectStore.class};
     return (ObjectStore) Proxy.newProxyInstance(Rig.class.getClassLoader(), types, gate);
+  }
+
+  Driver driver(int member) {
+    return running[member].driver();
   }
 
   void stop(int member) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,6 +80,18 @@ class SkewedClocksTest {
     }
 
     finishTheJob();
+  }
+
+  @Test
+  void theNextLeaderKnowsUpToWhenThePastWasRead() throws Exception {
+    long pastMs = System.currentTimeMillis();
+    var read = rig.api(first).send("POST", "/v1/catalog/read", CatalogRequest.SCHEMAS.asOf(pastMs));
+    assertThat(read.statusCode()).isEqualTo(200);
+
+    rig.stop(first);
+
+    assertThat(rig.driver(rig.leader()).query(core -> core.state().pastMs()).join())
+        .isEqualTo(pastMs);
   }
 
   private void finishTheJob() throws Exception {

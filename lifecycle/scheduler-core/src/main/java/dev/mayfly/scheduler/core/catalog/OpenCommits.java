@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.core.catalog;
 
+import dev.mayfly.proto.CatalogStep;
+import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.core.state.Job;
@@ -7,6 +9,7 @@ import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.State;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -18,7 +21,20 @@ public final class OpenCommits {
   /** The log's times may be ahead of this leader's clock. */
   private static final Duration SKEW = Duration.ofMinutes(15);
 
+  private static final int LEVEL_OF_LOGGED_PAST = 6;
+
   private OpenCommits() {}
+
+  /**
+   * The record that has later commits dated after a time, whatever clock their leader has, unless
+   * the log holds one.
+   */
+  public static Optional<LogRecord.Builder> closing(long pastMs, State state) {
+    return state.level() < LEVEL_OF_LOGGED_PAST || pastMs <= state.pastMs()
+        ? Optional.empty()
+        : Optional.of(
+            LogRecord.newBuilder().setCatalog(CatalogStep.newBuilder().setPastMs(pastMs)));
+  }
 
   /** The ids of those that may yet appear in the past which a request asks about. */
   public static List<String> before(CatalogRequest request, State state) {

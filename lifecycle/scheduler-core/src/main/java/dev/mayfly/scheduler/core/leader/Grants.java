@@ -57,9 +57,10 @@ record Grants(
       grant.setHead(task.head());
     }
     if (task.stage().commits()) {
+      long nowMs = Math.max(context.wallMs(), context.state.pastMs() + 1);
       transactions
           .basesOf(task.job())
-          .forEach(base -> grant.addBases(base.toBuilder().setNowMs(context.wallMs())));
+          .forEach(base -> grant.addBases(base.toBuilder().setNowMs(nowMs)));
     }
     Bundling.tellIfDue(context, task.job(), proxy);
     proxy.sendGrant(grant);

@@ -197,7 +197,10 @@ public final class Leader {
       case Event.Reserve request -> requests.reserve(request);
       case Event.Submit request -> requests.submit(request);
       case Event.Raise request -> requests.raise(request);
-      case Event.Cancel request -> requests.cancel(request);
+      case Event.Cancel request -> {
+        limits.beforeCancel(request);
+        requests.cancel(request);
+      }
       case Event.Release request -> requests.release(request);
       case Event.Prune request -> requests.prune(request);
       case Event.Put request -> puts.received(request);

@@ -1,15 +1,19 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.report.JobCosts;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.math.BigDecimal;
+import java.util.stream.Stream;
 
 /** Fails a running job that has passed its deadline, its cost limit or its room in the log. */
 record LimitWatch(LeaderContext context, Executors executors, Bundling bundling) {
@@ -21,7 +25,7 @@ record LimitWatch(LeaderContext context, Executors executors, Bundling bundling)
   void review(LiveView view) {
     bundling.review();
     for (Job job : context.state.activeJobs()) {
-      if (job.state() != JobState.RUNNING || awaitsLostWorkers(job)) {
+      if (job.state() != JobState.RUNNING || lostWorkers(job).findAny().isPresent()) {
         continue;
       }
       long deadlineMs = job.spec().getDeadlineMs();
@@ -52,11 +56,21 @@ record LimitWatch(LeaderContext context, Executors executors, Bundling bundling)
     }
   }
 
+  /** Ends the leases that an outage has left a job, since its cancel would bill all their time. */
+  void beforeCancel(Event.Cancel request) {
+    Job job = context.state.job(request.job());
+    if (job != null
+        && (request.caller().admin() || request.caller().analyst().equals(job.analyst()))) {
+      lostWorkers(job).toList().forEach(lost -> lost.revoke(Ending.JOB_ENDED, ""));
+    }
+  }
+
   /** Until their leases end, which is within one term, the job's cost includes the whole outage. */
-  private boolean awaitsLostWorkers(Job job) {
+  private Stream<ExecutorProxy> lostWorkers(Job job) {
     return job.stages().stream()
         .flatMap(Stage::attempts)
-        .anyMatch(lease -> executors.holder(lease).presumedGoneMs() > 0);
+        .map(executors::holder)
+        .filter(holder -> holder.presumedGoneMs() > 0);
   }
 
   private static String plain(double number) {

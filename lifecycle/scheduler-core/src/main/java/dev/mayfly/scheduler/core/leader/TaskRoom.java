@@ -114,7 +114,7 @@ final class TaskRoom {
     waiting.keySet().removeIf(task -> !mayPlan(task));
     long held = PlanLoad.tasks(context.state) + kept();
     // Waiting jobs free nothing, so a plan that has no room beside them lets later ones go first.
-    long stuck = waiting.keySet().stream().mapToLong(task -> PlanLoad.tasks(task.job())).sum();
+    long stuck = waiting.keySet().stream().mapToLong(task -> heldUpBy(task.job())).sum();
     awaited = 0;
     int before = waiting.size();
     for (Task planner : List.copyOf(waiting.keySet())) {
@@ -122,7 +122,7 @@ final class TaskRoom {
       long need = need(planner, tasks);
       if (held + need <= limit) {
         held += tasks;
-        stuck -= PlanLoad.tasks(planner.job());
+        stuck -= heldUpBy(planner.job());
         promised.put(planner, tasks);
         waiting.remove(planner);
         placement.settle(planner);
@@ -137,6 +137,16 @@ final class TaskRoom {
           "the jobs that wait to plan more tasks fill the cluster's limit of %s between them, and this one came last; submit it again"
               .formatted(limit));
     }
+  }
+
+  /** The tasks of a job, and of those that wait for it to give up its key. */
+  private long heldUpBy(Job job) {
+    return !job.holdsKey()
+        ? PlanLoad.tasks(job)
+        : context.state.activeJobs().stream()
+            .filter(other -> other.transaction().getKey().equals(job.transaction().getKey()))
+            .mapToLong(PlanLoad::tasks)
+            .sum();
   }
 
   /** The room that a plan must find. Its job did not ask for the leader's splits and merges. */

@@ -106,6 +106,10 @@ final class CommitRules {
                           .setKeyTurn(step.getAdmit())));
       case CONCEAL -> note(job, spec -> spec.setConfidential(true));
       case TAKE_KEY_FROM -> takeKey(job, state.job(step.getTakeKeyFrom()));
+      case PAST_MS -> {
+        state.pastMs = Math.max(state.pastMs, step.getPastMs());
+        yield Verdict.DONE;
+      }
       case STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };

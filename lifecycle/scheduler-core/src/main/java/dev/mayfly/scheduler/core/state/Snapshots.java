@@ -39,6 +39,7 @@ public final class Snapshots {
           .setJobs(state.jobs().size())
           .setMarkers(state.markers().save())
           .setStamp(state.stamp)
+          .setPastMs(state.pastMs)
           .setSpending(state.spending().save())
           .setCatalog(state.catalog.save())
           .addAllDeparted(state.departed().save())
@@ -72,6 +73,7 @@ public final class Snapshots {
     state.lastToken = saved.getLastToken();
     state.markers().load(saved.getMarkers());
     state.stamp = saved.getStamp();
+    state.pastMs = saved.getPastMs();
     state.spending().load(saved.getSpending());
     state.catalog = new Catalog(saved.getCatalog());
     state.departed().load(saved.getDepartedList());

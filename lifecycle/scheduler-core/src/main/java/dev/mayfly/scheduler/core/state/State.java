@@ -60,10 +60,16 @@ public final class State {
   long forgottenUntilMs;
 
   int level;
+  long pastMs;
 
   /** An empty state. */
   public State(int level) {
     this.level = level;
+  }
+
+  /** The latest time as of which a query has read. Every new commit is dated after it. */
+  public long pastMs() {
+    return pastMs;
   }
 
   /** The level of the cluster's formats: see {@link dev.mayfly.protocol.Release}. */

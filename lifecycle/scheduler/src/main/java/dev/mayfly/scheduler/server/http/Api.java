@@ -4,10 +4,8 @@ import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.Response;
-import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.protocol.Release;
-import dev.mayfly.replication.AppendOutcome;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -17,7 +15,6 @@ import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.incidents.IncidentBook;
 import dev.mayfly.scheduler.server.loop.Driver;
-import dev.mayfly.scheduler.server.loop.Proposals;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
 import dev.mayfly.scheduler.server.members.Peers;
@@ -74,9 +71,7 @@ public final class Api implements RequestHandler, AutoCloseable {
      * unsure.
      */
     boolean append(long term, LogRecord.Builder record) {
-      LogEntry entry =
-          Proposals.alone(record.setAtMs(driver.now().toEpochMilli()).build(), driver.level());
-      return Call.await(log.append(term, entry.toByteArray())) == AppendOutcome.DONE;
+      return Call.append(driver, log, term, record);
     }
   }
 

@@ -1,9 +1,14 @@
 package dev.mayfly.scheduler.server.http;
 
 import dev.mayfly.http.Exchange;
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.replication.AppendOutcome;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Event.Caller;
+import dev.mayfly.scheduler.server.loop.Driver;
+import dev.mayfly.scheduler.server.loop.Proposals;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.time.Duration;
 import java.util.Optional;
@@ -85,5 +90,12 @@ record Call(Exchange exchange, Access access, String job, byte[] body) {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RefusedException refused ? refused : failed(e);
     }
+  }
+
+  /** Logs a record on which the leader has nothing to decide. False if that is unsure. */
+  static boolean append(Driver driver, ReplicatedLog log, long term, LogRecord.Builder record) {
+    LogEntry entry =
+        Proposals.alone(record.setAtMs(driver.now().toEpochMilli()).build(), driver.level());
+    return await(log.append(term, entry.toByteArray())) == AppendOutcome.DONE;
   }
 }
