@@ -1,6 +1,7 @@
 package dev.mayfly.platform;
 
 import dev.mayfly.platform.host.HostSettings;
+import dev.mayfly.platform.host.Preparation;
 import dev.mayfly.platform.host.Programs;
 import dev.mayfly.platform.host.Uplink;
 import java.io.IOException;
@@ -9,18 +10,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "host", description = "Join a platform and run its workers on this machine.")
 final class HostCommand implements Callable<Integer> {
-  private static final Logger LOG = LoggerFactory.getLogger(HostCommand.class);
 
   @Option(names = "--name", required = true, description = "What reports call this host.")
   String name;
@@ -49,7 +48,7 @@ final class HostCommand implements Callable<Integer> {
       names = "--prepare",
       paramLabel = "WORD",
       description =
-          "The next word of a command that runs once, beside the first workers, such as one that"
+          "The next word of a command that runs beside the first workers, such as one that"
               + " trains their start-up cache.")
   List<String> preparation = new ArrayList<>();
 
@@ -83,30 +82,11 @@ final class HostCommand implements Callable<Integer> {
       }
       Programs programs = Programs.deploy(folder, new Programs.Program(alias, worker));
       if (!preparation.isEmpty()) {
-        prepare();
+        Preparation.start(preparation, Duration.ofMinutes(1));
       }
       var settings = new HostSettings(name, folder, slots, startsAtOnce, programs, System.getenv());
       new Uplink(platform, settings, () -> System.out.println("ready " + name)).run();
     }
     return 0;
-  }
-
-  /** Workers do without its result, so nothing waits for it, and its failure is only logged. */
-  private void prepare() {
-    ProcessBuilder command = new ProcessBuilder(preparation).inheritIO();
-    command.environment().keySet().removeIf(variable -> variable.startsWith("MAYFLY_"));
-    LOG.info("Workers may start slowly until this has ended: {}", String.join(" ", preparation));
-    try {
-      var _ =
-          command
-              .start()
-              .onExit()
-              .thenAccept(
-                  ended ->
-                      LOG.info(
-                          "The workers' preparation has ended with status {}", ended.exitValue()));
-    } catch (IOException e) {
-      LOG.warn("The workers' preparation can't start: {}", e.getMessage());
-    }
   }
 }

@@ -30,8 +30,7 @@ final class Launcher {
   /**
    * The kernel then kills the worker when its parent dies, however it dies, even if it is frozen.
    */
-  private static final List<String> DIE_WITH_PARENT =
-      List.of("setpriv", "--pdeathsig", "KILL", "--");
+  static final List<String> DIE_WITH_PARENT = List.of("setpriv", "--pdeathsig", "KILL", "--");
 
   private static final String STORAGE_PREFIX = "MAYFLY_STORAGE_";
   private static final String TRUSTSTORE = "MAYFLY_TLS_TRUSTSTORE";
