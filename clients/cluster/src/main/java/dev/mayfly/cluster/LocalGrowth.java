@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.api.MemberStatus;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -38,13 +39,25 @@ record LocalGrowth(LocalCluster cluster, Topology before) {
     for (Node node :
         three.stream().sorted(Comparator.comparing(each -> each.name().equals(leader))).toList()) {
       if (cluster.ask(node).filter(MemberStatus::listsFive).isEmpty()) {
-        await(three, status -> status.waitingFor() == null);
+        if (areStillThree(three)) {
+          await(three, status -> status.waitingFor() == null);
+        }
         cluster.stop(node.name());
         cluster.start(node.name());
       }
     }
     await(five, MemberStatus::takesPartAmongFive);
     cluster.leader();
+  }
+
+  /** One whose disk was emptied meanwhile is one of five, and waits until the others are too. */
+  private boolean areStillThree(List<Node> three) throws IOException {
+    for (Node node : three) {
+      if (cluster.ask(node).filter(status -> Objects.equals(status.members(), 5)).isPresent()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void await(List<Node> schedulers, Predicate<MemberStatus> ready) throws IOException {

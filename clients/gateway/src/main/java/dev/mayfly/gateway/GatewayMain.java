@@ -95,11 +95,11 @@ public final class GatewayMain {
     }
     Cluster cluster = Cluster.connect(schedulers, environment);
     var cursors = new Cursors(cluster.secret(), cluster.own().store());
+    var planning =
+        new Planners(PlannerMain.command(planningMemoryMb, schedulers), planners, planningTime);
     var flow =
         new StatementFlow(
-            cursors,
-            new Planners(PlannerMain.command(planningMemoryMb, schedulers), planners, planningTime),
-            new PagesAhead(new ResultPages(cluster.own().store())));
+            cursors, planning, new PagesAhead(new ResultPages(cluster.own().store())));
     var iceberg =
         new IcebergCatalog(cluster.own().store(), StorageSettings.fromEnvironment(environment));
     HttpServer server =
@@ -111,6 +111,7 @@ public final class GatewayMain {
                 cluster,
                 new Routes(
                     cursors, flow, iceberg, schedulers.getFirst().resolve("/"), tls != null)));
+    planning.warmUp();
     new Housekeeping(cluster.own(), resultLifetime).start();
     return server;
   }

@@ -3,6 +3,7 @@ package dev.mayfly.cli.operate;
 import dev.mayfly.cli.Subcommand;
 import dev.mayfly.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import picocli.CommandLine.Command;
 
 /** {@code mayfly down}. */
@@ -11,6 +12,7 @@ public final class DownCommand extends Subcommand {
   @Override
   protected boolean run() throws IOException {
     LocalCluster.open(folder()).down();
+    Files.deleteIfExists(folder().resolve(UpCommand.OPTIONS_STAND));
     terminal().print("stopped; the data stays in " + folder());
     return true;
   }

@@ -13,6 +13,8 @@ import dev.mayfly.cluster.Role;
 import dev.mayfly.http.Durations;
 import dev.mayfly.scheduler.api.MemorySizes;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,13 +24,20 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code mayfly up}. */
 @Command(
     description = "Start a cluster on this machine, and return when it is ready.",
     sortOptions = false)
 public final class UpCommand extends ReportingCommand {
+  /** A file that is there from {@code up} until {@code down}, and so also after a reboot. */
+  static final String OPTIONS_STAND = "options-stand";
+
+  @Spec private CommandSpec command;
+
   @Option(names = "--schedulers", paramLabel = "N", description = "1, 3 or 5 (default: 3).")
   private @Nullable Integer schedulers;
 
@@ -111,7 +120,10 @@ public final class UpCommand extends ReportingCommand {
 
   @Override
   protected boolean run() throws IOException {
-    ClusterSpec spec = spec();
+    Path mark = folder().resolve(OPTIONS_STAND);
+    Optional<LocalCluster> earlier = LocalCluster.find(folder());
+    ClusterSpec spec =
+        earlier.isPresent() && Files.exists(mark) && !hasOptions() ? earlier.get().spec() : spec();
     if (PrepareCommand.isDue()) {
       terminal().note("training the start-up caches, once; this can take half a minute");
     }
@@ -124,6 +136,7 @@ public final class UpCommand extends ReportingCommand {
       throw Parallel.interrupted();
     }
     cluster.detach();
+    Files.write(mark, new byte[0]);
     if (cluster.storageIsOneProcess()) {
       terminal()
           .note(
@@ -154,6 +167,16 @@ public final class UpCommand extends ReportingCommand {
       terminal().note("could not check that the bucket is current: " + e.getMessage());
     }
     return true;
+  }
+
+  /** Whether the command line says anything about the cluster. */
+  private boolean hasOptions() {
+    return command.commandLine().getParseResult().matchedOptions().stream()
+        .anyMatch(
+            option ->
+                option.userObject() instanceof Field field
+                    && List.of(UpCommand.class, ExternalStoreOptions.class)
+                        .contains(field.getDeclaringClass()));
   }
 
   private ClusterSpec spec() throws IOException {

@@ -7,9 +7,11 @@ import dev.mayfly.api.task.CommitTask;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.storage.ObjectStore;
@@ -59,7 +61,13 @@ final class EncodedJob {
     if (graph.stages().size() > mostStages || tasks > Limits.JOB_TASKS) {
       throw new BadInputException(
           "the job has %d stages and %d tasks, and may have %d and %d"
-              .formatted(graph.stages().size(), tasks, mostStages, Limits.JOB_TASKS));
+              .formatted(graph.stages().size(), tasks, mostStages, Limits.JOB_TASKS),
+          // The counts depend on the input, so a user who is not trusted is told only this.
+          new RefusedException(
+              new Refusal(
+                  Refusal.Reason.TOO_LARGE,
+                  "The statement needs more than %d stages or %d tasks; divide it into smaller ones"
+                      .formatted(mostStages, Limits.JOB_TASKS))));
     }
 
     this.jar = jobJar == null ? new byte[0] : jobJar.bytes();

@@ -3,7 +3,9 @@ package dev.mayfly.gateway.planning;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Bytes of memory, of which one user may hold an eighth. Thread-safe. */
+/**
+ * Bytes of memory, of which one user may hold an eighth, or one piece that is larger. Thread-safe.
+ */
 public final class Budget {
   private final long total;
   private final Map<String, Long> held = new HashMap<>();
@@ -14,7 +16,8 @@ public final class Budget {
   }
 
   public synchronized boolean tryTake(String user, long bytes) {
-    boolean fits = used + bytes <= total && held.getOrDefault(user, 0L) + bytes <= total / 8;
+    long own = held.getOrDefault(user, 0L);
+    boolean fits = used + bytes <= total && (own == 0 || bytes == 0 || own + bytes <= total / 8);
     if (fits) {
       used += bytes;
       held.merge(user, bytes, Long::sum);

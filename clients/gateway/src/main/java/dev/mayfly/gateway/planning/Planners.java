@@ -35,7 +35,6 @@ public final class Planners {
 
   private int busy;
 
-  /** Starts no process until the first statement comes. */
   public Planners(List<String> command, int count, Duration limit) {
     this.command = List.copyOf(command);
     this.count = count;
@@ -97,12 +96,16 @@ public final class Planners {
     }
   }
 
-  /** Also starts a spare, so that the next user finds one that has warmed up. */
-  private synchronized PlannerProcess take() throws IOException {
+  /** Starts a planner and a spare, so that the next two users find one that has warmed up. */
+  public synchronized void warmUp() throws IOException {
     idle.removeIf(planner -> !planner.isAlive());
     while (idle.size() < Math.min(2, count - busy)) {
       idle.addLast(new PlannerProcess(command));
     }
+  }
+
+  private synchronized PlannerProcess take() throws IOException {
+    warmUp();
     busy++;
     return idle.removeFirst();
   }

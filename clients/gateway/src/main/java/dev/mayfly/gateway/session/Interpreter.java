@@ -22,6 +22,7 @@ import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.gateway.protocol.TrinoTypes;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.Sql;
@@ -188,6 +189,10 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
           };
       case Exception e when e.getCause() instanceof ArithmeticException cause ->
           failed(ErrorName.named(ValueException.Reason.of(cause).name()), message);
+      case BadInputException e
+          when e.getCause() instanceof RefusedException cause
+              && cause.refusal().reason() == Refusal.Reason.TOO_LARGE ->
+          answerTo(cause);
       case BadInputException _ -> failedInPrivate(ErrorName.GENERIC_USER_ERROR, failure);
       case IllegalArgumentException _ -> failed(ErrorName.GENERIC_USER_ERROR, message);
       default -> failedInPrivate(ErrorName.GENERIC_INTERNAL_ERROR, failure);

@@ -81,6 +81,24 @@ class GatewayLimitsTest {
   }
 
   @Test
+  void aStatementWithTooManyStagesIsToldTheLimit() throws Exception {
+    Analyst admin = new Analyst(cluster, "admin", cluster.nodes().profile().token());
+    admin.run("CREATE SCHEMA wide");
+    admin.run("CREATE TABLE wide.t AS SELECT 1000 AS x");
+    admin.run("GRANT SELECT ON wide.t TO ana");
+    String sql =
+        IntStream.range(0, 300)
+            .mapToObj("SELECT x, count(*) FROM wide.t WHERE x > %d GROUP BY x"::formatted)
+            .collect(Collectors.joining(" UNION ALL "));
+
+    JsonNode last = ana.finish(ana.post(1, sql), 1).getLast();
+    admin.run("DROP TABLE wide.t");
+    admin.run("DROP SCHEMA wide");
+
+    assertThat(last.path("error").path("message").asString()).contains("more than 256 stages");
+  }
+
+  @Test
   void planningThatOutgrowsItsMemoryFailsAlone() throws Exception {
     assertThat(
             RawClient.errorOf(

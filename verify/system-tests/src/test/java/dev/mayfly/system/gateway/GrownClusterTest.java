@@ -58,4 +58,20 @@ class GrownClusterTest {
       assertThat(admin.query("SHOW SCHEMAS")).contains("earlier", "later");
     }
   }
+
+  @Test
+  void aGrowthThatWasCutShortIsRepeatedAfterTheLossOfADisk() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3))) {
+      Path obstacle = Files.createFile(cluster.folder().resolve("scheduler-5"));
+      Command.run(cluster.folder(), "member", "grow").assertFailedWith("scheduler-5");
+      Files.delete(obstacle);
+      Command.run(cluster.folder(), "stop", "scheduler-1").assertSucceeded();
+      Files.move(cluster.folder().resolve("scheduler-1"), folder.resolve("lost-disk"));
+      Command.run(cluster.folder(), "start", "scheduler-1").assertSucceeded();
+
+      cluster.nodes().grow();
+
+      assertThat(cluster.member("scheduler-1").takesPartAmongFive()).isTrue();
+    }
+  }
 }
