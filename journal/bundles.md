@@ -45,5 +45,5 @@ A run with 13 in a bundle had a snapshot of 124 MB. The benchmark stores no segm
 
 ## What is left
 
-The task that plans an exchange's readers holds every note, and about 100 bytes for each read that it plans. By that arithmetic a worker of 2 GB is full somewhere
-between 7 TB, with 256 ranges, and 100 TB, with one. That was not measured. Sampling the notes, and naming bundles in payloads, would lift it.
+The task that plans an exchange's readers holds every note, which [fills a worker of 2 GB](bugs/l76-planning-task-holds-every-read.md) long before 400 TB.
+Sampling the notes, and naming bundles in payloads, would lift it.

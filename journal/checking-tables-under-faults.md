@@ -88,7 +88,7 @@ The same model read the queue and admission, daily caps, bundles, the raising of
 |---|---|
 | After an outage of the schedulers, every job of an analyst with a daily cap could fail | [Fixed](daily-caps.md#an-outage-that-looked-like-spending), with a test that failed first |
 | A retry that was abandoned freed its key, so a late copy of the first submit started a second job | Fixed, with a test that failed first. The fix of the caps changed the simulator's runs, and seed 2923 then reached it. [The same fault](resuming-failed-jobs.md#results) had been mended only for heirs |
-| A job that is cancelled within one lease term of such an outage is billed for the whole outage. After 3 s of work and an hour without a leader, it showed 3,603 worker-seconds | **Open,** and a known issue. It changes the job's shown cost and the day's account. A new leader could at once end the leases that are older than a lifetime |
+| A job that is cancelled within one lease term of such an outage is billed for the whole outage. After 3 s of work and an hour without a leader, it showed 3,603 worker-seconds | [Fixed](bugs/l127-cancel-after-an-outage-bills-it.md) |
 | No test required that room for plans is kept for other analysts | [Added](loosened-tests.md#the-last-reading-for-050) |
 
 A resume compares bytes, so the risk is a change that a task's bytes do not show. In 14 cases on a running cluster, a transaction of an `INSERT`, `UPDATE`, `DELETE`, `MERGE`, overwrite

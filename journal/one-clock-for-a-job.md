@@ -34,5 +34,5 @@ It succeeded in 41.2 s and was billed for 82 GB-seconds on its 2 GB worker. `doc
 
 ## Still open
 
-- If the first member to start after all were down has a clock that changed meanwhile, the others take its time. That can't be told from a long outage, and holds for a single scheduler too.
+- After an outage of all, one wrong clock is [outvoted](bugs/l77-first-clock-after-an-outage-fails-jobs.md). If most have changed, or there is a single scheduler, that can't be told from a long outage.
 - A follower learns of a change within about a second, so a clock that steps in the second before it takes over is believed.

@@ -26,5 +26,4 @@ shares the time of its transaction.
 The library has no way to be given a time. `Stamps` takes the times out of the head's JSON, lets the library work, and
 puts them back with the new one. That is two more parses of a head for each commit, which was not timed.
 
-One gap is left. If a new leader's clock is behind the old one's by more than the election took, it can date a commit
-before a time that the old one has answered for. Closing it would take a record in the log for each such query.
+A new leader's clock may be behind the old one's, so the time of such a query [is logged](bugs/time-travel-after-a-failover.md).

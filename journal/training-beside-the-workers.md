@@ -37,7 +37,4 @@ trainers' lock through two upgrades, requires inserts to go on, and then require
 A second run, with the random seed 763033 and a load average of 65 to 110 on the machine's 32 cores, passed narrowly. Its upgrade took 131 s, and its faults 308 s of the 330 s
 that are allowed. Restarting a node took 10 to 18 s there, also when going back to a release whose cache was trained.
 
-## Left
-
-- A training that fails, or whose step takes over five minutes, is logged and not repeated. Workers then start slowly until the host's next start or `mayfly prepare`.
-- A host that is killed with SIGKILL leaves its trainer to finish.
+A training that fails [is repeated](bugs/l98-failed-training-is-not-repeated.md).

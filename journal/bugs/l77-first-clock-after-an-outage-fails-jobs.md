@@ -1,9 +1,13 @@
-# One wrong clock fails waiting jobs if its scheduler starts first
-
-This bug is open. No fix has been tried, and it has no test yet.
+# One wrong clock failed waiting jobs if its scheduler started first
 
 **Found by** the tester of the recorded bugs, a model.
 
 **How it showed.** All three schedulers were killed, and the first to return was seven hours ahead. A queued job then failed on its deadline of six.
 
-**Cause.** `MemberClock.alignWith` has each starting member take the time of one that is already up.
+**Cause.** Each starting member took the time of one that was already up.
+
+**Fix.** A member says whether its time is only its own, and nobody copies such a time. The first leader takes the median of all, or the earlier of two.
+
+**Test.** `SkewedClocksTest.oneWrongClockIsOutvotedAlthoughItsMemberStartsFirst`.
+
+**Cost.** The first leader after an outage of all asks the others before it leads. That takes up to 3 s if one is silent.

@@ -16,7 +16,7 @@ Among three, an empty member may still be overridden, as in 0.4.0. The one that 
 
 **Replacements.** If only A and B knew of E's replacement, they made a majority with the new E, and C and D made one with the old E. The new member now counts
 only the answers of those that know of it, so at most one is left for the old one. A member whose disk has forgotten a move could make that two again, so it takes no floor
-until it is told. One case is left to the operator: if a single member knows and is silent, the new E can't tell that it is a replacement. The command has then failed, and
-has said not to start it.
+until it is told. If a single member knows and is silent, the new E can't tell that it is a replacement. But the others answer a member with no log only if it
+[answers at the address that they have for it](../who-holds-a-members-address.md), so it gets no floor. `aReplacementThatOnlyASilentMemberKnowsOfTakesNoPart` shows that.
 
 **Tests.** `TwoMajoritiesTest`, and `FiveMembersTest.anOverrideNeedsThreeMembersAndIsNotKeptForLater`. The Spin model has neither action.
