@@ -62,6 +62,13 @@ record CatalogRoutes(Driver driver, ReplicatedLog log) {
           "FOR TIMESTAMP AS OF needs a time that is past by the leader's clock");
     }
     awaitEnd(() -> driver.now().toEpochMilli() <= request.pastMs());
+    boolean closed =
+        Call.await(driver.query(core -> OpenCommits.closing(request.pastMs(), core.state())))
+            .map(record -> Call.append(driver, log, log.status().term(), record))
+            .orElse(true);
+    if (!closed) {
+      throw RefusedException.unavailable("the leader changed; repeat the request");
+    }
     List<String> open = Call.await(driver.query(core -> OpenCommits.before(request, core.state())));
     awaitEnd(
         () ->
