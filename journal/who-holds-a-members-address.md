@@ -16,9 +16,9 @@ The id follows the handshake's nonce, which 0.5.0 takes at any length. All runs 
 Checking callers was not enough. A leader keeps its connection to the old machine, so a link is dialled again once another run has answered. Among five, the leader may be the one
 member that the new machine did not reach. It sees a new mark from one of the others before it can commit, and each new round now dials afresh.
 
+Reads were first left out of that, on the wrong guess that the next append would find the new machine. A leader that can't reach it never does, and the old machine went on confirming
+its reads. They now count in rounds too.
+
 ## What it rests on
 
 The address must lead every member to the new machine. A scheduler caches a host name for one second, where the JDK's default is 30, but a resolver may keep it longer.
-
-One case is left, by reading. Among five, a deposed leader that neither the new machine nor the new leader reaches can have a read confirmed by the old machine, over an open connection,
-and by one follower that has not heard of the new leader. That lasts until its next append to that follower, which is due every 100 ms. It can commit nothing.

@@ -54,7 +54,7 @@ final class PeerRequests implements PeerServer.Handler {
   @Override
   public byte[] answer(Member caller, PeerCall call, byte[] request) throws IOException {
     return switch (call) {
-      case REPORT -> self.report().encode();
+      case REPORT -> mark.addAfter(self.report().encode());
       case HISTORY -> {
         mark.heard(caller.name(), request);
         yield self.history().encode();

@@ -5,6 +5,7 @@ import java.net.ConnectException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Asks one other member about itself, on a thread of its own. Thread-safe. */
@@ -27,6 +28,7 @@ final class Prober<T> implements AutoCloseable {
   private final Decoder<T> decoder;
   private final String name;
   private final PeerLink link;
+  private final AtomicBoolean outdated = new AtomicBoolean();
   private final ExecutorService thread = LogThreads.single("log-probe");
   private @Nullable CompletableFuture<Answer<T>> waiting;
 
@@ -54,9 +56,17 @@ final class Prober<T> implements AutoCloseable {
     return waiting;
   }
 
+  /** Has the next question go over a new connection. */
+  void dialAfresh() {
+    outdated.set(true);
+  }
+
   private Answer<T> probe() {
     synchronized (this) {
       waiting = null;
+    }
+    if (outdated.getAndSet(false)) {
+      link.hangUp();
     }
     boolean reused = link.isConnected();
     Answer<T> answer = call();

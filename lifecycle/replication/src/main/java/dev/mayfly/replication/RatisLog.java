@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.protocol.exceptions.TimeoutIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +41,7 @@ final class RatisLog implements ReplicatedLog {
   private final Fitness fitness = new Fitness();
   private final StallWatch stalls;
   private final SelfReport self;
+  private final Confirmations confirmations;
   private final List<Prober<Report>> probers;
   private final List<Prober<History>> historians;
   private final FloorSearch floorSearch;
@@ -84,7 +84,8 @@ final class RatisLog implements ReplicatedLog {
     appends = new Appends(raft, delivery);
     stalls = new StallWatch(settings, raft, transport, appends, delivery, fitness);
     self = new SelfReport(raft, floor, addresses, folder, delivery);
-    probers = probers(PeerCall.REPORT, new byte[0], Report::decode);
+    confirmations = new Confirmations(addresses, transport);
+    probers = confirmations.probers;
     historians =
         probers(
             PeerCall.HISTORY,
@@ -242,44 +243,14 @@ final class RatisLog implements ReplicatedLog {
       return CompletableFuture.completedFuture(false);
     }
     long committed = raft.commitIndex();
-    return confirmed(term)
+    return confirmations
+        .of(term)
         .thenCompose(
             yes ->
                 yes && raft.leads(term)
                     ? raft.machine().whenApplied(committed)
                     : CompletableFuture.completedFuture(false))
         .completeOnTimeout(false, READ_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  private CompletableFuture<Boolean> confirmed(long term) {
-    if (probers.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    Quorum quorum = settings.quorum();
-    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-    AtomicInteger toConfirm = new AtomicInteger(quorum.supporters());
-    AtomicInteger toDeny = new AtomicInteger(quorum.majority());
-    for (Prober<Report> prober : probers) {
-      var _ =
-          confirmedBy(prober, term)
-              .thenAccept(
-                  yes -> {
-                    if ((yes ? toConfirm : toDeny).decrementAndGet() == 0) {
-                      outcome.complete(yes);
-                    }
-                  });
-    }
-    return outcome;
-  }
-
-  private static CompletableFuture<Boolean> confirmedBy(Prober<Report> prober, long term) {
-    return prober
-        .ask()
-        .thenApply(
-            answer ->
-                answer.report() != null
-                    && !answer.report().gated()
-                    && answer.report().term() <= term);
   }
 
   @Override

@@ -49,4 +49,8 @@ final class StartMark {
   synchronized byte[] addTo(byte[] reply) {
     return ByteBuffer.allocate(Long.BYTES + reply.length).putLong(mark).put(reply).array();
   }
+
+  synchronized byte[] addAfter(byte[] reply) {
+    return ByteBuffer.allocate(reply.length + Long.BYTES).put(reply).putLong(mark).array();
+  }
 }

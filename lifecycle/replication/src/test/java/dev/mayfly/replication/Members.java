@@ -73,6 +73,11 @@ final class Members implements AutoCloseable {
     relays.get(List.of(from, to)).cut();
   }
 
+  /** Leaves open connections as they are. */
+  void refuseNewConnections(String from, String to) {
+    relays.get(List.of(from, to)).refusesNew = true;
+  }
+
   void heal(String from, String to) {
     relays.get(List.of(from, to)).heal();
   }

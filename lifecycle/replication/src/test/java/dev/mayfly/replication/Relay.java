@@ -20,6 +20,8 @@ final class Relay implements AutoCloseable {
   /** The port that new connections go to. */
   volatile int target;
 
+  volatile boolean refusesNew;
+
   Relay(int target) throws IOException {
     this.target = target;
     Thread.startVirtualThread(this::acceptAll);
@@ -52,6 +54,10 @@ final class Relay implements AutoCloseable {
   }
 
   private void join(Socket caller) throws IOException {
+    if (refusesNew) {
+      caller.close();
+      return;
+    }
     try {
       Socket callee = new Socket(InetAddress.getLoopbackAddress(), target);
       Thread.startVirtualThread(() -> pump(caller, callee));

@@ -190,6 +190,12 @@ class TwoMajoritiesTest {
       members.awaitAgreement();
       Members.Node a = members.leader();
       assertThat(a.name()).isEqualTo("a");
+      assertThat(a.log().readBarrier().join()).isTrue();
+      // Its first read begins rounds, after which the second opens lasting connections.
+      Thread.sleep(250);
+      assertThat(a.log().readBarrier().join()).isTrue();
+      Thread.sleep(250);
+      members.refuseNewConnections("a", "e");
       members.cut("e", "a");
       members.cut("a", "c");
       members.cut("a", "d");
@@ -198,6 +204,7 @@ class TwoMajoritiesTest {
         members.awaitFloor("e");
         members.stop("e");
 
+        assertThat(a.log().readBarrier().join()).isFalse();
         var outcome = a.log().append(a.ledger().leadingTerm, new byte[] {'x'});
         assertThatThrownBy(() -> outcome.get(1, TimeUnit.SECONDS))
             .isInstanceOf(TimeoutException.class);
