@@ -238,7 +238,7 @@ final class EarlierSteps {
             .toList();
     // What other statements read is no input of this one.
     return planning.run(
-        client.catalog(),
+        catalog.storage().aside(),
         aside -> {
           var claims = new Claims(aside, catalog.table(entry));
           List<OwnRows.Claim> earlier = claims.ofEarlier(steps.stream().map(Step::script).toList());

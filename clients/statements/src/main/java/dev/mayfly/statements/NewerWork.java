@@ -78,10 +78,8 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
     if (!isLate) {
       return plain.noting(notes(plain, Found::by));
     }
-    Set<EntryName> free =
-        planning.run(planning.client().catalog(), catalog -> freeToReplace(plain, catalog));
-    NewerWork late =
-        planning.run(planning.client().catalog(), catalog -> withNotesOn(plain, catalog));
+    Set<EntryName> free = planning.run(storage.aside(), catalog -> freeToReplace(plain, catalog));
+    NewerWork late = planning.run(storage.aside(), catalog -> withNotesOn(plain, catalog));
     return late.checked(
         free.containsAll(refilled()) ? plain : planning.run(storage, late.sparing(step, free)),
         free);

@@ -8,6 +8,7 @@ import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
@@ -45,6 +46,9 @@ public final class PreparedSql {
 
   /** A refresh looks through this many for one that found a stored part damaged. */
   private static final int RECENT_FAILURES = 200;
+
+  /** The level from which a query's listing covers its {@link EarlierInputs}. */
+  private static final int EARLIER_INPUTS_LEVEL = 6;
 
   private final MayflyClient client;
   private final SystemTables system;
@@ -289,7 +293,19 @@ public final class PreparedSql {
 
   /** The submit of a query that is published. Its planning must write the same files. */
   public Submission publishing(
-      String name, ResultFiles files, Submission.Transacting work, String output) {
+      String name, ResultFiles files, Submission.Transacting query, String output) {
+    Submission.Transacting work =
+        storage -> {
+          PlannedTransaction planned = query.plan(storage);
+          if (place > 0
+              && session.key() != null
+              && !output.startsWith(Layout.PRINTED)
+              && client.api().level().level() >= EARLIER_INPUTS_LEVEL) {
+            storage.willFollow(
+                new EarlierInputs(planningAt(file.received), file, place).in(storage));
+          }
+          return planned;
+        };
     return inSession(
             Submission.transacting(name, files.source(file.sql, session.sql()), work, output),
             file.received)

@@ -329,6 +329,37 @@ class KeyedFilesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE scratch AS SELECT * FROM total",
+        "CREATE OR REPLACE TABLE scratch AS SELECT day, localtimestamp AS seen FROM files",
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS scratch AS SELECT * FROM files; REFRESH"
+            + " MATERIALIZED VIEW scratch"
+      })
+  void aRetryNoticesNewInputOfAnEarlierStatement(String earlier) throws Exception {
+    Analyst sql = withATotal();
+    String name = sql.session().sql().schema();
+    byte[] day = "day\n4\n".getBytes(StandardCharsets.UTF_8);
+    cluster.store().put(name + "/a.csv", day);
+    sql.run("CREATE EXTERNAL TABLE %s.files (day INT) LOCATION '%1$s/'".formatted(name));
+    Object[] retry = {
+      "sql",
+      earlier + "; SELECT count(*) FROM scratch",
+      "--schema=" + name,
+      "--output=out/" + name,
+      "--key=" + name,
+      "--retry"
+    };
+    mayfly(retry).assertSucceeded();
+    mayfly(retry).assertSucceeded();
+
+    sql.run("INSERT INTO total VALUES (1)");
+    cluster.store().put(name + "/late.csv", day);
+
+    mayfly(retry).assertFailedWith("an earlier statement", "--on-change keep");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"ADD COLUMN c INT", "DROP COLUMN b", "RENAME COLUMN b TO c"})
   void aKeyWhoseMarkNamesNoTableIsRefusedOnceItsColumnsAreRolledBack(String change)
       throws IOException {

@@ -1,0 +1,69 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.input.StoreCatalog;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.local.LocalRun;
+import dev.mayfly.statements.plan.StatementPlanner;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * What the earlier statements of a file would read now. They are repeats, which look at no input,
+ * so the retry of the file's query compares this for them. The clock and the file's own tables
+ * don't count.
+ */
+record EarlierInputs(Planning planning, SqlFile file, int place) {
+  List<String> in(StoreCatalog storage) throws IOException {
+    List<String> inputs = new ArrayList<>();
+    for (int earlier = 0; earlier < place; earlier++) {
+      for (Script step : file.stepsAt(earlier)) {
+        try {
+          inputs.addAll(planning.run(storage.aside(), catalog -> of(step, catalog)));
+        } catch (SqlException | BadInputException e) {
+          // That is no change if it was so the first time too, since the file drops what this
+          // reads.
+          inputs.add("unreadable");
+        }
+      }
+    }
+    return inputs;
+  }
+
+  private List<String> of(Script step, CatalogReader catalog) throws IOException {
+    StatementPlanner.Source source = StatementText.plannerOf(step, catalog).source().orElse(null);
+    if (source == null) {
+      return List.of();
+    }
+    StoreCatalog found = catalog.storage().aside();
+    for (Read read : source.reads()) {
+      catalog.entry(read).filter(entry -> !isWritten(entry.name())).ifPresent(found::willRead);
+    }
+    for (Plan.Scan scan : Planner.scansOf(source.rows())) {
+      if (scan.index() == null) {
+        Plan rows =
+            new Plan.Filter(
+                new Plan.Scan(scan.location(), scan.table(), scan.options()),
+                Exprs.and(scan.conditions()));
+        var _ = Planner.plan(LocalRun.asParquet(rows), found);
+      }
+    }
+    return Stream.concat(
+            Stream.of(found.inputListing().text()), found.outputsRead().stream().sorted())
+        .toList();
+  }
+
+  private boolean isWritten(EntryName name) {
+    return IntStream.range(0, place).anyMatch(at -> file.targetsAt(at).contains(name));
+  }
+}
