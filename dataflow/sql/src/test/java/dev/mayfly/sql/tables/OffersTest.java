@@ -8,9 +8,12 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.TableWrites;
+import dev.mayfly.tables.commit.KeptCommits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +46,18 @@ class OffersTest {
         .extracting(row -> row.get("committed_at"))
         .hasSize(3)
         .doesNotHaveDuplicates();
+    // A roll-back by 0.5.0 keeps every key of the version that its snapshot states.
+    assertThat(
+            Pattern.compile("mayfly.version\\W+(\\d+)")
+                .matcher(new String(lake.table("t").metadata(), StandardCharsets.UTF_8))
+                .results()
+                .map(found -> found.group(1)))
+        .containsExactly("2", "2", "3");
+    KeptCommits kept =
+        lake.table("t")
+            .commitsIn((Long) lake.described("t", "snapshots").getLast().get("parent_id"));
+    assertThat(kept.version()).isEqualTo(2);
+    assertThat(kept.jobs()).hasSize(2);
     lake.rollBack("t", (Long) lake.described("t", "snapshots").getLast().get("parent_id"));
     assertThat(lake.rows("SELECT n FROM t")).containsExactly("1", "2", "3");
   }

@@ -90,7 +90,8 @@ final class Conflicts {
   }
 
   static long versionOf(Snapshot snapshot) {
-    return Long.parseLong(Objects.requireNonNull(snapshot.summary().get(Commit.VERSION)));
+    return Long.parseLong(Objects.requireNonNull(snapshot.summary().get(Commit.VERSION)))
+        + KeptCommits.lagIn(snapshot.summary());
   }
 
   /** What the commits of some versions, other than compactions, did to these files. */

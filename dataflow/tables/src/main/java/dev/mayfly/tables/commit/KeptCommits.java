@@ -32,6 +32,15 @@ public record KeptCommits(long version, List<String> jobs) {
             : MetadataFiles.keyOfFile(added.getFirst()).split("/", -1)[JOB_FOLDER]);
   }
 
+  /**
+   * By how much a snapshot states a lower version than its commit's. One that has only part of a
+   * group states the version before, since a roll-back by 0.5.0 keeps every key of the version that
+   * is stated.
+   */
+  static int lagIn(Map<String, String> summary) {
+    return summary.containsKey(GROUPED_JOB) ? 1 : 0;
+  }
+
   /** It leaves out the jobs whose snapshots have expired, whose keys are then refused. */
   public static KeptCommits of(Snapshot snapshot, TableMetadata whole) {
     long version = Conflicts.versionOf(snapshot);

@@ -130,17 +130,18 @@ final class NextHead {
 
   /** Adds a snapshot with other rows, and with more entries in its summary. */
   void change(Change files, Map<String, String> summary) {
+    long stated = baseVersion + 1 - KeptCommits.lagIn(summary);
     if (files.removed().isEmpty()) {
       AppendFiles append = draft.table().newAppend();
       files.added().forEach(append::appendFile);
       summary.forEach(append::set);
-      apply(append, baseVersion + 1);
+      apply(append, stated);
     } else {
       OverwriteFiles overwrite = draft.table().newOverwrite();
       files.added().forEach(overwrite::addFile);
       files.removed().forEach(overwrite::deleteFile);
       summary.forEach(overwrite::set);
-      apply(overwrite, baseVersion + 1);
+      apply(overwrite, stated);
     }
   }
 
