@@ -28,3 +28,11 @@ no conflict at all.
 For an overwrite, a new clock would silently load another day or hour, and the old one would undo newer rows. Those are two intentions
 behind one request, so it is refused. A statement that reads its own table, as `UPDATE` and `MERGE` do, works on the rows that it finds,
 and keeps its clock and its tries. Refusing those too [stopped ordinary upserts](bugs/upsert-that-stamps-its-rows-is-not-tried-again.md).
+
+A `DELETE` and an `INSERT` in one transaction read their table, but the `INSERT` has not seen the rows. They are compiled under both clocks, and are tried again only if the two plans differ in
+nothing but constant columns. Comparing only their filters would have missed `count(*) FILTER (WHERE seen <= now())`.
+
+## Retries under a key
+
+A new send of a failed key is checked against the failed job's notes, as a resume is. Two cases are left out. A send that arrives between two tries after a conflict would be refused while its
+statement commits. And a table that a later statement of the file names is a staging table to the next day too, so every late retry of such a file would need a new key.

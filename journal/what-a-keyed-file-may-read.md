@@ -17,7 +17,7 @@ days overlapped, and spend its key on them.
 None was timed. A commit's summary already names the versions that it made, and each snapshot states its version, so this needs no new
 format and covers keys that 0.5.0 spent.
 
-## The rule
+## The first rule
 
 - A table that the file created must still be that table, and a view must still have its query.
 - If the file creates, overwrites or empties a table, before or after the statement, no other commit may have added or removed a file
@@ -29,3 +29,25 @@ format and covers keys that 0.5.0 spent.
 
 A table that the file only renames into place is not checked, since no commit says which table a rename moved. Rows that were
 there before the file's first write are not refused either, even if it empties the table afterwards: a file that drains an inbox looks the same.
+
+## The second rule
+
+The first rule refused files that only share a table, which 0.5.0 ran. It took any `DELETE` or overwrite for a claim to the whole table, and any
+rewritten data file for a change of the file's rows. [tables.md](../docs/reference/tables.md#several-statements) has the rule that replaced it.
+
+| Option | Why it lost or won |
+|---|---|
+| Check only tables that the file creates or empties | A file that stages its day with `UPDATE settings … WHERE id = 1` would load another day |
+| Call a table shared if the statement reads data files from before the file | The answer depends on how rows lie in files. A small shared table has one file, which every `UPDATE` rewrites |
+| Compare rows in the client | It needs a bound, which one full data file passes |
+| Let each statement claim only what it replaces, and compare rows with a query where files don't settle it | Chosen |
+
+These were reasoned about, and none was timed. The query runs only where the first rule refused. It groups the rows of the data files that the file and
+the others removed and added. An `UPDATE` that gives a row the values that it had leaves no trace there. If fewer rows differ than the commits reported, every row
+of the rewritten files counts as the file's own.
+
+A file is still refused if others have changed the very rows that it wrote, since staging by `UPDATE` is the same request. A statement that writes only to the table that it
+reads is exempt, because whatever takes the rows from there is checked.
+
+A file that inserts, reads and then empties its table is now refused if other rows are there. That stops a file which adds to an inbox and drains it, but the alternative was to
+load a stopped run's rows twice. A rename is traced through the note in its job's source.

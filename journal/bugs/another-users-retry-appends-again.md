@@ -14,4 +14,6 @@
 
 **Test.** `RetriedAppendTest.anotherUsersRetryDoesNotAppendAgain`.
 
-**What is left.** The check reads the log's latest 100,000 results. Beyond those only the key's mark is left, which is found by its user's name.
+**Beyond the log's results** only the key's mark is left, which is found by its user's name. Since 0.6.0 the leader also looks for the marks of the path's owner and of each administrator, who alone may write there.
+A new mark by path would not have covered stored keys. That costs a listing for each of them when a new key replaces a path, and misses a user who is no longer an administrator.
+The test is `RetryOptionsTest.anotherUsersKeyOfWhichOnlyTheMarkIsLeftDoesNotRunAgain`.

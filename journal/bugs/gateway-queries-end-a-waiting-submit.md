@@ -15,4 +15,5 @@ next try through for as long as it has the try before.
 `StatementLineTest.queriesThatLeaveTheHistoryNeitherBarATryNorReopenIt`.
 
 **Cost.** It is planned at most 10 times. A statement that waits at a gateway keeps its time, since a copy of its request may be
-late, and so can still end as `ABANDONED_QUERY`.
+late, and so can still end as `ABANDONED_QUERY`. With a newer time it could run again once that copy's job was forgotten.
+`StatementLineTest.queriesThatLeaveTheHistoryDoNotBarAWriteThatWaitsAtAGateway` is marked as expected to fail.

@@ -13,5 +13,8 @@ have altered how an existing record applies.
 
 **Test.** `ExactWritesTest.theKeyOfAChangeOfColumnsIsRefusedOnceARollBackHasUndoneIt`.
 
-**Cost.** Such a change needs a worker, and its key is also refused once its table has been dropped. Keys that 0.5.0
-spent on columns still count as repeats.
+**Cost.** Such a change needs a worker, and its key is also refused once its table has been dropped.
+
+**Keys of 0.5.0** name no table, so their client looks. It refuses the repeat if the column is as it was before, and the
+table has since been rolled back to an earlier snapshot. That shows only until the snapshot expires. The test is
+`KeyedFilesTest.aKeyWhoseMarkNamesNoTableIsRefusedOnceItsColumnsAreRolledBack`.

@@ -8,10 +8,12 @@
 **Cause.** A version that was made from the key's own result stands for the earlier one. The cluster sees exactly the same keys,
 hashes and versions when the first step of a two-step append is retried after the second.
 
-**Fix.** **This is open.** An attempt let only a version of the job's own output path stand in. That also refuses the retry of
+**Fix.** A first attempt let only a version of the job's own output path stand in. That also refuses the retry of
 every finished two-step append, which the manual promises to return, and two tests of `RetriedAppendTest` failed for that reason.
-Telling the two apart needs a declaration that existing workflows don't make.
+Now a version at another path stands in only if every job on the way had a key, as the steps of a retried workflow do. So a
+correction with no key is noticed. **One with a key is still open,** since it sends exactly the requests of a two-step append.
 
-**Test.** `RetriedAppendTest.aRetryNoticesThatItsInputWasCorrectedFromItsResult`, marked as expected to fail.
+**Test.** `RetriedAppendTest.aRetryNoticesThatItsInputWasCorrectedFromItsResult`. `itDoesSoIfTheCorrectionHasAKey` is marked as
+expected to fail.
 
-**Cost.** Such a correction needs a new key.
+**Cost.** Once a job with no key has rewritten a total, the retry of an earlier day's first step needs `--on-change keep`.

@@ -10,7 +10,11 @@ twice.
 **Fix.** A job's source starts with a hash of its key and statement, so the leader can name the last try. A retry on a later day
 keeps that try's clock. A refusal would also have stopped a load that takes its day from a parameter and only stores `now()`.
 
-**Test.** `ClockTest.aRetryAfterMidnightLoadsTheDayOfItsKey`.
+The heading also has the clock, which the leader gives to a colleague, and which a file passes on to its later statements. A
+change that can't be planned closes a submit key of its own, with its clock as the reason. An object in the bucket would have
+needed a clean-up. Such a clock has no notes, so newer rows are found by their snapshots' times.
 
-**Cost.** One more pass over the history for each keyed statement. A try that failed before it had a job leaves no clock, and a
-colleague's retry is not given it.
+**Test.** `ClockTest.aRetryAfterMidnightLoadsTheDayOfItsKey`, and the three after it, which were seen to fail without that part.
+
+**Cost.** Two more passes over the history for each keyed statement, and a place there for each that can't be planned. A send
+that never reached the cluster leaves no clock, nor does an output's query that had no job. A mended statement has only its file's.

@@ -10,7 +10,11 @@ total.
 **Fix.** The rerun is refused once an earlier statement is a repeat. Running that statement again would break the rule that a key
 commits at most once.
 
-**Test.** `KeyedFilesTest.aRerunIsRefusedOnceAnEarlierStatementHasCommitted`.
+A plain `--retry` is refused too. Nothing records what a committed change read, so the query's listing gains a hash of what the
+earlier statements would read at that moment. It is compared only if both tries have one, so keys from before level 6 still repeat.
 
-**Cost.** Late data needs a new key. A plain `--retry` still returns the old job, since nothing records what a committed change
-read.
+**Test.** `KeyedFilesTest.aRerunIsRefusedOnceAnEarlierStatementHasCommitted`, and `aRetryNoticesNewInputOfAnEarlierStatement`,
+which was seen to fail without that hash.
+
+**Cost.** Late data needs a new key, and the earlier statements' inputs are listed again. Input that arrives between a
+statement and the planning of its file's query is not noticed.

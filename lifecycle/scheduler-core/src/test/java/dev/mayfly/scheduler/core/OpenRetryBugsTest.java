@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Late steps whose requests are also those of sound workflows. Each is expected to fail. */
+/** Steps that the cluster can't tell from their opposites. Each is expected to fail. */
 class OpenRetryBugsTest {
   private static final String ENTRY = "late-steps-that-look-sound";
 
@@ -81,5 +81,36 @@ class OpenRetryBugsTest {
     flow.with(RERUN, () -> flow.run("add/1", null, "total", 0, 1, 1));
 
     totalShouldHave(0, 1);
+  }
+
+  @Test
+  void aReportOfATableThatHadRowsFromAnotherOutputReplacesItsPath() {
+    flow.readsCut = true;
+    flow.run("report/1", null, "report", 1);
+
+    shouldRun(flow.run("report/2", null, "report", 2));
+  }
+
+  @Test
+  void aReportOfAForgottenOutputReplacesItsPath() {
+    flow.run("report/1", null, "report", 1);
+    flow.passAWeek();
+    flow.dropResults(1);
+
+    shouldRun(flow.run("report/2", "total", "report"));
+  }
+
+  @Test
+  void aRetryIsReturnedIfItsFilesOnlyHaveOtherETags() {
+    flow.copies++;
+
+    shouldRun(flow.run("start", null, "total", 0));
+  }
+
+  private static void shouldRun(String answer) {
+    KnownBug.shows(
+        "sound-retries-that-are-refused",
+        "the answer",
+        () -> assertThat(answer).as("the answer").isEqualTo(Workflow.DONE));
   }
 }

@@ -13,6 +13,8 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.core.state.StatementLine;
+import dev.mayfly.testports.KnownBug;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +84,32 @@ class StatementLineTest {
     cancel(idOf(reserve(key, endedAt, GatewayKeys.CLOSED + 1)));
     passManyQueries();
     assertThat(nextAfter(job)).isNull();
+  }
+
+  @Test
+  void queriesThatLeaveTheHistoryDoNotBarAWriteThatWaitsAtAGateway() {
+    long receivedAt = lastEnd();
+    passManyQueries();
+
+    Effect answer = reserve(GATEWAYS + 1, receivedAt, "");
+
+    KnownBug.shows(
+        "gateway-queries-end-a-waiting-submit",
+        "start of the job history",
+        () -> assertThat(answer).isInstanceOf(Effect.Answer.class));
+  }
+
+  @Test
+  void aStatementThatNobodyPlansAgainEnds() {
+    String job = conflicted(GATEWAYS + 1, "");
+
+    rig.now = rig.now.plus(Duration.ofDays(3));
+    rig.passSeconds(5);
+
+    KnownBug.shows(
+        "statement-with-no-client-stays-queued",
+        "the try that is due",
+        () -> assertThat(nextAfter(job)).as("the try that is due").isNull());
   }
 
   private void passManyQueries() {

@@ -1,0 +1,14 @@
+# Overlapping sends of one key were all told that they were repeats
+
+**Found by.** The table checker, which a model wrote that wrote none of the code.
+
+**How it showed.** A keyed `MERGE` committed once, and each of its three sends was reported as a repeat.
+
+**Cause.** The checker's record was not at hand, but this gives the same result. One copy of a send's first request joins another
+send's job, which then meets a conflict. A late copy starts a job of its own, which commits. The client follows the first copy.
+
+**Fix.** Before a gateway reports a repeat, it looks whether the commit is that of the send's own submit key.
+
+**Test.** `GatewayOutcomeTest.aSendThatHasJoinedIsNoRepeatIfALateCopyOfItDidTheWork`. It was seen to fail without the fix.
+
+**Cost.** One or two more requests for a repeat that had followed a job.
