@@ -2,6 +2,7 @@ package dev.mayfly.client.input;
 
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.listing.FileDigest;
 import dev.mayfly.formats.listing.FileRuns;
 import dev.mayfly.formats.listing.Likeness;
@@ -51,6 +52,7 @@ final class AbridgedListing {
     List<String> own = keys.stream().filter(key -> key.startsWith(prefix)).toList();
     List<InputFile> runs = own.stream().flatMap(this::runsAround).distinct().toList();
     List<String> single = own.stream().filter(key -> runsAround(key).findAny().isEmpty()).toList();
+    List<String> unnamed = own.stream().filter(key -> !entries.containsKey(key)).toList();
     boolean changed = false;
     List<Optional<ObjectInfo>> heads = Parallel.map(single, Parallel.TRANSFERS, store::head);
     for (int i = 0; i < single.size(); i++) {
@@ -66,7 +68,27 @@ final class AbridgedListing {
         changed = true;
       }
     }
+    nameTheNeighbours(unnamed.stream().filter(entries::containsKey).toList());
     return changed;
+  }
+
+  /**
+   * A new file may be a compressed copy of the last one in the run before it, which only their
+   * names can show. A run that is listed again gives up its ends.
+   */
+  private void nameTheNeighbours(List<String> added) throws IOException {
+    List<InputFile> runs = added.stream().flatMap(this::runEndingNear).distinct().toList();
+    List<List<InputFile>> relisted = Parallel.map(runs, Parallel.TRANSFERS, this::listAgain);
+    runs.forEach(run -> entries.remove(run.key()));
+    relisted.forEach(files -> files.forEach(this::add));
+  }
+
+  private Stream<InputFile> runEndingNear(String key) {
+    String stem = FileKind.stem(key);
+    return Stream.ofNullable(entries.lowerEntry(key))
+        .map(Map.Entry::getValue)
+        .filter(entry -> entry.run() != null)
+        .filter(run -> Objects.requireNonNull(FileRuns.rangeOf(run).last()).startsWith(stem));
   }
 
   private List<InputFile> listAgain(InputFile run) throws IOException {

@@ -193,6 +193,27 @@ class LargeTablesTest {
   }
 
   @Test
+  void aCopyThatIsPutDuringTheListingIsSeenBesideTheLastFileOfARun() throws IOException {
+    fill("t", MANY);
+    AtomicBoolean hasPut = new AtomicBoolean();
+    List<InputFile> found =
+        new StoreCatalog(store, 1)
+            .inOneState(
+                catalog -> {
+                  List<InputFile> table = catalog.survey("t", HiddenFiles.AUTO, FolderChoice.ALL);
+                  if (!hasPut.getAndSet(true)) {
+                    List<InputFile> run =
+                        named(table.stream().filter(file -> file.run() != null).limit(1).toList());
+                    Files.writeString(
+                        scratch.resolve(run.getLast().key().substring(2) + ".gz"), "x");
+                    Uploads.put(store, scratch, "t");
+                  }
+                  return table;
+                });
+    assertThat(outcome(() -> found, FolderChoice.ALL)).contains("seem to hold the same rows");
+  }
+
+  @Test
   void aListingThatOutlastsTheJournalOfPutsDoesNotCount() throws IOException {
     PutJournal journal = new PutJournal(store);
     PutJournal.View now = journal.view();
