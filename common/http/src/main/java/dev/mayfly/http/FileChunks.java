@@ -37,6 +37,7 @@ final class FileChunks implements ChunkedInput<ByteBuf> {
   }
 
   private void appendFrame(ByteBuf chunk, int length) throws IOException {
+    range.check().require(range.offset() + read, range.offset() + read + length);
     int start = chunk.writerIndex();
     for (int done = 0, count; done < length; done += count) {
       count = chunk.writeBytes(range.file(), range.offset() + read + done, length - done);

@@ -3,6 +3,7 @@ package dev.mayfly.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.storage.http.Frames;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -30,11 +31,18 @@ public record Response(int status, Map<String, String> headers, Body body) {
    * @param size how many of the file's bytes
    * @param frameBytes how many go in each of its {@link Frames}, or zero if it has none
    * @param sent hears of each count of the file's bytes that leaves
+   * @param check is asked about the bytes that are copied, before they leave
    */
   public record FileRange(
-      FileChannel file, long offset, long size, int frameBytes, LongConsumer sent) implements Body {
+      FileChannel file, long offset, long size, int frameBytes, LongConsumer sent, Check check)
+      implements Body {
+    /** Cuts a reply off by throwing. */
+    public interface Check {
+      void require(long from, long to) throws IOException;
+    }
+
     public FileRange(FileChannel file, long offset, long size, int frameBytes) {
-      this(file, offset, size, frameBytes, _ -> {});
+      this(file, offset, size, frameBytes, _ -> {}, (_, _) -> {});
     }
 
     @Override

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the bundled store and its client make of a disk that changes bytes. */
 class DamageTest {
@@ -46,8 +48,28 @@ class DamageTest {
     try (var file = new RandomAccessFile(fileOf("k").toFile(), "rw")) {
       file.write(1);
     }
-    try (InputStream in = store.read("k", 500, 10, etag)) {
-      assertThatThrownBy(in::read).hasMessageContaining("k is damaged");
+    assertThatThrownBy(() -> read(500, 1, etag)).hasMessageContaining("k is damaged");
+  }
+
+  /** It has no checksums of a put's. The later places are met when the reply is under way. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 65_536, 1_048_576, 3_000_000, 4_999_999})
+  void rotInAnotherToolsFileIsAnError(int place) throws IOException {
+    String etag = store.put("k", new byte[5_000_000]);
+    try (var file = new RandomAccessFile(fileOf("k").toFile(), "rw")) {
+      file.seek(place);
+      file.write(1);
+    }
+
+    assertThatThrownBy(() -> read(0, 5_000_000, etag))
+        .hasMessageContainingAll("k is damaged", "offset " + (place - place % 65_536));
+    assertThatThrownBy(() -> read(place, 1, etag)).hasMessageContaining("k is damaged");
+    assertThat(read(2_000_000, 10, etag)).isEqualTo(new byte[10]);
+  }
+
+  private byte[] read(int offset, int length, String etag) throws IOException {
+    try (InputStream in = store.read("k", offset, length, etag)) {
+      return in.readAllBytes();
     }
   }
 

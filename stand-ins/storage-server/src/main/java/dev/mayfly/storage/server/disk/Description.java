@@ -15,7 +15,8 @@ import java.util.zip.CRC32C;
 
 /**
  * What the store knows of an object or a part. It follows the data in the same file, so one rename
- * publishes both: {@code data, fields, length of fields, CRC32C of fields}.
+ * publishes both: {@code data, fields, length of fields, CRC32C of fields}. The fields end in the
+ * {@link DiskChecksums}, which 0.5.0 and earlier pass over.
  *
  * @param headers the content type and user metadata, to be sent back with the object
  */
@@ -24,7 +25,7 @@ public record Description(
   private static final int FOOTER_BYTES = 8;
   private static final int MAX_FIELD_BYTES = 64 << 10;
 
-  ByteBuffer trailer() throws IOException {
+  ByteBuffer trailer(byte[] blockSums) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
     DataOutputStream out = new DataOutputStream(bytes);
     out.writeUTF(key);
@@ -36,7 +37,11 @@ public record Description(
       out.writeUTF(header.getKey());
       out.writeUTF(header.getValue());
     }
+    out.write(blockSums);
     byte[] fields = bytes.toByteArray();
+    if (fields.length > MAX_FIELD_BYTES) {
+      throw new IOException("the headers of " + key + " are too long to store");
+    }
     return ByteBuffer.allocate(fields.length + FOOTER_BYTES)
         .put(fields)
         .putInt(fields.length)
@@ -46,11 +51,11 @@ public record Description(
 
   static Description read(Path path) throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
-      return read(file, path);
+      return open(file, path).description();
     }
   }
 
-  static Description read(FileChannel file, Path path) throws IOException {
+  static OpenObject open(FileChannel file, Path path) throws IOException {
     long end = file.size() - FOOTER_BYTES;
     ByteBuffer footer = ByteBuffer.wrap(bytesAt(file, path, end, FOOTER_BYTES));
     int length = footer.getInt();
@@ -70,7 +75,8 @@ public record Description(
     if (size != end - length) {
       throw damaged(path);
     }
-    return new Description(key, size, etag, modified, Map.copyOf(headers));
+    var object = new Description(key, size, etag, modified, Map.copyOf(headers));
+    return new OpenObject(object, file, new DiskChecksums(object, file, in.readAllBytes()));
   }
 
   private static byte[] bytesAt(FileChannel file, Path path, long position, int length)

@@ -149,6 +149,7 @@ public final class MultipartUploads {
         if (part == null) {
           throw new IOException("part " + number + " has gone from " + path);
         }
+        part.checksums().require(0, part.description().size());
         target.append(part.file(), part.description().size());
       }
     }

@@ -11,7 +11,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an object, which stays readable whatever then happens to its key. */
-public record OpenObject(Description description, FileChannel file) implements Closeable {
+public record OpenObject(Description description, FileChannel file, DiskChecksums checksums)
+    implements Closeable {
   private static final int READ_BYTES = 128 << 10;
 
   static @Nullable OpenObject at(Path path) throws IOException {
@@ -22,7 +23,7 @@ public record OpenObject(Description description, FileChannel file) implements C
       return null;
     }
     try {
-      return new OpenObject(Description.read(file, path), file);
+      return Description.open(file, path);
     } catch (IOException e) {
       file.close();
       throw e;

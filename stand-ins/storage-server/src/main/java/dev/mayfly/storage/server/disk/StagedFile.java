@@ -2,6 +2,7 @@ package dev.mayfly.storage.server.disk;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
@@ -82,7 +83,7 @@ public final class StagedFile implements Closeable {
   /** Ends the file and makes its contents durable. */
   void seal(Description description) throws IOException {
     FileChannel channel = open();
-    writeFully(channel, description.trailer());
+    writeFully(channel, description.trailer(DiskChecksums.of(description, channel)));
     channel.force(false);
   }
 
@@ -105,7 +106,7 @@ public final class StagedFile implements Closeable {
   private FileChannel open() throws IOException {
     FileChannel channel = file;
     if (channel == null) {
-      channel = FileChannel.open(temporary, CREATE_NEW, WRITE);
+      channel = FileChannel.open(temporary, CREATE_NEW, READ, WRITE);
       file = channel;
       writeFully(channel, held.flip());
     }

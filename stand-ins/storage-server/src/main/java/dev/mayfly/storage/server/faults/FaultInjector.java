@@ -168,7 +168,12 @@ public final class FaultInjector {
     }
     var half =
         new Response.FileRange(
-            range.file(), range.offset(), range.size() / 2, range.frameBytes(), range.sent());
+            range.file(),
+            range.offset(),
+            range.size() / 2,
+            range.frameBytes(),
+            range.sent(),
+            range.check());
     exchange.respond(
         new Response(
             response.status(), response.headers(), new Response.Partial(range.length(), half)));

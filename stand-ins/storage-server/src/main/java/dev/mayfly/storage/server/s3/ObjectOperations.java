@@ -20,6 +20,13 @@ import java.util.regex.Pattern;
 /** Put, get, head and delete. */
 final class ObjectOperations {
   private static final int MAX_DELETE_BATCH = 1_000;
+
+  /**
+   * So much is checked before a reply begins. Damage further on cuts the reply, and the request for
+   * the rest is then told why.
+   */
+  private static final int CHECKED_AHEAD = 1 << 20;
+
   private static final Pattern RANGE =
       Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,18})?|-(\\d{1,18}))");
   private static final DateTimeFormatter HTTP_DATE =
@@ -105,7 +112,7 @@ final class ObjectOperations {
     return reply.ok();
   }
 
-  private static Response answer(BucketCall call, OpenObject object) throws S3Error {
+  private static Response answer(BucketCall call, OpenObject object) throws IOException {
     Description description = object.description();
     if (!call.passesIfMatch(description.etag())) {
       throw S3Error.preconditionFailed();
@@ -142,7 +149,9 @@ final class ObjectOperations {
       Map<String, String> headers,
       OpenObject object,
       long offset,
-      long size) {
+      long size)
+      throws IOException {
+    object.checksums().require(offset, offset + Math.min(size, CHECKED_AHEAD));
     boolean framed = call.exchange().header(Frames.HEADER) != null;
     if (framed) {
       headers.put(Frames.HEADER, Long.toString(size));
@@ -150,6 +159,12 @@ final class ObjectOperations {
     return new Response(
         status,
         headers,
-        new Response.FileRange(object.file(), offset, size, framed ? Frames.sizeFor(size) : 0));
+        new Response.FileRange(
+            object.file(),
+            offset,
+            size,
+            framed ? Frames.sizeFor(size) : 0,
+            _ -> {},
+            object.checksums()::require));
   }
 }

@@ -165,7 +165,12 @@ public final class S3Handler implements RequestHandler {
         if (response.body() instanceof Response.FileRange range) {
           var counted =
               new Response.FileRange(
-                  range.file(), range.offset(), range.size(), range.frameBytes(), bytesOut::add);
+                  range.file(),
+                  range.offset(),
+                  range.size(),
+                  range.frameBytes(),
+                  bytesOut::add,
+                  range.check());
           return new Response(response.status(), response.headers(), counted);
         }
         return response;
