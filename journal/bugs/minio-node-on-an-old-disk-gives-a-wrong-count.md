@@ -20,3 +20,16 @@ so for those this is one of the things that the promises rest on.
 **Test.** `MinioFoldersTest`.
 
 **Cost.** A folder that is moved to another drive by itself is rebuilt, and the copy takes room until it is deleted.
+
+## On several machines (L53)
+
+The manual had operators start MinIO themselves there. It now has them run `mayfly minio`, which sets the same mark, counts the starts in the machine's cluster folder, and becomes MinIO.
+It refuses an old disk and does not empty it, since it can't see whether the peers are sound. Keeping the count in the bucket was the other option, but no peer answers when all start together.
+
+On four processes, a killed node started again, its backup was refused, and an empty folder started. `MinioFoldersTest.aDiskWithNoPeerOnItsMachineStartsOnlyIfItIsCurrentOrEmpty` failed without the check.
+
+A whole machine that goes back to a time when MinIO was stopped takes its count along, and is not noticed. After a machine's crash, its node needs an operator.
+
+## After a power cut (L95)
+
+Accepting marks that all name one run was suggested, and not built. A snapshot from the run that the power cut ended has that very mark, so this wrong count would be back.

@@ -60,7 +60,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  demo     Run the main job under faults, and check it.",
       "  bench    Run a benchmark.",
       "  chaos    Inject faults under load, and check the promises.",
-      "  scheduler, gateway, platform, host, storage",
+      "  scheduler, gateway, platform, host, storage, minio",
       "           Run one role in the foreground."
     })
 public final class Main {

@@ -104,6 +104,30 @@ record MinioFolders(List<Path> disks) {
     }
   }
 
+  /**
+   * Before MinIO starts on a disk whose peers are on other machines. A folder on another disk of
+   * this machine keeps the count in their place. Nothing here shows whether they are sound, so an
+   * old disk is refused, and not emptied.
+   */
+  static void prepareAlone(Path disk, Path witness) throws IOException {
+    MinioFolders pair = new MinioFolders(List.of(disk, Files.createDirectories(witness)));
+    Start latest = pair.latestStart(disk);
+    if (Files.exists(disk.resolve(FORMAT))) {
+      if (pair.startOf(disk, disk).number() < latest.number()
+          || !(latest.changed().isEmpty() || latest.changed().equals(pair.changeTime(disk)))) {
+        throw new IOException(
+            "MinIO was not started, since %s is a copy or is older than its last start, and could bring deleted files back and hide stored ones. Put the current folder back, or empty this one while all other nodes are sound. If all nodes were restored from one backup, delete %s"
+                .formatted(disk, witness));
+      }
+      if (!MinioRuns.unended(List.of(disk)).isEmpty()) {
+        throw new IOException(
+            "MinIO was not started, since %s is as it was while MinIO ran. Either it still runs, or this machine went down, or the folder is a snapshot, which could bring deleted files back and hide stored ones. Empty a snapshot while all other nodes are sound. If the machine went down, delete the file %s in the folder"
+                .formatted(disk, MinioRuns.MARK));
+      }
+    }
+    pair.countStart(disk);
+  }
+
   /** After MinIO has stopped on some of the disks, so that a snapshot of its run is old. */
   void stopped(List<Path> stopped) throws IOException {
     for (Path disk : stopped) {

@@ -261,6 +261,32 @@ class MinioFoldersTest {
     assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
   }
 
+  @Test
+  void aDiskWithNoPeerOnItsMachineStartsOnlyIfItIsCurrentOrEmpty() throws Exception {
+    Path disk = folder.resolve("alone");
+    Path witness = folder.resolve("witness");
+    create(disk.resolve(FORMAT));
+    MinioFolders.prepareAlone(disk, witness);
+    copy(disk, folder.resolve("earlier"));
+    MinioFolders.prepareAlone(disk, witness);
+    Thread.sleep(TICK_MILLIS);
+    copy(disk, folder.resolve("latest"));
+
+    create(disk.resolve(MinioRuns.MARK));
+    assertThatThrownBy(() -> MinioFolders.prepareAlone(disk, witness))
+        .hasMessageContaining("snapshot");
+    for (String backup : List.of("earlier", "latest")) {
+      Files.move(disk, folder.resolve("before-" + backup));
+      Files.move(folder.resolve(backup), disk);
+      assertThatThrownBy(() -> MinioFolders.prepareAlone(disk, witness))
+          .hasMessageContaining("is a copy or is older");
+    }
+    Files.move(disk, folder.resolve("emptied"));
+    MinioFolders.prepareAlone(Files.createDirectory(disk), witness);
+    create(disk.resolve(FORMAT));
+    MinioFolders.prepareAlone(disk, witness);
+  }
+
   private static Process run(List<Path> own) throws IOException {
     Process node =
         new ProcessBuilder(MinioRuns.marking(own, List.of("sh", "-c", "echo; exec cat"))).start();

@@ -3,6 +3,7 @@ package dev.mayfly.cli.operate;
 import dev.mayfly.cli.Subcommand;
 import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Installation;
+import dev.mayfly.cluster.MinioNode;
 import dev.mayfly.cluster.Role;
 import dev.mayfly.cluster.Secrets;
 import dev.mayfly.cluster.Users;
@@ -11,7 +12,9 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -29,6 +32,10 @@ public final class RoleCommand extends Subcommand {
 
   @Override
   protected boolean run() throws IOException {
+    if (name.equals("minio")) {
+      MinioNode node = MinioNode.prepare(folder(), options);
+      return print(node.environment(), node.command());
+    }
     Role role = Role.named(name);
     Installation installation = Installation.find();
     String javaOptions = System.getenv().getOrDefault("MAYFLY_JAVA_OPTS", "").strip();
@@ -48,16 +55,20 @@ public final class RoleCommand extends Subcommand {
     if (role == Role.HOST && !given("--") && !given("--help")) {
       command.addAll(installation.workerArguments());
     }
+    Map<String, String> secrets =
+        new HashMap<>(Secrets.existIn(folder()) ? Secrets.read(folder()) : Map.of());
+    secrets.keySet().removeIf(variable -> !role.needs(variable));
+    return print(secrets, command);
+  }
+
+  private boolean print(Map<String, String> variables, List<String> command) {
     PrintWriter out = terminal().rawOutput();
-    if (Secrets.existIn(folder())) {
-      Secrets.read(folder())
-          .forEach(
-              (variable, value) -> {
-                if (role.needs(variable) && System.getenv(variable) == null) {
-                  out.print(variable + "=" + value + '\0');
-                }
-              });
-    }
+    variables.forEach(
+        (variable, value) -> {
+          if (System.getenv(variable) == null) {
+            out.print(variable + "=" + value + '\0');
+          }
+        });
     out.print('\0');
     command.forEach(word -> out.print(word + '\0'));
     out.flush();
