@@ -27,6 +27,6 @@ An abort that overlaps a completion, or follows one that a crash cut off, destro
 |---|---|
 | A put ends its predecessor's uploads | No. It is the fence, and without it a late completion gives wrong rows |
 | A writer ends its own upload after a failed completion | No, for the same reason. That object is sent again, or never counts |
-| The sweep ends a job's leftovers | It could spare keys that exist, at the price of parts that stay for good on every store. Not built |
+| The sweep ends a job's leftovers | It now spares an upload with parts at a key that exists |
 
-So the aborts stay. The harm is a read that fails, never a wrong row, and the manual says not to keep real data on that version. I did not repeat that fault.
+So the aborts stay. The harm is a read that fails, never a wrong row, and the manual says not to keep real data on that version. That fault was [later repeated](bugs/l18-ceph-abort-destroys-a-manifest.md), through a fourth abort.

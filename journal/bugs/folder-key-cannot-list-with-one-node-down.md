@@ -15,3 +15,5 @@
 The error says what to do. Each shorter prefix that the policy allows, such as `sales` and `sale`, makes the failure four times rarer.
 
 **Test.** `MinioNodesTest.aKeyForOneFolderListsItWhileItsKeeperIsDown`, which is expected to fail.
+
+That test also shows that a key which may inspect the disks, as the manual requires, does list the folder (L116). Writing it showed that this MinIO refuses a policy that names `admin:InspectData`, so the manual now says to grant `admin:*`.

@@ -10,7 +10,8 @@
 full. It then refuses other writes until it can take that room again, or waiting jobs would use it at once. A margin of
 free space would not hold against other programs on the disk, and a file does.
 
-**Still open:** a full MinIO, which I did not try. Space must then be freed with an S3 tool.
+**Still open:** a full MinIO (L117). On a full `tmpfs`, `rm` had not ended after 130 s. A reserve object of 4 MiB was tried, and could not be deleted: with no byte free, the upload that checks a node before each delete gets 503, as it does without a quorum.
+Room must be made on the disks. `FullDiskTest.whatADeleteMustWriteFirstFitsAFullMinio` is expected to fail.
 
 **Test.** `FullDiskTest`, on a `tmpfs` of 4 MiB, and `ReserveTest`, which needs no right to mount one.
 

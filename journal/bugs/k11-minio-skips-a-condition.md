@@ -21,3 +21,12 @@ leader's own completion: by MinIO's source it skips the condition and is undone 
 **Test.** `MinioNodesTest.aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum`, and the one after it.
 
 **Cost.** About twenty more requests for each manifest.
+
+## Workers' files (L32)
+
+A model that read this entry saw that a worker's write can also land after its retry was acknowledged. Replaying one under the same faults deleted the third copy of a job's file.
+
+On several nodes, `LastingPut` now stores the segments of a stage that may be published, and the client's heads of tables and views, by an upload. Each has one writer, so it needs no notes.
+Other objects keep the plain write, since they can be computed again. `MinioNodesTest.aLateTryDoesNotDestroyAWorkersFileThatLacksAReadQuorum` failed without that.
+
+Each such small file takes three requests in place of one. Beside a [frozen node](k16-frozen-minio-node-stops-every-job.md) it can hang as a large write does. Neither cost was timed.

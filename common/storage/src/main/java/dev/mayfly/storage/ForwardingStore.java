@@ -28,6 +28,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public boolean latePutsDestroy() {
+    return behind.latePutsDestroy();
+  }
+
+  @Override
   public Upload upload(String key) throws IOException {
     return behind.upload(key);
   }

@@ -27,6 +27,11 @@ public interface ObjectStore {
     return true;
   }
 
+  /** Whether a late try of a {@link #put} can destroy its object. See {@link LastingPut}. */
+  default boolean latePutsDestroy() {
+    return false;
+  }
+
   /** Starts an object of any size, which is sent in parts with bounded memory. */
   Upload upload(String key) throws IOException;
 

@@ -3,6 +3,7 @@ package dev.mayfly.client.submit;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.catalog.Head;
+import dev.mayfly.storage.LastingPut;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 
@@ -33,6 +34,6 @@ public final class HeadUpload {
   }
 
   void store(ObjectStore store, String job) throws IOException {
-    store.put(Layout.jobFolder(job) + head.key(), bytes);
+    var _ = LastingPut.put(store, Layout.jobFolder(job) + head.key(), bytes);
   }
 }

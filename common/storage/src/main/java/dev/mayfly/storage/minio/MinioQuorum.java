@@ -56,6 +56,7 @@ final class MinioQuorum {
   private volatile boolean disksAreAway;
   private volatile long insistsFromNanos = System.nanoTime();
   private volatile boolean isAnotherStore;
+  private volatile boolean hasAskedForHealth;
   private volatile boolean mayNotCount;
 
   final StorageSettings settings;
@@ -84,6 +85,14 @@ final class MinioQuorum {
   /** Whether the store has shown that it has no health check of MinIO's. */
   boolean isAnotherStore() {
     return isAnotherStore;
+  }
+
+  /** The opposite of that. If nothing has been asked yet, it finds out by listing the key. */
+  boolean mayBeMinio(String key) throws IOException {
+    if (!hasAskedForHealth) {
+      var _ = transport.isListed(key);
+    }
+    return !isAnotherStore;
   }
 
   /** Has the next listing count the disks. */
@@ -229,12 +238,14 @@ final class MinioQuorum {
           ask(endpoint, without ? health.parameter("maintenance", "true") : health, retries)
               .reply();
       isAnotherStore = false;
+      hasAskedForHealth = true;
       return Optional.of(reply);
     } catch (S3Exception refusal) {
       if (refusal.status() == 503) {
         throw new IOException("the node reaches too few of the store's disks", refusal);
       }
       isAnotherStore = !refusal.isPassing();
+      hasAskedForHealth = isAnotherStore;
       return Optional.empty();
     }
   }

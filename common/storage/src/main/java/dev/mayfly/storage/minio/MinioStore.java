@@ -111,8 +111,14 @@ public final class MinioStore extends ForwardingStore implements RemoteStore {
     return true;
   }
 
-  private boolean needsExclusivePut(String key) {
-    return hasSeveralNodes() && ExclusivePut.isNeededFor(key);
+  @Override
+  public boolean latePutsDestroy() {
+    return hasSeveralNodes();
+  }
+
+  /** No other store needs its aborts, and on Ceph one that meets a completion ruins the object. */
+  private boolean needsExclusivePut(String key) throws IOException {
+    return hasSeveralNodes() && ExclusivePut.isNeededFor(key) && quorum.mayBeMinio(key);
   }
 
   /** One endpoint may be a load balancer's. */

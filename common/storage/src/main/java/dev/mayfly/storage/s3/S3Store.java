@@ -35,6 +35,9 @@ public final class S3Store implements RemoteStore {
   /** Many objects are read from one disk at once, so each is allowed 2 MB/s. */
   private static final long DISK_BYTES_PER_MILLI = 2_000;
 
+  /** Each key in here has one writer, so no abort is needed to fence another. */
+  private static final String OF_JOBS = "_mayfly/jobs/";
+
   private final StorageSettings settings;
   private final S3Transport transport;
   private final CheckedReads checkedReads;
@@ -274,9 +277,28 @@ public final class S3Store implements RemoteStore {
   @Override
   public void abortUploads(String prefix, Predicate<String> chosen) throws IOException {
     for (Unfinished upload : unfinishedUploads(prefix)) {
-      if (chosen.test(upload.key())) {
+      if (chosen.test(upload.key()) && !holdsItsObject(upload)) {
         abort(upload);
       }
+    }
+  }
+
+  /**
+   * Whether a job's upload has made its object and is still listed, as after a crash of Ceph's
+   * gateway. Its parts are then the object's bytes, and an abort would free them.
+   */
+  private boolean holdsItsObject(Unfinished upload) throws IOException {
+    if (!upload.key().startsWith(OF_JOBS) || !has(upload.key())) {
+      return false;
+    }
+    try {
+      S3Request parts = new S3Request("GET", upload.key()).parameter("uploadId", upload.id());
+      return !Xml.all(transport.call(parts).text(), "PartNumber").isEmpty();
+    } catch (S3Exception e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+      return false;
     }
   }
 

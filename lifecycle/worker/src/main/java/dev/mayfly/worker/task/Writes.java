@@ -7,6 +7,7 @@ import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.Bundles;
+import dev.mayfly.storage.LastingPut;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -309,7 +310,7 @@ final class Writes {
     public StoredObject finish(long rows) throws IOException {
       checkOpen();
       byte[] rest = count == buffer.length ? buffer : Arrays.copyOf(buffer, count);
-      enqueue(size == 0 ? () -> etag = sandbox.store().put(key, rest) : () -> commit(rest));
+      enqueue(size == 0 ? () -> put(rest) : () -> commit(rest));
       done = true;
       resize(0);
       StoredObject object = new StoredObject(key, size, (int) crc.getValue(), rows);
@@ -403,6 +404,11 @@ final class Writes {
         upload = sandbox.store().upload(key);
       }
       return upload;
+    }
+
+    private void put(byte[] whole) throws IOException {
+      ObjectStore store = sandbox.store();
+      etag = publishes && segment ? LastingPut.put(store, key, whole) : store.put(key, whole);
     }
 
     private void commit(byte[] rest) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,12 @@ final class FullDiskTest {
     runOnDisk(64, "parts");
   }
 
+  @Test
+  void whatADeleteMustWriteFirstFitsAFullMinio() throws Exception {
+    Fixtures.require("minio");
+    runOnDisk(256, "minio");
+  }
+
   private void runOnDisk(int mib, String scenario) throws Exception {
     assumeTrue(onSmallDisk(mib, "true").start().waitFor() == 0, "needs 'unshare -Urm'");
     String output =
@@ -63,10 +70,35 @@ final class FullDiskTest {
     Path disk = Path.of(arguments[0]);
     switch (arguments[1]) {
       case "deletes" -> fillAndDelete(disk);
+      case "minio" -> fillMinio(disk);
       case "margin" -> overfill(disk);
       default -> repeatAKilledPut(disk);
     }
     System.out.println("passed");
+  }
+
+  /** MinIO refuses every write once its disks are 99% full. */
+  private static void fillMinio(Path disk) throws Exception {
+    Minio minio = new Minio(disk);
+    try (var patient = minio.startAll(1);
+        var store = Stores.open(patient.settings(), Fixtures.BRIEF)) {
+      int room = (int) disk.toFile().getUsableSpace();
+      Files.write(disk.resolve("another-program"), new byte[room - MIB]);
+      assertThatThrownBy(
+              () -> {
+                for (int number = 0; number < 1024; number++) {
+                  store.put("_mayfly/jobs/new/" + number, new byte[1]);
+                }
+              })
+          .isInstanceOf(IOException.class);
+
+      KnownBug.shows(
+          "full-store-cannot-be-freed",
+          "storage failed",
+          () -> store.put("_mayfly/markers/1", new byte[0]));
+    } finally {
+      minio.stopAll();
+    }
   }
 
   private static void overfill(Path disk) throws Exception {

@@ -175,8 +175,9 @@ final class Minio {
     return keysWith(Stream.of(actions).map(action -> statement.replace("%s", action)));
   }
 
-  /** Temporary keys that may list one folder and count the disks, and nothing else. */
-  Credentials keysThatMayOnlyList(String folder) throws IOException, InterruptedException {
+  /** Temporary keys that may list one folder and count the disks, and perhaps inspect them. */
+  Credentials keysThatMayOnlyList(String folder, boolean inspects)
+      throws IOException, InterruptedException {
     String statement =
         """
         {"Effect":"Allow","Action":["s3:ListBucket"],"Resource":["arn:aws:s3:::*"],
@@ -185,7 +186,8 @@ final class Minio {
     return keysWith(
         Stream.of(
             statement.replace("%s", folder),
-            "{\"Effect\":\"Allow\",\"Action\":[\"admin:StorageInfo\"]}"));
+            "{\"Effect\":\"Allow\",\"Action\":[\"admin:StorageInfo\"%s]}"
+                .formatted(inspects ? ",\"admin:*\"" : "")));
   }
 
   private Credentials keysWith(Stream<String> statements) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.storage.LastingPut;
 import dev.mayfly.storage.LostUploadException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
@@ -134,12 +135,19 @@ final class MinioNodesTest {
     start(4);
     List<String> live = put(store, NESTED);
     var limited =
-        new StorageSettings(minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnlyList(NESTED));
-    try (var client = Stores.open(limited);
+        new StorageSettings(
+            minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnlyList(NESTED, false));
+    var asTheManualSays =
+        new StorageSettings(
+            minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnlyList(NESTED, true));
+    try (var inspecting = Stores.open(asTheManualSays);
+        var client = Stores.open(limited);
         var brief = Stores.open(limited, Fixtures.BRIEF)) {
       assertThat(Fixtures.keys(client, NESTED)).isEqualTo(live);
       minio.kill(1);
 
+      assertThat(Fixtures.keys(inspecting, NESTED)).isEqualTo(live);
+      inspecting.verifyListing(NESTED, inspecting.list(NESTED));
       KnownBug.shows(
           "folder-key-cannot-list-with-one-node-down",
           "let this key list shorter ones",
@@ -396,6 +404,24 @@ final class MinioNodesTest {
     for (String key : keys) {
       assertThat(minio.stored(2, key + "/xl.meta")).as("its third copy").exists();
     }
+  }
+
+  @Test
+  void aLateTryDoesNotDestroyAWorkersFileThatLacksAReadQuorum() throws Exception {
+    start(5);
+    String key = "_mayfly/jobs/1/1-worker/0.parquet";
+    try (var relay = new ReplayingRelay(minio.endpoints.getFirst());
+        var worker =
+            Stores.open(Fixtures.settings(relay.uri(), relay.uri()).withKind(StoreKind.MINIO))) {
+      var _ = LastingPut.put(worker, key, Fixtures.random(100));
+      missOnTwoDisks(key);
+      minio.kill(3);
+      minio.kill(4);
+      Files.createFile(minio.stored(0, key));
+      assertThat(relay.replay()).contains("HTTP/1.1");
+    }
+
+    assertThat(minio.stored(2, key + "/xl.meta")).as("its third copy").exists();
   }
 
   /** A deposed leader stands still just before its completion. */

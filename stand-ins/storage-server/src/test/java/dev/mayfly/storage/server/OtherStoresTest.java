@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RemoteStore;
+import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -94,6 +95,37 @@ class OtherStoresTest {
       assertThat(store.get("k")).containsExactly(round);
     }
     assertThat(server.statistics().requests()).containsKey("listParts");
+  }
+
+  /** On Ceph, an abort that meets the other writer's completion ruins the object. */
+  @Test
+  void writersOfOneManifestAbortNoUploadOfItUnlessTheStoreIsMinio() throws Exception {
+    start("{}");
+    var gateways = Fixtures.settings(server.uri(), server.uri()).withKind(StoreKind.MINIO);
+    try (var unnamed = Stores.open(gateways)) {
+      assertThat(RacingWrites.run(unnamed, "out/manifest-", 4).lost()).isEmpty();
+    }
+    assertThat(server.statistics().requests()).doesNotContainKey("completeUpload");
+  }
+
+  /** A crash of Ceph's gateway can leave both an object and the upload that has its bytes. */
+  @Test
+  void aSweepSparesOnlyAnUploadThatMayHoldItsObjectsBytes() throws IOException {
+    start("{}");
+    String job = "_mayfly/jobs/1/";
+    for (String name : List.of("completed", "abandoned")) {
+      ObjectStore.Upload upload = store.upload(job + name);
+      upload.write(1);
+      upload.stage();
+    }
+    store.upload(job + "begun-twice").begin();
+    store.put(job + "begun-twice", new byte[] {1});
+    store.put(job + "completed", new byte[] {1});
+    store.abortUploads(job);
+
+    assertThat(store.unfinishedUploads(job))
+        .map(ObjectStore.Unfinished::key)
+        .containsExactly(job + "completed");
   }
 
   private void landACopy(String upload, byte content) {
