@@ -50,6 +50,13 @@ public abstract class Subcommand implements Callable<Integer> {
     return new SchedulerApi(profile(), WaitLimits.BRIEF, terminal()::note);
   }
 
+  /** The same, but it waits as {@link #connectPatiently} does. It needs only a token. */
+  protected final SchedulerApi patientApi() throws IOException {
+    SchedulerApi api = new SchedulerApi(profile(), WaitLimits.DEFAULT, terminal()::note);
+    api.expectRestart();
+    return api;
+  }
+
   /** The way to reach the cluster, which must not have been shut down. */
   protected final Profile profile() throws IOException {
     if (LocalCluster.isShutDown(folder())) {

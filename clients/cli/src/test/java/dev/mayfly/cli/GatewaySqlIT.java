@@ -79,7 +79,19 @@ class GatewaySqlIT {
     JsonNode write = endDuring("CREATE TABLE s.t AS " + endless);
     assertThat(write.get("state").asString()).isEqualTo("RUNNING");
     assertThat(Files.readString(mayfly.folder().resolve("said"))).contains("may still commit");
-    mayfly.ok("cancel", write.get("id").asString());
+    mayfly.ok("cancel", write.get("id").asString(), "--cluster=ana");
+  }
+
+  @Test
+  void aUserWithOnlyATokenWaitsForHerJob() throws Exception {
+    String job =
+        mayfly
+            .json("sql", "CREATE TABLE s.awaited (n int)", "--json", "--cluster=ana")
+            .get("job")
+            .asString();
+
+    assertThat(mayfly.json("wait", job, "--json", "--cluster=ana").get("state").asString())
+        .isEqualTo("SUCCEEDED");
   }
 
   /** Returns the status of a statement's job after its command has been told to end. */

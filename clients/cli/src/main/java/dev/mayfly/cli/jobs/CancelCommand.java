@@ -2,8 +2,8 @@ package dev.mayfly.cli.jobs;
 
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.JobText;
-import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -36,9 +36,10 @@ public final class CancelCommand extends ReportingCommand {
 
   /** It waits out an outage as long as a submit does, or the job would outlast its cancel. */
   private JobStatus cancel() throws IOException {
-    try (MayflyClient client = connectPatiently()) {
-      var _ = client.api().cancel(id);
-      return client.api().catalog().statement(id).asOneJob();
+    try {
+      SchedulerApi api = patientApi();
+      var _ = api.cancel(id);
+      return api.catalog().statement(id).asOneJob();
     } catch (UnavailableException e) {
       throw new IOException(
           "job %s may still run and publish, so cancel it again: %s".formatted(id, e.getMessage()),

@@ -1,10 +1,14 @@
 package dev.mayfly.cli.jobs;
 
 import dev.mayfly.cli.text.JobText;
+import dev.mayfly.cli.text.ProgressDisplay;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.statements.StatementDriver;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -16,6 +20,9 @@ public final class WaitCommand extends FollowingCommand {
 
   @Override
   protected boolean run() throws IOException {
+    if (!profile().hasStorage()) {
+      return conclude(watch(patientApi()));
+    }
     try (MayflyClient client = connectPatiently()) {
       var driver = new StatementDriver(client, job -> follow(client, job));
       boolean succeeded = conclude(driver.finish(id));
@@ -23,6 +30,22 @@ public final class WaitCommand extends FollowingCommand {
         warnIfUnconfirmed(client);
       }
       return succeeded;
+    }
+  }
+
+  /** Without the bucket's keys, it can't plan a try after a conflict. */
+  private JobStatus watch(SchedulerApi api) throws IOException {
+    var progress = new ProgressDisplay(terminal());
+    while (true) {
+      StatementStatus statement = api.catalog().statement(id);
+      if (statement.next() != null) {
+        throw new IOException(
+            "job %s has met a conflict, and commits only if its sender tries it again; if that has gone, cancel the job and send the statement again"
+                .formatted(statement.job().id()));
+      } else if (statement.asOneJob().state().ended()) {
+        return statement.asOneJob();
+      }
+      progress.accept(api.status(statement.job().id(), Duration.ofSeconds(1)));
     }
   }
 
