@@ -9,8 +9,12 @@ next run succeeded, and the old rows had nulls in that column.
 for a stray column and dropped it.
 
 **Fix.** Before they compare columns, the example's macros rename such a copy if its column has gone, and otherwise drop
-it. Replacing the table would have been one commit, but would have lost its history.
+it.
 
-**Test.** `check_features` in `verify/examples/check.py`, with the real dbt.
+A tester of the clients, also a model, broke that twice. A killed run's `DROP COLUMN` that a frozen gateway held came after the retry, and
+erased the column. And a model that reads the column from its own table failed before the repair. So the change is now one commit: an
+`ALTER TABLE` where the type widens, and otherwise a replacement of the table.
 
-**Cost.** One more query of the catalog for a model with `on_schema_change`.
+**Test.** `check_features` and `check_failed_runs` in `verify/examples/check.py`, with the real dbt.
+
+**Cost.** One more query of the catalog for a model with `on_schema_change`. A table that is replaced loses its history.

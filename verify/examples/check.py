@@ -3,13 +3,15 @@
 import itertools
 import json
 import os
+import re
 import signal
 import sqlite3
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -95,11 +97,16 @@ class Trial:
         found = self.sql(query)
         assert found == sorted(rows), f"{query} gave {found}"
 
-    def running(self, scheduler: dict[str, Any]) -> str:
-        """The texts of the jobs that have started and not ended."""
+    def running(self, scheduler: dict[str, Any], pattern: str) -> set[str]:
+        """The jobs with such a text that have started and not ended."""
         lines = Path(scheduler["dir"], "access.jsonl").read_text().split("\n")[:-1]
         last = {event.get("job"): event for event in map(json.loads, lines)}
-        return " ".join(each.get("text", "") for each in last.values() if each["event"] == "start")
+        return {
+            job
+            for job, each in last.items()
+            if each["event"] == "start"
+            and re.search(pattern, " ".join(each.get("text", "").split()))
+        }
 
     def night(self, day: int, killing: tuple[str, str] | None = None) -> None:
         print("the DAG for day", day)
@@ -114,18 +121,23 @@ class Trial:
 
     def kill(self, role: str, write: str, dag: subprocess.Popen[bytes]) -> None:
         leader, victim = self.node("leader"), self.node(role)
-        self.await_write(leader, write, dag)
+        self.await_job(leader, re.escape(write), dag, set())
         os.kill(victim["pid"], signal.SIGKILL)
         print(f"  killed the {role} during {write}")
         time.sleep(3)  # longer than the load's driver asks again
         self.mayfly("start", victim["name"])
 
-    def await_write(
-        self, leader: dict[str, Any], write: str, client: subprocess.Popen[bytes]
-    ) -> None:
-        while write not in " ".join(self.running(leader).split()):
-            assert client.poll() is None, f"the client ended, and {write} was not seen"
+    def await_job(
+        self, leader: dict[str, Any], pattern: str, client: subprocess.Popen[bytes], known: set[str]
+    ) -> set[str]:
+        while not (jobs := self.running(leader, pattern) - known):
+            assert client.poll() is None, f"the client ended, and {pattern} was not seen"
             time.sleep(0.02)
+        return jobs
+
+    def await_end(self, leader: dict[str, Any], jobs: set[str]) -> None:
+        while jobs & self.running(leader, ""):
+            time.sleep(0.1)
 
     def most_tries(self, task: str) -> int:
         query = "SELECT max(try_number) FROM task_instance WHERE task_id = ?"
@@ -230,6 +242,66 @@ def check_failed_runs(trial: Trial) -> None:
             raise AssertionError(f"the contracts took {bad}")
         trial.expect("SELECT n FROM amounts", "1")
         trial.expect("SELECT n FROM more_amounts", "1", "1")
+    trial.expect("SELECT n || '!', typeof(m) FROM retyped", "1! bigint", "1! bigint")
+    trial.expect("SELECT n, run FROM by_predicate", "1 2", "2 1", "2 2")
+    assert '"retyped" drop column' not in (trial.folder / "dbt.log").read_text()
+
+    trial.run("dbt", "seed", "--vars", "{run: 1}", project=FAULTS)
+    with suppress(subprocess.CalledProcessError):
+        trial.run("dbt", "seed", "--vars", "{run: 0}", project=FAULTS)
+        raise AssertionError("the seed rounded a rate")
+    trial.expect("SELECT rate FROM rates", "1.5")
+    trial.run("dbt", "seed", "--vars", "{run: 2}", project=FAULTS)
+    trial.expect("SHOW TABLES LIKE 'rates%'", "rates")
+
+
+@contextmanager
+def until_killed(trial: Trial, command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(command, cwd=FAULTS, stdout=trial.log) as run:
+        try:
+            yield run
+        finally:
+            run.kill()
+
+
+def await_held_job(
+    trial: Trial, leader: dict[str, Any], run: subprocess.Popen[bytes], known: set[str]
+) -> set[str]:
+    """A run's next job that needs workers, while there are none."""
+    while True:
+        jobs = trial.await_job(leader, "", run, known)
+        if any(
+            json.loads(trial.mayfly("status", job, "--json"))["state"] == "RUNNING" for job in jobs
+        ):
+            return jobs
+
+
+def step_to_write(
+    trial: Trial, leader: dict[str, Any], run: subprocess.Popen[bytes], write: str
+) -> set[str]:
+    """Lets a run have workers only while it is paused, so that its write gets none."""
+    while (jobs := await_held_job(trial, leader, run, set())) != trial.running(leader, write):
+        run.send_signal(signal.SIGSTOP)
+        trial.mayfly("start", "host-1")
+        trial.await_end(leader, jobs)
+        trial.mayfly("stop", "host-1")
+        run.send_signal(signal.SIGCONT)
+    return jobs
+
+
+def overlap_with_a_killed_run(trial: Trial, command: list[str], table: str) -> None:
+    """Kills a run in its write, and holds the workers until the next run needs them too."""
+    print(*command, "twice")
+    leader = trial.node("leader")
+    trial.mayfly("stop", "host-1")
+    with until_killed(trial, command) as first:
+        orphan = step_to_write(trial, leader, first, f'into {table}"')
+    with until_killed(trial, command) as second:
+        rival = await_held_job(trial, leader, second, orphan)
+        assert orphan | rival <= trial.running(leader, ""), "the two runs did not overlap"
+        trial.mayfly("start", "host-1")
+        assert second.wait(PATIENCE_SECONDS) == 0
+    trial.await_end(leader, orphan)
 
 
 def check_killed_runs(trial: Trial) -> None:
@@ -241,17 +313,8 @@ def check_killed_runs(trial: Trial) -> None:
     )
     trial.run(*build, "slow+", project=FAULTS)
     trial.sql("UPDATE events SET label = 'new', size = 6000")
-    leader = trial.node("leader")
     for model in ("by_batch", "by_key", "by_check"):
-        write = f'into "mayfly"."shop"."{model}"'
-        with subprocess.Popen([*build, model], cwd=FAULTS, stdout=trial.log) as killed:
-            try:
-                trial.await_write(leader, write, killed)
-            finally:
-                killed.kill()
-        trial.run(*build, model, project=FAULTS)
-        while write in trial.running(leader):
-            time.sleep(0.1)
+        overlap_with_a_killed_run(trial, [*build, model], f'"mayfly"."shop"."{model}')
     for model in ("by_batch", "by_key", "by_check WHERE dbt_valid_to IS NULL"):
         trial.expect(f"SELECT id, label FROM {model}", "1 new", "2 new")
     trial.expect("SELECT count(*) FROM by_check", "4")

@@ -156,6 +156,20 @@ def test_a_write_and_its_repeat_warn_of_bad_records(
     assert left_out.endswith("left out: 2")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="l10-trinos-client-drops-warnings")
+def test_trinos_client_has_the_warning_of_a_repeat(access: tuple[str, str]) -> None:
+    cursor = trino.dbapi.connect(
+        access[0],
+        http_headers={"Authorization": f"Bearer {access[1].strip()}"},
+        session_properties={"mayfly.key": "warned"},
+        timezone="UTC",
+    ).cursor()
+    for _ in range(2):
+        cursor.execute("CREATE TABLE tess.warned (n INT)").fetchall()
+
+    assert cursor.warnings
+
+
 def test_a_reply_that_is_cut_in_its_headers_is_asked_for_again() -> None:
     whole = b'HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\n{"id":"a"}'
     replies = [whole, whole[:25]]

@@ -42,12 +42,16 @@
   {{ return(true) }}
 {% endmacro %}
 
-{# Names are stored in lower case, whatever the model is called. #}
 {% macro trino__get_show_grant_sql(relation) -%}
   select grantee, lower(privilege_type) as privilege_type
   from information_schema.table_privileges
-  where table_schema = '{{ relation.schema | lower | replace("'", "''") }}'
-    and table_name = '{{ relation.identifier | lower | replace("'", "''") }}'
+  where {{ mayfly_is_named(relation) }}
+{%- endmacro %}
+
+{# Names are stored in lower case, whatever the model is called. #}
+{% macro mayfly_is_named(relation) -%}
+  table_schema = '{{ relation.schema | lower | replace("'", "''") }}'
+  and table_name = '{{ relation.identifier | lower | replace("'", "''") }}'
 {%- endmacro %}
 
 {# The adapter quotes a user's name only when it grants. #}
@@ -59,27 +63,28 @@
 {% macro trino__get_delete_insert_merge_sql(target, source, unique_key, columns, predicates) -%}
   {% if unique_key %}
     {% set keys = [unique_key] if unique_key is string else unique_key %}
-    {{ mayfly_replace_rows(target, source, columns, keys, predicates or []) }}
+    {{ mayfly_replace_rows(target, source, columns, keys, 'true', predicates) }}
   {% else %}
     {{ get_insert_into_sql(target, source, columns) }}
   {% endif %}
 {%- endmacro %}
 
 {% macro trino__get_incremental_microbatch_sql(arguments) -%}
-  {% set predicates = [] + (arguments.get('incremental_predicates') or []) %}
+  {% set period = ['true'] %}
   {% for edge, comparison in [('start', '>='), ('end', '<')] %}
     {% set time = model.config.get('__dbt_internal_microbatch_event_time_' ~ edge) %}
     {% if time %}
-      {% do predicates.append(model.config.event_time ~ comparison ~ " timestamp '" ~ time ~ "'") %}
+      {% do period.append(model.config.event_time ~ comparison ~ " timestamp '" ~ time ~ "'") %}
     {% endif %}
   {% endfor %}
-  {{ mayfly_replace_rows(
-       arguments.target_relation, arguments.temp_relation, arguments.dest_columns, [], predicates) }}
+  {{ mayfly_replace_rows(arguments.target_relation, arguments.temp_relation, arguments.dest_columns,
+       [], period | join(' and '), arguments.get('incremental_predicates')) }}
 {%- endmacro %}
 
-{# Deletes the rows that have the source's keys and meet the predicates, and inserts the source's
-   rows, in one commit. Unlike a plain INSERT, it conflicts with a killed run's that still goes on. #}
-{% macro mayfly_replace_rows(target, source, columns, keys, predicates) -%}
+{# Deletes the period's rows that have the source's keys and meet the predicates, and inserts the
+   source's rows, in one commit. Unlike a plain INSERT, it conflicts with a killed run's that still
+   goes on. The join has an equality even with no key, or it would compare every pair of rows. #}
+{% macro mayfly_replace_rows(target, source, columns, keys, period, predicates) -%}
   merge into {{ target }}
   using (
     select *{% for column in columns %}, null as dbt_value_{{ loop.index }}{% endfor %}
@@ -89,16 +94,15 @@
       {% if keys %} from {{ source }} {% endif %}
     ) as dbt_keys
     union all
-    select false
+    select null
       {%- for key in keys %}, null{% endfor %}
       {%- for column in columns %}, {{ adapter.quote(column.name) }}{% endfor %}
     from {{ source }}
   ) as dbt_changes
-  on dbt_deletes
+  on {{ period }} and dbt_deletes = ({{ period }})
     {%- for key in keys %} and ({{ key }}) = dbt_key_{{ loop.index }}{% endfor %}
-    {%- for predicate in predicates %} and ({{ predicate }}){% endfor %}
-  when matched then delete
-  when not matched and not dbt_deletes then
+  when matched {%- for predicate in predicates or [] %} and ({{ predicate }}){% endfor %} then delete
+  when not matched and dbt_deletes is null then
     insert ({{ get_quoted_csv(columns | map(attribute='name')) }})
     values ({% for column in columns %}dbt_value_{{ loop.index }}{{ ', ' if not loop.last }}{% endfor %})
 {%- endmacro %}
@@ -116,8 +120,80 @@
 {% endmacro %}
 
 
-{# The adapter changes a type by copying the column, dropping it and renaming the copy. If a run was
-   killed on the way, the copy may be all that is left, and dbt would drop it as a stray column. #}
+{# The adapter drops a seed's table and inserts its rows in batches. These load a table beside it,
+   which then replaces it. That one's name is new, so no insert of a killed run reaches it. #}
+{% macro trino__create_csv_table(model, rows) %}{% endmacro %}
+
+{% macro trino__reset_csv_table(model, full_refresh, old, rows) %}{% endmacro %}
+
+{% macro trino__load_csv_rows(model, csv) %}
+  {% set prefix = this.identifier | lower ~ '__dbt_seed_' %}
+  {% for left in run_query('show tables from ' ~ this.without_identifier()) if left[0].startswith(prefix) %}
+    {% do adapter.drop_relation(this.incorporate(path={'identifier': left[0]}, type='table')) %}
+  {% endfor %}
+  {% set staging = this.incorporate(path={'identifier': prefix ~ invocation_id[:8]}, type='table') %}
+  {% set types = [] %}
+  {% call statement('create_seed') %}
+    create table {{ staging }} (
+    {%- for name in csv.column_names %}
+      {%- do types.append(model.config.get('column_types', {}).get(name, adapter.convert_type(csv, loop.index0))) %}
+      {{ adapter.quote_seed_column(name | string, model.config.get('quote_columns')) }} {{ types[-1] }}
+      {{- ',' if not loop.last }}
+    {%- endfor %})
+  {% endcall %}
+  {% for batch in csv.rows | batch(get_batch_size()) %}
+    {% set bindings, rows = [], [] %}
+    {% for row in batch %}
+      {% set values = [] %}
+      {% for mark, value in create_bindings(row, types) %}
+        {% do values.append(mark or value) %}
+        {% do bindings.append(value) if mark %}
+      {% endfor %}
+      {% do rows.append('(' ~ values | join(', ') ~ ')') %}
+    {% endfor %}
+    {% do adapter.add_query('insert into ' ~ staging ~ ' values ' ~ rows | join(', '),
+                            bindings=bindings, abridge_sql_log=true) %}
+  {% endfor %}
+  {% set sql %} create or replace table {{ this }} {{ properties() }} as select * from {{ staging }} {% endset %}
+  {% do run_query(sql) %}
+  {% do adapter.drop_relation(staging) %}
+  {{ return(sql) }}
+{% endmacro %}
+
+
+{# The adapter changes a type in four commits, and a killed run's DROP COLUMN may come after the next
+   run. A type that can't be widened in place replaces the table. Naming all its columns makes that
+   fail if it has gained one meanwhile. #}
+{% macro trino__alter_column_type(relation, name, type) %}
+  {% set columns = run_query(
+    'select column_name, data_type, is_nullable, "comment" from information_schema.columns where '
+    ~ mayfly_is_named(relation) ~ ' order by ordinal_position').rows %}
+  {% set old = (columns | selectattr(0, 'equalto', name) | first)[1] %}
+  {% call statement('alter_column_type') %}
+    {%- if mayfly_widens(old, mayfly_stored_type(type)) %}
+      alter table {{ relation }} alter column {{ adapter.quote(name) }} set data type {{ type }}
+    {%- else %}
+      {%- set names, values = [], [] %}
+      create or replace table {{ relation }} (
+      {%- for column, stored, nullable, remark in columns %}
+        {%- do names.append(adapter.quote(column)) %}
+        {%- do values.append('cast(' ~ names[-1] ~ ' as ' ~ type ~ ')' if column == name else names[-1]) %}
+        {{ names[-1] }} {{ type if column == name else stored }} {{ 'not null' if nullable == 'NO' }}
+        {{ comment(remark) }}{{ ',' if not loop.last }}
+      {%- endfor %})
+      {{ comment(model.get('description')) }} {{ properties() }}
+      as select {{ values | join(', ') }} from (select * from {{ relation }}) as dbt_old ({{ names | join(', ') }})
+    {%- endif %}
+  {% endcall %}
+{% endmacro %}
+
+{% macro mayfly_widens(old, new) %}
+  {% set decimals = modules.re.fullmatch('decimal\\((\\d+), ?(\\d+)\\) decimal\\((\\d+), ?\\2\\)', old ~ ' ' ~ new) %}
+  {{ return(decimals[1] | int < decimals[3] | int if decimals else (old, new) == ('integer', 'bigint')) }}
+{% endmacro %}
+
+{# A run without these macros that was killed during a change of type may have left only the column's
+   copy, which dbt would drop as a stray column. #}
 {% macro trino__check_for_schema_changes(source, target) %}
   {% set names = adapter.get_columns_in_relation(target) | map(attribute='name') | list %}
   {% for copy in names if copy.endswith('__dbt_alter') %}

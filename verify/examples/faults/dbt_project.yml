@@ -10,3 +10,6 @@ flags:
 models:
   +on_table_exists: replace
   +persist_docs: { relation: true, columns: true }
+
+seeds:
+  +column_types: { rate: "decimal(4, {{ var('run') }})" }

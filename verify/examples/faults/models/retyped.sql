@@ -1,0 +1,2 @@
+{{ config(materialized='incremental', on_schema_change='sync_all_columns') }}
+select {% if var('run') == 1 %} 1 as n, 1 as m {% else %} '1' as n, bigint '1' as m {% endif %}
