@@ -84,10 +84,15 @@ class GatewaySqlIT {
 
   @Test
   void aUserWithOnlyATokenWaitsForHerJob() throws Exception {
+    mayfly.ok("sql", "CREATE TABLE s.awaited (n int)", "--cluster=ana");
     String job =
         mayfly
-            .json("sql", "CREATE TABLE s.awaited (n int)", "--json", "--cluster=ana")
-            .get("job")
+            .json("jobs", "--json")
+            .valueStream()
+            .filter(each -> each.get("name").asString().contains("s.awaited"))
+            .findAny()
+            .orElseThrow()
+            .get("id")
             .asString();
 
     assertThat(mayfly.json("wait", job, "--json", "--cluster=ana").get("state").asString())

@@ -10,9 +10,11 @@ import static dev.mayfly.scheduler.core.TableRig.ROOT;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.scheduler.core.state.catalog.GrantLists;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,20 @@ class EarlierGrantsTest {
     raiseAndRevokeFromBo();
 
     assertThat(readers()).contains("cy").doesNotContain("bo");
+  }
+
+  @Test
+  void aBackupFromBeforeTheRaiseKeepsThemAtARestore() {
+    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(BO, sql.right(GRANT, "t", "cy"));
+    CatalogRecord backup = sql.tables.entry("t");
+    raise();
+    sql.rig.passSeconds(1);
+    sql.run(ANA, creation("other"));
+
+    assertThat(GrantLists.narrowed(backup, sql.tables.entry("t")).getGrantsList())
+        .containsExactlyInAnyOrderElementsOf(sql.tables.entry("t").getGrantsList())
+        .anyMatch(grant -> grant.getGrantor().equals("bo"));
   }
 
   private void raise() {

@@ -79,20 +79,21 @@ public final class GrantLists {
     CatalogRecord.Builder narrow = entry.toBuilder().clearGrants();
     if (later != null) {
       narrow.setOwner(later.getOwner());
-      Map<GrantRecord, Boolean> before = optionsIn(entry);
-      Map<GrantRecord, Boolean> after = optionsIn(later);
-      Map<GrantRecord, Boolean> both = new LinkedHashMap<>();
-      before.forEach(
-          (grant, option) -> {
-            // What was passed on may since have been granted directly.
-            for (GrantRecord form : List.of(grant, grant.toBuilder().clearGrantor().build())) {
-              Boolean laterOption = after.get(form);
-              if (laterOption != null) {
-                both.merge(form, option && laterOption, Boolean::logicalOr);
-              }
-            }
-          });
-      both.forEach((grant, option) -> narrow.addGrants(withOption(grant, option)));
+      // A right may since have been granted directly, or have had its grantor traced.
+      Map<GrantRecord, Boolean> before = new LinkedHashMap<>();
+      optionsIn(entry)
+          .forEach(
+              (grant, option) ->
+                  before.merge(
+                      grant.toBuilder().clearGrantor().build(), option, Boolean::logicalOr));
+      optionsIn(later)
+          .forEach(
+              (grant, option) -> {
+                Boolean earlierOption = before.get(grant.toBuilder().clearGrantor().build());
+                if (earlierOption != null) {
+                  narrow.addGrants(withOption(grant, option && earlierOption));
+                }
+              });
     }
     return narrow.build();
   }
