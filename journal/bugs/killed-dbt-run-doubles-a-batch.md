@@ -13,6 +13,9 @@ left behind failed every later run.
 **Fix.** The example's macros send one `MERGE`, which reads what it replaces and so conflicts with the other. A
 snapshot's changes are a view that its `MERGE` reads. See [the options](../one-commit-for-each-dbt-change.md).
 
-**Test.** `check_killed_runs` in `verify/examples/check.py` kills the real dbt during each of the three.
+**Test.** `check_killed_runs` in `verify/examples/check.py` kills the real dbt during each of the three. Its first form
+left the overlap to chance. Now the killed write gets no worker until the next run has a job that needs one, and the check
+asserts that both are running. Without the macros, as 0.5.0 advised, it found the batch stored twice. Stopping the workers
+after the kill was tried first, but a short write had ended by then.
 
 **Cost.** A `MERGE` joins the new rows with the old ones that they may replace. That was not timed.

@@ -10,9 +10,10 @@ and each request to MinIO gave away the name of its key, which is enough for som
 **Fix.** `ClearText` refuses a scheduler, a store or a platform that would do so. MinIO is not ours to start, so `init` and `up` refuse a
 plain URL of another machine. `MAYFLY_TRUSTED_NETWORK=1` lifts both.
 
-A folder that 0.5.0 had made went through neither command. So a scheduler that serves other machines checks its store's URLs too. That call has no test,
-since one would need another machine's address.
+A folder that 0.5.0 had made went through neither command. So a scheduler that serves other machines checks its store's URLs too.
 
-**Test.** `GatewayLimitsTest.noRoleServesTheNetworkInTheClearUnlessItIsTrusted`.
+**Test.** `GatewayLimitsTest.noRoleServesTheNetworkInTheClearUnlessItIsTrusted` and `aSchedulerForOtherMachinesRefusesAPlainStoreOnAnother`.
+
+**Still open.** MinIO itself is not patched, and `up --storage-host` has it listen beyond loopback without TLS.
 
 **Cost.** A cluster on several machines without TLS must set that variable before it upgrades.

@@ -12,6 +12,6 @@ tables was kept when it was left, and text was cut by UTF-16 units.
 list is read again, and text is cut between characters.
 
 **Test.** `AnalystsPageTest.aDownloadReadsBackAsItsRows`, `theListOfTablesIsReadAgainOnReturn` and
-`aLongTextIsCutBetweenCharacters`.
+`aLongTextIsCutBetweenCharacters`. With the page of 0.5.0, each was seen to fail at its own assertion.
 
 **Cost.** In a CSV of one column, a null and an empty text look alike. JSON Lines tells them apart.

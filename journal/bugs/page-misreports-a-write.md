@@ -15,6 +15,7 @@ tab's storage. A write whose text has not been edited since it ran needs another
 other choice, but no length is right for everyone.
 
 **Test.** `AnalystsPageTest.withNoGatewayAWriteIsUnknownForAnyTimeAndTheSchedulersCancelIt`,
-`aWriteIsFollowedAfterAReload` and `aSecondPressAsksBeforeItRepeatsAWrite`, in Chromium.
+`aWriteIsFollowedAfterAReload` and `aSecondPressAsksBeforeItRepeatsAWrite`, in Chromium. With the page of 0.5.0, each was seen to
+fail at its own assertion.
 
 **Cost.** The editor runs nothing else until a gateway has told it the write's outcome.

@@ -112,6 +112,10 @@ final class Scheduler implements AutoCloseable {
       ObjectStore store,
       Consumer<Throwable> fatal)
       throws IOException {
+    // `up` has checked the store of a cluster on one machine.
+    if (store instanceof RemoteStore remote && !ClearText.isLoopback(options.bind)) {
+      remote.settings().endpoints().forEach(url -> ClearText.refuseTo(url, environment));
+    }
     Scheduler scheduler = new Scheduler(options, environment, machine);
     try {
       scheduler.startParts(
@@ -134,10 +138,6 @@ final class Scheduler implements AutoCloseable {
   private void startParts(
       ObjectStore store, Supplier<List<String>> silentNodes, Consumer<Throwable> fatal)
       throws IOException {
-    // `up` has checked the store of a cluster on one machine.
-    if (store instanceof RemoteStore remote && !ClearText.isLoopback(options.bind)) {
-      remote.settings().endpoints().forEach(url -> ClearText.refuseTo(url, System.getenv()));
-    }
     Users users = new Users(options.users, tickets.gatewaySecret());
     Files.createDirectories(options.dir);
     Upgrade.check(options.dir, logSettings());

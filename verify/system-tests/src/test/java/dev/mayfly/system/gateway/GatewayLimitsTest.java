@@ -217,6 +217,28 @@ class GatewayLimitsTest {
   }
 
   @Test
+  void aSchedulerForOtherMachinesRefusesAPlainStoreOnAnother(@TempDir Path dir) throws Exception {
+    // No interface has this address, and it leads to no other machine either.
+    String store = cluster.nodes().url("storage-1").toString().replace("127.0.0.1", "0.0.0.0");
+    Path folder = dir.resolve("earlier");
+    Object[] init = {"init", "--scheduler=http://localhost:1", "--storage=" + store};
+    assertThat(
+            Command.start(folder, dir.resolve("out"), Map.of("MAYFLY_TRUSTED_NETWORK", "1"), init)
+                .waitFor())
+        .isZero();
+
+    Command.run(
+            folder,
+            "scheduler",
+            "--id=a",
+            "--member=a=127.0.0.1:1:2:3",
+            "--platform=" + cluster.nodes().url("platform"),
+            "--bind=0.0.0.0",
+            "--dir=" + dir)
+        .assertFailedWith("in the clear to " + store);
+  }
+
+  @Test
   void noRoleServesTheNetworkInTheClearUnlessItIsTrusted(@TempDir Path dir) throws Exception {
     // This address is kept for documentation, so no machine could listen on it.
     for (String role :
