@@ -40,8 +40,15 @@ public record Amendments(
    * The id of a stored field.
    *
    * @param members by name; a list has {@code element}, and a map {@code key} and {@code value}
+   * @param reused whether the name was another field's, so that any other name of this one goes
+   *     first
    */
-  public record Mapped(int id, Map<String, Mapped> members) implements Serializable {}
+  public record Mapped(int id, Map<String, Mapped> members, boolean reused)
+      implements Serializable {
+    public Mapped(int id, Map<String, Mapped> members) {
+      this(id, members, false);
+    }
+  }
 
   /** A file that says which rows are deleted. */
   public sealed interface Deletes extends Serializable {

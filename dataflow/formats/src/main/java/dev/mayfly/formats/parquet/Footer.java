@@ -176,7 +176,12 @@ record Footer(
       if (!element.isSetField_id()) {
         throw new IllegalArgumentException("column " + element.getName() + " has no field id");
       }
-      places.put(element.getField_id(), place);
+      Integer twin = places.put(element.getField_id(), place);
+      if (twin != null && ids.stream().anyMatch(wanted -> wanted.id() == element.getField_id())) {
+        throw new IllegalArgumentException(
+            "columns %s and %s stand for the same field of the table"
+                .formatted(fields.get(twin).name(), element.getName()));
+      }
     }
     return ids.stream()
         .mapToInt(wanted -> places.getOrDefault(wanted.id(), ColumnNames.MISSING))

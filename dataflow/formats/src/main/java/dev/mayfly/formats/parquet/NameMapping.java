@@ -22,11 +22,22 @@ final class NameMapping {
     }
   }
 
+  /** After {@code a} is dropped and {@code b} renamed to it, both names stand for one field. */
+  private static Mapped find(Map<String, Mapped> names, String name, List<Field> siblings) {
+    Mapped own = named(names, name, siblings);
+    boolean givesWay =
+        own.reused()
+            && siblings.stream()
+                .map(other -> named(names, other.name(), siblings))
+                .anyMatch(other -> other.id() == own.id() && !other.reused());
+    return givesWay ? UNMAPPED : own;
+  }
+
   /**
    * Hive lowers the case of a table's names and not of its files', so an exact name only goes
    * first.
    */
-  private static Mapped find(Map<String, Mapped> names, String name, List<Field> siblings) {
+  private static Mapped named(Map<String, Mapped> names, String name, List<Field> siblings) {
     Mapped exact = names.get(name);
     if (exact != null) {
       return exact;

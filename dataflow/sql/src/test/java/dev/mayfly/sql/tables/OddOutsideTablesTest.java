@@ -34,8 +34,11 @@ import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -76,13 +79,7 @@ class OddOutsideTablesTest {
 
   /** A file of one row, given as SQL and as the library holds its stored value. */
   private DataFile file(String value, Object stored, String options) throws Exception {
-    Path path = folder.resolve(files++ + ".parquet");
-    try (DuckDb duck = new DuckDb(List.of())) {
-      duck.execute(
-          "COPY (SELECT %s AS x) TO '%s' (FIELD_IDS {x: 1}%s)".formatted(value, path, options));
-    }
-    String key = "lake/" + path.getFileName();
-    lake.store.put(key, Files.readAllBytes(path));
+    String key = store("SELECT " + value + " AS x", "FIELD_IDS {x: 1}" + options);
     PartitionSpec spec = draft.current().spec();
     Map<Integer, ByteBuffer> bounds =
         stored == null
@@ -92,7 +89,7 @@ class OddOutsideTablesTest {
     DataFiles.Builder file =
         DataFiles.builder(spec)
             .withPath(BUCKET + key)
-            .withFileSizeInBytes(Files.size(path))
+            .withFileSizeInBytes(lake.store.get(key).length)
             .withMetrics(new Metrics(1L, null, Map.of(1, 1L), nulls, null, bounds, bounds));
     if (spec.isPartitioned()) {
       var partition = new PartitionData(spec.partitionType());
@@ -100,6 +97,34 @@ class OddOutsideTablesTest {
       file.withPartition(partition);
     }
     return file.build();
+  }
+
+  private String store(String query, String options) throws Exception {
+    Path path = folder.resolve(files++ + ".parquet");
+    try (DuckDb duck = new DuckDb(List.of())) {
+      duck.execute("COPY (%s) TO '%s' (%s)".formatted(query, path, options));
+    }
+    String key = "lake/" + path.getFileName();
+    lake.store.put(key, Files.readAllBytes(path));
+    return key;
+  }
+
+  /** Adds a file that has no field ids. */
+  private long adopt(String row) throws Exception {
+    String key = store("SELECT " + row, "FORMAT parquet");
+    return append(
+        DataFiles.builder(draft.current().spec())
+            .withPath(BUCKET + key)
+            .withFileSizeInBytes(lake.store.get(key).length)
+            .withRecordCount(1)
+            .build());
+  }
+
+  private void expire(long snapshot) {
+    draft =
+        new Draft(
+            TableMetadata.buildFrom(draft.current()).removeSnapshots(List.of(snapshot)).build(),
+            io);
   }
 
   private long append(DataFile file) {
@@ -231,10 +256,7 @@ class OddOutsideTablesTest {
     long parent = append(file("1", 1, ""));
     append(file("2", 2, ""));
     if (parentHasExpired) {
-      draft =
-          new Draft(
-              TableMetadata.buildFrom(draft.current()).removeSnapshots(List.of(parent)).build(),
-              io);
+      expire(parent);
     }
     assertThat(lake.rows(withoutTotals("check"))).hasSize(2);
 
@@ -251,6 +273,25 @@ class OddOutsideTablesTest {
     assertThatThrownBy(() -> lake.rows(withoutTotals("check")))
         .hasMessageContainingAll(key, "cut off");
     assertThat(lake.rows(withoutTotals("trust"))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 AS x, 2 AS y", "2 AS y, 1 AS x", "2 AS Y, 1 AS X"})
+  void anAdoptedColumnKeepsItsValuesUnderTheNameOfADroppedOne(String row) throws Exception {
+    create(Types.IntegerType.get(), spec -> spec);
+    draft.table().updateSchema().addColumn("y", Types.IntegerType.get()).commit();
+    String mapping = NameMappingParser.toJson(MappingUtil.create(draft.current().schema()));
+    draft.table().updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+    long first = adopt(row);
+    draft.table().updateSchema().deleteColumn("x").commit();
+    draft.table().updateSchema().renameColumn("y", "x").commit();
+    adopt("3 AS x");
+
+    assertThat(lake.rows(open().scan())).containsExactly("{\"x\":2}", "{\"x\":3}");
+    expire(first);
+    assertThat(lake.rows(open().scan())).containsExactly("{\"x\":2}", "{\"x\":3}");
+    adopt(row);
+    assertThatThrownBy(() -> lake.rows(open().scan())).hasMessageContaining("the same field");
   }
 
   @Test

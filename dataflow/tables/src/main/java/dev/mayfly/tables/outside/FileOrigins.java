@@ -3,6 +3,7 @@ package dev.mayfly.tables.outside;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -10,13 +11,16 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notes which snapshot added each file, as a scan's manifests pass through it. The library's scan
@@ -32,7 +36,7 @@ final class FileOrigins implements FileIO {
           NestedField.required(2, "data_file", Types.StructType.of(DataFile.FILE_PATH)));
 
   private final OutsideFiles files;
-  private final transient Map<String, String> addedBy = new ConcurrentHashMap<>();
+  private final transient Map<String, Optional<Long>> addedBy = new ConcurrentHashMap<>();
 
   FileOrigins(OutsideFiles files) {
     this.files = files;
@@ -40,7 +44,12 @@ final class FileOrigins implements FileIO {
 
   /** The snapshot's id, for a file that the scan has found. */
   String of(ContentFile<?> file) {
-    return Objects.requireNonNull(addedBy.get(file.location()));
+    return String.valueOf(Objects.requireNonNull(addedBy.get(file.location())).orElse(null));
+  }
+
+  /** The snapshot itself, or null if the table no longer has it. */
+  @Nullable Snapshot snapshotOf(ContentFile<?> file, TableMetadata table) {
+    return Objects.requireNonNull(addedBy.get(file.location())).map(table::snapshot).orElse(null);
   }
 
   @Override
@@ -53,7 +62,7 @@ final class FileOrigins implements FileIO {
           Long own = entry.get(1, Long.class);
           addedBy.put(
               entry.get(2, StructLike.class).get(0, String.class),
-              String.valueOf(own == null ? manifest.snapshotId() : own));
+              Optional.ofNullable(own == null ? manifest.snapshotId() : own));
         }
       }
     } catch (IOException e) {

@@ -125,19 +125,34 @@ record OutsideFields(TableMetadata table, org.apache.iceberg.Schema schema) {
     return new Amendments.KeyField(name, ids, typeOf(owner.findField(fieldId)));
   }
 
-  @Nullable Map<String, Amendments.Mapped> nameMapping() {
+  /** The mapping for a file that was added under one of these schemas. */
+  @Nullable Map<String, Amendments.Mapped> nameMapping(List<org.apache.iceberg.Schema> then) {
     String json = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    return json == null ? null : byName(NameMappingParser.fromJson(json).asMappedFields());
+    return json == null ? null : byName(NameMappingParser.fromJson(json).asMappedFields(), then);
   }
 
-  private static Map<String, Amendments.Mapped> byName(@Nullable MappedFields fields) {
+  private static Map<String, Amendments.Mapped> byName(
+      @Nullable MappedFields fields, List<org.apache.iceberg.Schema> then) {
     Map<String, Amendments.Mapped> byName = new HashMap<>();
     for (MappedField field : fields == null ? List.<MappedField>of() : fields.fields()) {
       if (field.id() != null) {
-        var mapped = new Amendments.Mapped(field.id(), byName(field.nestedMapping()));
-        field.names().forEach(name -> byName.put(name, mapped));
+        var members = byName(field.nestedMapping(), then);
+        for (String name : field.names()) {
+          boolean reused =
+              field.names().size() > 1
+                  && then.stream().anyMatch(each -> namesASibling(each, field.id(), name));
+          byName.put(name, new Amendments.Mapped(field.id(), members, reused));
+        }
       }
     }
     return byName;
+  }
+
+  private static boolean namesASibling(org.apache.iceberg.Schema schema, int id, String name) {
+    Integer parent = TypeUtil.indexParents(schema.asStruct()).get(id);
+    List<NestedField> siblings =
+        parent == null ? schema.columns() : schema.findType(parent).asNestedType().fields();
+    return schema.findField(id) != null
+        && siblings.stream().anyMatch(each -> each.fieldId() != id && each.name().equals(name));
   }
 }

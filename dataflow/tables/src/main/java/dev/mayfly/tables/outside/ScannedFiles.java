@@ -26,6 +26,7 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
@@ -50,12 +51,13 @@ final class ScannedFiles {
   private final FileOrigins origins;
   private final OutsideFields fields;
   private final Map<Integer, NestedField> scanned;
-  private final @Nullable Map<String, Amendments.Mapped> names;
+
   private final Set<String> locations = new HashSet<>();
   private final PartitionMap<Integer> scopes;
 
   // One object for each, so that a task's payload has it once.
   private final Map<List<?>, Amendments.Deletes> deletes = new HashMap<>();
+  private final Map<Integer, Map<String, Amendments.Mapped>> names = new HashMap<>();
   private final Map<Integer, Amendments.KeyField> keyFields = new HashMap<>();
   private final Map<Set<Integer>, Map<Integer, Object>> defaults = new HashMap<>();
 
@@ -66,7 +68,7 @@ final class ScannedFiles {
     this.origins = new FileOrigins(files);
     this.fields = fields;
     this.scanned = OutsideFields.within(columns);
-    this.names = fields.nameMapping();
+
     this.scopes = PartitionMap.create(table.specsById());
   }
 
@@ -137,9 +139,18 @@ final class ScannedFiles {
         task.file().location(),
         table.uuid() + " " + origins.of(task.file()),
         partitionOf(task, compared),
-        names,
+        namesFor(task.file()),
         defaults.computeIfAbsent(compared, this::defaultsWith),
         List.copyOf(applied));
+  }
+
+  /** Once the snapshot that added a file has expired, it may have had any schema. */
+  private @Nullable Map<String, Amendments.Mapped> namesFor(DataFile file) {
+    Snapshot adder = origins.snapshotOf(file, table);
+    int id = adder == null || adder.schemaId() == null ? -1 : adder.schemaId();
+    Schema schema = table.schemasById().get(id);
+    return names.computeIfAbsent(
+        id, _ -> fields.nameMapping(schema == null ? table.schemas() : List.of(schema)));
   }
 
   private int scopeOf(DeleteFile file) {
