@@ -163,10 +163,9 @@ final class Prefetcher implements AutoCloseable {
     ready.addLast(
         () -> {
           footersHeld -= holds;
-          Amendments amended = range.file().amendments();
-          return amended == null
+          return range.file().amendments() == null
               ? Readers.open(range, format, findings, _ -> reader)
-              : liveRows().of(amended, reader);
+              : liveRows().of(range.file(), reader);
         });
   }
 

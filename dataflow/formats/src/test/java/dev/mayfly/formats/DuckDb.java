@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Properties;
 
 /** Another reader and writer of the same formats. */
-final class DuckDb {
+public final class DuckDb {
   private DuckDb() {}
 
-  static Connection connect() throws SQLException {
+  public static Connection connect() throws SQLException {
     Properties settings = new Properties();
     settings.putAll(
         Map.of("threads", "1", "async_threads", "0", "autoinstall_known_extensions", "false"));

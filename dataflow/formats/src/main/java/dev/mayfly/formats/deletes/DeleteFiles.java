@@ -21,7 +21,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.zip.CRC32;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -41,9 +40,12 @@ record DeleteFiles(FileSource source) {
 
   private static final int VECTOR_MAGIC = 0xD1D33964;
 
+  interface Rows {
+    void accept(String file, Batch batch) throws IOException;
+  }
+
   /** Passes each batch of some Parquet files, with the key of its file. */
-  void read(List<InputFile> files, TableFormat format, BiConsumer<String, Batch> rows)
-      throws IOException {
+  void read(List<InputFile> files, TableFormat format, Rows rows) throws IOException {
     if (files.isEmpty()) {
       return;
     }

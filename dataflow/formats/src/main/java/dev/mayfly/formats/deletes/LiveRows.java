@@ -2,6 +2,7 @@ package dev.mayfly.formats.deletes;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.Amendments;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.FileSource;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.file.Chosen;
@@ -27,7 +28,7 @@ public final class LiveRows {
   public LiveRows(TableFormat format, FileSource source, List<FileRange> ranges) {
     var files = new DeleteFiles(source);
     this.format = format;
-    this.keys = new DeletedKeys(files);
+    this.keys = new DeletedKeys(files, DeletedKeys.MOST_BYTES);
     this.positions =
         new DeletedPositions(
             files,
@@ -52,11 +53,13 @@ public final class LiveRows {
   }
 
   /** Filters a reader of {@link #formatOf}, whose cursor is the number of its next row. */
-  public RowReader of(Amendments file, RowReader stored) {
-    return file.deletes().isEmpty() ? stored : new Filtered(file, stored);
+  public RowReader of(InputFile data, RowReader stored) {
+    Amendments file = Objects.requireNonNull(data.amendments());
+    return file.deletes().isEmpty() ? stored : new Filtered(data, file, stored);
   }
 
   private final class Filtered extends ForwardingReader {
+    private final InputFile data;
     private final Amendments file;
     private final KeyColumns columns;
     private final Batch all;
@@ -64,8 +67,9 @@ public final class LiveRows {
     private List<DeletedKeys.Test> tests = List.of();
     private int[] kept = {};
 
-    Filtered(Amendments file, RowReader stored) {
+    Filtered(InputFile data, Amendments file, RowReader stored) {
       super(stored);
+      this.data = data;
       this.file = file;
       this.columns = columnsOf(file);
       this.all = columns.format().newBatch();
@@ -79,7 +83,7 @@ public final class LiveRows {
 
     private void loadDeletes() throws IOException {
       if (deleted == null) {
-        tests = keys.testsFor(keyFiles(file), columns);
+        tests = keys.testsFor(data, keyFiles(file), columns);
         deleted = positions.take(file);
       }
     }
@@ -112,7 +116,7 @@ public final class LiveRows {
 
     private boolean isDeleted(int row, long position) {
       for (int index = 0; index < tests.size(); index++) {
-        if (tests.get(index).isDeleted(all, row)) {
+        if (tests.get(index).isDeleted(all, row, position)) {
           return true;
         }
       }
