@@ -73,7 +73,9 @@ commit, and a rebuild starts from that if a copy is missing. It costs one more s
 
 **A list could release another table's file,** since job code writes it. A listed object now goes only if one of that entry's commits added it. The price is
 a walk through the table's copies, back to the oldest file that is released, and a lost copy keeps the older files for good. This guards against bugs only:
-job code has the bucket's keys, and a list can still name a live file of its own table.
+job code has the bucket's keys, and a list can still name a live file of its own table. Mayfly's own lists were not seen to do so.
+`UpkeepTest.racingJobsLeaveTheRowsOfTheirOrderOfCommitsAndNoGarbage` compares a table's files with those of its snapshots after each expiry, and passed with
+`-Dmayfly.racingSteps=600 -Dmayfly.seed=100`. A second task that checks the list would be job code too.
 
 **Files from before the summary were not checked.** `EarlierObjects` now follows each table's copies back, and clears the missing files against its later lists.
 Such a file leaves its table damaged, and costs no commit. The simulator's partial buckets now lack files of any age. Eight tables are walked at once, but
