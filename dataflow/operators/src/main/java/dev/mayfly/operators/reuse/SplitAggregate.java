@@ -164,7 +164,7 @@ final class SplitAggregate {
     } else if (function == Aggregation.Function.SUM && isMultipleOfOwn(argument)) {
       Expr sum =
           multiple(argument, inner::sum, type -> Type.decimal(Type.MAX_PRECISION, type.scale()));
-      return List.of(new Term(List.of(sum), false, onceIfEachFits(argument)));
+      return List.of(new Term(List.of(ifEachFits(argument, sum)), false, ONCE));
     }
     boolean countsRepeats =
         switch (function) {
@@ -203,16 +203,18 @@ final class SplitAggregate {
   }
 
   /** The query fails if one row's product overflows, and the extreme values show that. */
-  private Expr onceIfEachFits(Expr product) {
+  private Expr ifEachFits(Expr product, Expr sum) {
     if (Plans.cannotFail(product)) {
-      return ONCE;
+      return sum;
     }
     Expr least =
         multiple(product, own -> inner.extreme(Aggregation.Function.MIN, own), type -> type);
     Expr greatest =
         multiple(product, own -> inner.extreme(Aggregation.Function.MAX, own), type -> type);
     return new Expr.Case(
-        new Expr.IsNull(new Expr.Compare(Expr.Comparison.EQUAL, least, greatest)), NEVER, ONCE);
+        new Expr.IsNull(new Expr.Compare(Expr.Comparison.EQUAL, least, greatest)),
+        new Expr.Literal(null, sum.type()),
+        sum);
   }
 
   /** A product with an aggregate in the place of the table's value. */

@@ -321,6 +321,21 @@ class RefreshTest {
     assertThatThrownBy(() -> view.run(view.plan())).hasMessageContaining("BIGINT");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(CASE WHEN rate > 10 THEN n * rate END)",
+        "sum(n * rate) FILTER (WHERE n < 100)"
+      })
+  void unlessAConditionLeavesItOut(String sum) throws IOException {
+    views.put("t/day=3/a.csv", "id,n\n1," + Long.MAX_VALUE + "\n");
+    ViewLake.View view = views.view(TOTALS.replace("sum(n * rate)", sum));
+    view.refresh();
+    addDay(4);
+
+    assertThat(view.refresh().uses().getFirst().reused()).isEqualTo(3);
+  }
+
   @Test
   void aViewRecordsTheBuildOfItsWorkerBesideThatOfItsPlanner() throws IOException {
     ViewLake.View view = views.view(TOTALS);
