@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -220,6 +221,28 @@ class AssignmentsTest {
   void aRoundedKeyDoesNotHideBehindAnExactOne(String sign) {
     String query = "SELECT n FROM t UNION SELECT " + sign + "9007199254740992e0";
     assertThatThrownBy(() -> stored(query, sign + "9007199254740993", "BIGINT", Dialect.MAYFLY))
+        .hasMessageContaining("would be rounded");
+  }
+
+  /** A function that compares elements can leave a witness with more or fewer of them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "filter(ARRAY[n, 1e0], e -> e <> n)",
+        "array_remove(ARRAY[1e0, n], 9007199254740992e0)",
+        "array_except(ARRAY[1e0, n], ARRAY[9007199254740992e0])"
+      })
+  void theCheckAddsNoRowToAnUnnest(String array) throws IOException {
+    String query = "SELECT v FROM t, UNNEST(" + array + ") AS u (v) WHERE n > 0";
+    assertThat(stored(query, "9007199254740993", "BIGINT", Dialect.MAYFLY)).containsExactly("1");
+  }
+
+  @Test
+  void norDoesItDropOne() {
+    String array =
+        "element_at(map(ARRAY[coalesce(n, 0e0)], ARRAY[ARRAY[n, 1e0]]), 9007199254740992e0)";
+    String query = "SELECT v FROM t, UNNEST(" + array + ") AS u (v)";
+    assertThatThrownBy(() -> stored(query, "9007199254740993", "BIGINT", Dialect.MAYFLY))
         .hasMessageContaining("would be rounded");
   }
 }

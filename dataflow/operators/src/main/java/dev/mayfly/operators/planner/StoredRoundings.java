@@ -8,7 +8,6 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Roundings;
 import dev.mayfly.api.plan.WindowCall;
-import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -217,14 +216,13 @@ public final class StoredRoundings {
     Plan arrays = input.plan();
     Type type = columns.getFirst().type();
     if (type.isNested() && !witnessed.getFirst().equals(columns.getFirst())) {
-      Type pair = Type.row(Collections.nCopies(2, new Schema.Column("", type.field(0))));
+
       List<Expr> zipped = new ArrayList<>(Plans.identity(arrays.schema().types()));
-      zipped.set(
-          0, NestedFunction.ZIP.call(Type.array(pair), columns.getFirst(), witnessed.getFirst()));
+      zipped.set(0, Witnesses.paired(columns.getFirst(), witnessed.getFirst()));
       arrays = new Plan.Project(arrays, zipped, Plans.names(arrays.schema()));
-      Expr member = new Expr.Column(0, pair);
-      columns.set(0, NestedFunction.FIELD.call(type.field(0), member, Exprs.literal(0)));
-      witnessed.set(0, NestedFunction.FIELD.call(type.field(0), member, Exprs.literal(1)));
+      Expr member = new Expr.Column(0, zipped.getFirst().type().field(0));
+      columns.set(0, Witnesses.half(member, 0));
+      witnessed.set(0, Witnesses.half(member, 1));
     } else {
       witnessed.set(0, columns.getFirst());
     }

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -10,7 +11,10 @@ import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Try;
 import dev.mayfly.operators.function.GenericFunctions;
 import dev.mayfly.operators.nested.Canonical;
+import dev.mayfly.operators.nested.LambdaCall;
+import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +60,10 @@ record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
               call.type(),
               forExactColumns,
               call.arguments().getLast());
+      case Expr.Call call
+          when call.name().equals(LambdaCall.PREFIX + LambdaCall.Use.FILTER)
+              && call.type().kind() == Type.Kind.ARRAY ->
+          ofFiltered(call);
       case Expr.Call call when passesOn(call) -> ofOperands(call);
       default -> keepsDigits(value) ? Exprs.mapChildren(value, this::of) : value;
     };
@@ -82,6 +90,49 @@ record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
       return new Expr.Call(call.name(), operands, call.type());
     }
     return Exprs.mapChildren(expr, this::withCheckedAssignments);
+  }
+
+  /** Pairs each element with its witness, or with null. The witness may have another length. */
+  static Expr paired(Expr array, Expr witness) {
+    Type type = array.type();
+    Expr orEmpty =
+        new Expr.Call(
+            GenericFunctions.COALESCE, List.of(witness, new Expr.Literal(List.of(), type)), type);
+    Expr fitted =
+        NestedFunction.SLICE.call(
+            type, orEmpty, Exprs.literal(1L), NestedFunction.CARDINALITY.call(Type.BIGINT, array));
+    Type pair = Type.row(Collections.nCopies(2, new Schema.Column("", type.field(0))));
+    return NestedFunction.ZIP.call(Type.array(pair), array, fitted);
+  }
+
+  /** The element of such a pair at 0, or its witness at 1. */
+  static Expr half(Expr pair, int at) {
+    return NestedFunction.FIELD.call(pair.type().field(at), pair, Exprs.literal(at));
+  }
+
+  /**
+   * The condition sees the elements themselves, so that it keeps the witnesses of the same ones.
+   */
+  private Expr ofFiltered(Expr.Call filter) {
+    List<Expr> operands = new ArrayList<>(filter.arguments());
+    Expr witness = of(operands.getFirst());
+    if (witness.equals(operands.getFirst())) {
+      return filter;
+    }
+    Expr pairs = paired(operands.getFirst(), witness);
+    Expr pair = new Expr.Column(0, pairs.type().field(0));
+    Expr condition =
+        Exprs.mapColumns(
+            ((Expr.Lambda) operands.get(1)).body(),
+            column -> column.index() == 0 ? half(pair, 0) : column);
+    operands.set(0, pairs);
+    operands.set(1, new Expr.Lambda(List.of(pair.type()), condition));
+    return new Expr.Call(
+        LambdaCall.PREFIX + LambdaCall.Use.TRANSFORM,
+        List.of(
+            new Expr.Call(filter.name(), operands, pairs.type()),
+            new Expr.Lambda(List.of(pair.type()), half(pair, 1))),
+        filter.type());
   }
 
   private Expr ofOperands(Expr.Call call) {

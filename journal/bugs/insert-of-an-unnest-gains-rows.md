@@ -1,0 +1,14 @@
+# An INSERT of an UNNEST gained rows
+
+**Found by** a tester of the fixes, a model. No release had it.
+
+**How it showed.** `INSERT … FROM t, UNNEST(filter(ARRAY[n, d], v -> v <> n))` stored too many rows if `n` was rounded.
+
+**Cause.** An array is zipped with [its witness](../rounding-on-the-way-to-a-table.md). I had taken the two to be equally long, but a function that compares elements can keep others in the witness, and `zip` pads.
+A null witness lost rows in the same way.
+
+**Fix.** The witness is cut to the array's length. `filter` now tests the elements themselves.
+
+**Test.** `AssignmentsTest.theCheckAddsNoRowToAnUnnest` and `norDoesItDropOne`.
+
+**Cost.** Other functions that compare a rounded element, such as `array_remove`, can still fail a write that does not store it.
