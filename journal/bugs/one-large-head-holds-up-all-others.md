@@ -2,7 +2,7 @@
 
 **Found by** a model that read the code.
 
-**How it showed.** While storage was slow with one head of 48 MiB, a request for any other table waited.
+**How it showed.** In a test, while storage was slow with one head of 48 MiB, a request for any other table waited.
 
 **Cause.** One head could take all the memory for heads, whose queue was in order of arrival. The limit for a user counted requests, and not bytes.
 
