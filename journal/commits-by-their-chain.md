@@ -27,3 +27,9 @@ that commit is not narrowed.
 The simulator's sequences of restores found two more cases in 1,500 seeds. Two histories can each create a table of one
 name, so names are matched even if the shared history lacks them. And once the log has forgotten its jobs, it knows
 only that the histories part somewhere below a mismatch, so every entry from before that counts as shared.
+
+## Whether the tests can fail
+
+Several tests of these fixes were written after them. So 20 pieces of the fixes were later taken out again, in five
+batches. Each earlier test in `RestoresTest` failed in some batch, and so did each in `TakeoverTest` but
+`ofTwoTakeoversAtOnceTheLaterWins`. That one has still not been seen to fail.

@@ -10,6 +10,6 @@ ancestors.
 
 **Fix.** It gives a retention of a hundred years instead.
 
-**Test.** The tester's script, which needs a shifted clock.
+**Test.** `UpkeepTest.theExpiryThatRenewsDeletionsKeepsAnOldSnapshotThatWasRolledBack`, which failed with the earlier retention.
 
 **Cost.** None.

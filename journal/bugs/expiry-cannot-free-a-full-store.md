@@ -10,6 +10,7 @@ ended.
 **Fix.** A table's metadata and lists of released files may use the margin, as markers and manifests do.
 
 **Still open.** An insert that waits for room still pins its table's old files, so cancel it first.
+`ReleasesTest.anInsertThatWaitsHoldsUpNoDeletionOfRows` is marked as expected to fail.
 
 **Test.** `ReserveTest`.
 

@@ -7,6 +7,7 @@
 **Cause.** The command returned early if the log and the bucket agreed. The list lived only in the leader's memory, and a second try compared the bucket with a log that the first had changed.
 
 **Fix.** From level 6 on, the list is stored in the bucket before the closing copy, and a later try or leader reads it. The command always asks for it, and always renews cancelled deletions.
+A line now names the tables that its commit wrote. It leaves out the statement, whose text may hold the values that it erased.
 
 **Test.** `BusyRestoresTest.theNextLeaderNamesWhatWasGivenUp`, which failed without the fix.
 

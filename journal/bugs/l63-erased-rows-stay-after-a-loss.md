@@ -17,6 +17,9 @@ was dropped. A deletion now puts the copy back from [its spare](../surviving-a-l
 `GroupsTest.anExpiryDeletesARidersFilesThoughTheGroupsCopyIsLost`. A commit from before level 6 has no spare, so there the
 deletion still waits for the copy.
 
+**Still open.** If no table remains after an accepted loss, the files of dropped ones stay until some table's next expiry.
+`BusyRestoresTest.theDeletionOfTheOnlyTableCanBeRenewed` is marked as expected to fail.
+
 **Test.** `ReleasesTest.anExpiryDeletesFilesOnBothSidesOfAMissingCopy` and
 `anAcceptedLossCancelsDeletionsUntilTheNextExpiry`.
 

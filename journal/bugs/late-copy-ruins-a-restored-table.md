@@ -8,6 +8,9 @@
 
 **Fix.** On a disk that is older than the log, the rebuild ignores the copies and marks of commits that the log has sealed and never served.
 
+**Still open.** If the log is then lost too, nothing shows that the copy came late. `BusyRestoresTest.aLateCopyDoesNoHarmThoughTheLogIsLostToo` is marked as expected to fail.
+Writing each copy beside a witness would prevent it. That was not tried, and today's form of it takes seven requests in a row for each commit.
+
 **Test.** `BusyRestoresTest.whatTheLeaderStillWritesThereDoesNotCount`, which failed without the fix.
 
 **Cost.** None.

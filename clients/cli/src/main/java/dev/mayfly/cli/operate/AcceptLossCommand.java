@@ -6,7 +6,7 @@ import dev.mayfly.client.RefusedException;
 import dev.mayfly.scheduler.api.AcceptedLoss;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.EntryName;
-import dev.mayfly.sql.script.Tokens;
+import dev.mayfly.statements.DeletionRenewal;
 import dev.mayfly.statements.Launch;
 import dev.mayfly.statements.QueryOutput;
 import dev.mayfly.statements.Session;
@@ -68,9 +68,7 @@ public final class AcceptLossCommand extends Subcommand {
 
   /** An expiry of no snapshot renews them. It is not awaited, since there may be no workers yet. */
   private void renewDeletions(MayflyClient client, EntryName table) {
-    String expiry =
-        "ALTER TABLE %s.%s EXECUTE expire_snapshots(retention_threshold => '36500d')"
-            .formatted(Tokens.quoteName(table.schema()), Tokens.quoteName(table.name()));
+    String expiry = DeletionRenewal.statementFor(table);
     var launch = new Launch("renew deletions", null, null, new QueryOutput.Parquet(""), _ -> {});
     try {
       var _ = new Statements(client).start(expiry, Session.DEFAULT, launch);

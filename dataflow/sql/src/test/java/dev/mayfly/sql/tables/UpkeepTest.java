@@ -13,6 +13,7 @@ import dev.mayfly.tables.commit.Retention;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,6 +53,30 @@ class UpkeepTest {
     lake.create("t", "id INTEGER, part INTEGER", "part");
     lake.insert("t", "VALUES (1, 1), (2, 1), (3, 2), (4, 3)");
     lake.insert("t", "VALUES (5, 1), (6, 2), (7, 3)");
+  }
+
+  @Test
+  void theExpiryThatRenewsDeletionsKeepsAnOldSnapshotThatWasRolledBack() throws IOException {
+    createWithSixFiles();
+    var first =
+        Pattern.compile("\"parent-snapshot-id\":(\\d+)")
+            .matcher(lake.text(lake.head("t").key()))
+            .results()
+            .findFirst()
+            .orElseThrow();
+    lake.rollBack("t", Long.parseLong(first.group(1)));
+    String aged =
+        Pattern.compile("(?<=-ms\":)\\d{13}")
+            .matcher(lake.text(lake.head("t").key()))
+            .replaceAll(
+                time ->
+                    Long.toString(Long.parseLong(time.group()) - Duration.ofDays(30).toMillis()));
+    lake.store("t", aged.getBytes(StandardCharsets.ISO_8859_1));
+    List<String> files = lake.owned.stream().filter(key -> key.endsWith(".parquet")).toList();
+
+    lake.commit("t", Upkeep.expire(lake.table("t"), Retention.ALL));
+
+    assertThat(files).hasSize(6).isSubsetOf(lake.owned);
   }
 
   @Test

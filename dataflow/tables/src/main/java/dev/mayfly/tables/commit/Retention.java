@@ -9,4 +9,7 @@ import java.time.Duration;
  * @param age all that are younger than this
  * @param last and this many of the current one and its ancestors, which is at least one
  */
-public record Retention(Duration age, int last) implements Serializable {}
+public record Retention(Duration age, int last) implements Serializable {
+  /** No count can say this, since a snapshot that was rolled back is no ancestor. */
+  public static final Retention ALL = new Retention(Duration.ofDays(36_500), 1);
+}

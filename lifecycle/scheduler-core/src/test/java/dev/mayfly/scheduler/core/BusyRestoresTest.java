@@ -12,6 +12,8 @@ import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,21 +44,7 @@ class BusyRestoresTest {
     for (int insert = 0; insert < insertsBetween; insert++) {
       tables.insert("t", 1);
     }
-    rig.storageFails =
-        work -> {
-          if (work instanceof Effect.Put put && put.key().startsWith(prefix)) {
-            backup.run();
-            rig.storageFails = _ -> false;
-          }
-          return false;
-        };
-    tables.submit(
-        ANA,
-        TransactionSpec.newBuilder()
-            .setKey("key")
-            .addWrites(creation("t").setId(tables.entry("t").getId())));
-    rig.passSeconds(6);
-    assertThat(tables.vouch(Kind.LOOK)).isInstanceOf(Effect.Refuse.class);
+    replaceTableWhileRestoring(backup, prefix);
 
     assertThat(accept()).filteredOn(line -> line.startsWith("commit")).hasSize(insertsBetween);
     assertThat(tables.entry("t").getHead()).isEqualTo(head);
@@ -94,6 +82,67 @@ class BusyRestoresTest {
     assertThat(accept()).anyMatch(line -> line.endsWith("to bo"));
     assertThat(tables.entry("").getGrantsList()).extracting("grantee").containsExactly("cy");
     assertThat(tables.entry("").getOwner()).isEqualTo("ana");
+  }
+
+  @Test
+  void aLostCommitIsNamedWithItsTable() {
+    Runnable backup = rig.backUpBucket();
+    tables.insert("t", 1);
+    backup.run();
+
+    assertThat(accept()).anyMatch(line -> line.contains(", to s.t"));
+  }
+
+  @Test
+  void aLateCopyDoesNoHarmThoughTheLogIsLostToo() {
+    Runnable backup = rig.backUpBucket();
+    replaceTableWhileRestoring(backup, CatalogObjects.COPIES);
+    rig.loseLog();
+
+    tables.vouch(Kind.GIVE_UP_COMMITS);
+
+    String head = tables.entry("t").getHead().getKey();
+    KnownBug.shows(
+        "late-copy-ruins-a-restored-table",
+        "to contain",
+        () -> assertThat(rig.objects).contains(head));
+  }
+
+  @Test
+  void theDeletionOfTheOnlyTableCanBeRenewed() {
+    List<String> files = tables.insert("t", 1);
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    rig.loseLog();
+    accept();
+
+    CancelledDeletions.in(rig.core.state().catalog())
+        .tables()
+        .forEach(table -> tables.expire(table.name(), List.of()));
+    rig.passSeconds(10);
+
+    KnownBug.shows(
+        "l63-erased-rows-stay-after-a-loss",
+        "not to contain",
+        () -> assertThat(rig.objects).doesNotContainAnyElementsOf(files));
+  }
+
+  /** The backup is mounted just before the first write under some prefix. */
+  private void replaceTableWhileRestoring(Runnable backup, String prefix) {
+    rig.storageFails =
+        work -> {
+          if (work instanceof Effect.Put put && put.key().startsWith(prefix)) {
+            backup.run();
+            rig.storageFails = _ -> false;
+          }
+          return false;
+        };
+    tables.submit(
+        ANA,
+        TransactionSpec.newBuilder()
+            .setKey("key")
+            .addWrites(creation("t").setId(tables.entry("t").getId())));
+    rig.passSeconds(6);
+    assertThat(tables.vouch(Kind.LOOK)).isInstanceOf(Effect.Refuse.class);
   }
 
   private WriteSpec.Builder reading(String table, String user) {

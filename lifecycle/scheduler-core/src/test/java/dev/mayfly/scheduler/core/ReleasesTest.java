@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
@@ -14,6 +17,7 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +64,34 @@ class ReleasesTest {
     assertThat(rig.objects).doesNotContain(files.get(0)).contains(files.get(1));
     assertThat(rig.status(tables.query(stale)).commit().outcome())
         .isEqualTo(CommitStatus.Outcome.CONFLICT);
+  }
+
+  @Test
+  void anInsertThatWaitsHoldsUpNoDeletionOfRows() {
+    List<String> files = tables.insert("t", 1);
+    String insert =
+        Rig.idOf(
+            rig.plan(
+                ANA,
+                Rig.idOf(rig.reserve(ANA, "")),
+                JobSpec.newBuilder()
+                    .setTransaction(
+                        TransactionSpec.newBuilder()
+                            .addWrites(
+                                tables.write(Action.COMMIT, "t").addPrivileges(Right.INSERT))),
+                Rig.stage(1),
+                Rig.stage(1).addInputs(0).setCommits(true)));
+    tables.workerOf(insert);
+    tables.expire("t", files);
+    rig.passSeconds(10);
+
+    assertThat(rig.status(insert).state()).isEqualTo(JobState.RUNNING);
+    assertThat(rig.core.state().catalog().releases().of(tables.entry("t").getId()).getReleased())
+        .isPositive();
+    KnownBug.shows(
+        "expiry-cannot-free-a-full-store",
+        "not to contain",
+        () -> assertThat(rig.objects).doesNotContainAnyElementsOf(files));
   }
 
   @Test

@@ -388,7 +388,7 @@ final class CatalogRecovery {
   void close(LossReport report, Runnable then) {
     SavedCatalog after = afterLoss(report);
     shared.ofJobs().forEach(keptOfJobs::add);
-    givenUp.tell(report, context.state, keptOfJobs, servedSinceShared());
+    givenUp.tell(report, context.state, rebuilt.served(), keptOfJobs, servedSinceShared());
     if (shared.last() < rebuilt.lastServed().getSequence()) {
       restartHistory();
     }

@@ -1,18 +1,21 @@
 package dev.mayfly.scheduler.core.leader.history;
 
 import dev.mayfly.proto.CatalogCommit;
+import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.catalog.Entries;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gathers the commits that a rebuild does not keep, from whatever still names them. */
 final class GivenUpCommits {
@@ -37,7 +40,8 @@ final class GivenUpCommits {
    * @param kept those commits of the log's jobs that count
    * @param onlyLogged how many commits the log has served that the rebuilt catalog lacks
    */
-  void tell(LossReport report, State log, Set<CommitSummary> kept, long onlyLogged) {
+  void tell(
+      LossReport report, State log, Entries rebuilt, Set<CommitSummary> kept, long onlyLogged) {
     Set<CommitSummary> lost = new LinkedHashSet<>(described);
     log.jobs().stream()
         .filter(job -> job.state() == JobState.SUCCEEDED && job.hasOwnCommit())
@@ -50,7 +54,12 @@ final class GivenUpCommits {
         .forEach(id -> lost.addAll(summariesOf(id, Optional.empty())));
     lost.stream()
         .sorted(Comparator.comparingLong(commit -> commit.getId().getSequence()))
-        .forEach(commit -> report.commit(commit, log.job(CatalogObjects.jobOf(commit))));
+        .forEach(
+            commit ->
+                report.commit(
+                    commit,
+                    log.job(CatalogObjects.jobOf(commit)),
+                    tablesOf(commit, rebuilt, log.catalog().sealed())));
     long logged =
         lost.stream()
             .mapToLong(commit -> commit.getId().getSequence())
@@ -58,5 +67,16 @@ final class GivenUpCommits {
             .distinct()
             .count();
     report.unnamedCommits(onlyLogged - logged);
+  }
+
+  private static List<CatalogRecord> tablesOf(
+      CommitSummary commit, Entries rebuilt, Entries logged) {
+    return commit.getWrittenList().stream()
+        .flatMap(
+            table ->
+                Stream.of(rebuilt, logged)
+                    .flatMap(entries -> Stream.ofNullable(entries.byId(table.getId())))
+                    .limit(1))
+        .toList();
   }
 }

@@ -56,7 +56,7 @@ final class LossReport {
         .toList();
   }
 
-  void commit(CommitSummary commit, @Nullable Job job) {
+  void commit(CommitSummary commit, @Nullable Job job, List<CatalogRecord> written) {
     StringBuilder line =
         new StringBuilder(
             "commit %d of job %s"
@@ -67,6 +67,10 @@ final class LossReport {
     }
     if (!commit.getKey().isEmpty()) {
       line.append(", with the key '%s'".formatted(commit.getKey()));
+    }
+    if (!written.isEmpty()) {
+      line.append(", to ")
+          .append(String.join(" and ", written.stream().map(LossReport::spell).toList()));
     }
     if (job != null && !job.spec().getName().isEmpty()) {
       line.append(": ").append(job.spec().getName());
