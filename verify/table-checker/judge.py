@@ -16,6 +16,7 @@ import model
 from model import Fields, Row
 
 SLACK = 1.0  # Seconds by which a fault's effect may precede or follow its note.
+REPLACING = {"overwrite", "rewrite", "partition", "truncate", "replace"}
 DEFINITIONS = ("add", "remove", "layout", "comment", "replace", "away", "back")
 
 
@@ -444,8 +445,12 @@ class Judge:
                     for at, _ in self.undoings(self.of_key[each["key"]])
                 ),
             )
+        elif "since an earlier try of this key failed" in why:
+            promise, fair = "KY3", self.would_undo(event, s, rivals)
         elif "can't be resumed" in why or event.get("verb") == "resume" and re.search("resum", why):
-            if self.of_send[event["tag"]]:
+            # A resume starts nothing while its table has another name, so a later one may commit.
+            was_away = "c" in tables and any(state["c"]["away"] for state in states)
+            if any(not was_away or c["at"] <= window[0] for c in self.of_send[event["tag"]]):
                 self.broke(
                     "RS6",
                     "a resume failed, while another of the same job committed",
@@ -555,6 +560,24 @@ class Judge:
                 + " (an old bucket came and went)" * faults("store", "old bucket"),
                 self.show(event),
             )
+
+    def would_undo(self, event: Fields, s: Fields, rivals: list[Fields]) -> bool:
+        """Whether a keyed statement replaces a table that was written since a failed try began."""
+        tags = {other["tag"] for other in rivals}
+        failed = [
+            self.writes[tag]["start"]
+            for job, tag in self.tag_of.items()
+            if tag in tags and self.ends.get(job, {}).get("state") in ("FAILED", "CANCELLED")
+        ]
+        ops = collections.defaultdict(set)
+        for step in model.steps(s):
+            ops[step.get("t")].add(step["op"])
+        replaced = {t for t, own in ops.items() if own & REPLACING or {"delete", "insert"} <= own}
+        return bool(failed) and any(
+            step.get("t") in replaced
+            for c in self.commits[self.floor(min(failed)) : bisect.bisect(self.born, event["end"])]
+            for step in model.steps(c["s"])
+        )
 
     @staticmethod
     def refuses(s: Fields, state: Fields) -> bool:
