@@ -24,6 +24,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -210,6 +211,9 @@ class GatewayFaultsTest {
       throws Exception {
     ana.run("CREATE TABLE s.log (n integer)");
     var acknowledged = new AtomicInteger();
+    // The driver repeats every request but a statement's first, so none may begin at a dead
+    // gateway.
+    var newStatements = new Semaphore(1, true);
     int pythonRounds = 0;
     Path stop = dir.resolve("stop");
     try (var threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -226,6 +230,8 @@ class GatewayFaultsTest {
               () -> {
                 while (!Files.exists(stop)) {
                   assertThat(ana.run("INSERT INTO s.log VALUES " + acknowledged.get())).isOne();
+                  newStatements.acquire();
+                  newStatements.release();
                   assertThat(ana.query("SELECT count(*) FROM s.log"))
                       .containsExactly("" + acknowledged.incrementAndGet());
                 }
@@ -240,15 +246,28 @@ class GatewayFaultsTest {
               "Python is at work", () -> Files.exists(round) || !python.process().isAlive());
           Eventually.until(
               "an insert is running",
-              () ->
-                  writer.isDone()
-                      || (acknowledged.get() > before
-                          && jobsNamed("INTO s.log").stream()
-                              .anyMatch(job -> !job.state().ended())));
-          cluster.crashAndRestart(victim.equals("the leader") ? cluster.nodes().leader() : victim);
+              () -> {
+                newStatements.acquire();
+                boolean running =
+                    writer.isDone()
+                        || (acknowledged.get() > before
+                            && jobsNamed("INTO s.log").stream()
+                                .anyMatch(job -> !job.state().ended()));
+                if (!running || victim.equals("the leader")) {
+                  newStatements.release();
+                }
+                return running;
+              });
+          if (victim.equals("the leader")) {
+            cluster.crashAndRestart(cluster.nodes().leader());
+          } else {
+            cluster.crashAndRestart(victim);
+            newStatements.release();
+          }
         }
       } finally {
         Files.createFile(stop);
+        newStatements.release();
       }
       Eventually.get("the writer ends", writer);
       python.awaitSuccess();
