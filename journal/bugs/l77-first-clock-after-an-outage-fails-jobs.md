@@ -11,3 +11,6 @@
 **Test.** `SkewedClocksTest.oneWrongClockIsOutvotedAlthoughItsMemberStartsFirst`.
 
 **Cost.** The first leader after an outage of all asks the others before it leads. That takes up to 3 s if one is silent.
+
+**Still open.** The tester's script does not pass yet. Its job no longer fails, but the member with the wrong clock leads, and signs its requests to storage by its machine's time. The store refuses
+a time that is over 15 minutes off, so the job waits. Signing by the cluster's time has not been tried, and this part has no test.
