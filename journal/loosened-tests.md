@@ -373,3 +373,92 @@ first run once and restart.
 
 A third model found both of those as strict. It found `check_killed_runs` of the dbt example **weaker** than the tester's script, since nothing makes the killed write overlap the next run. That check should hold
 the workers, and assert that the write still runs.
+
+## The table checker's changes
+
+A model that wrote none of them compared `verify/table-checker` with the tester's first form, function by function, and judged two records of 745 and 979 commits. The split changed no load, fault or limit.
+
+| Change | Verdict |
+|---|---|
+| A roll-back restores the snapshot's columns | Right by the manual, and as strict. Exactly one set of columns is still required |
+| An insert may conflict with a roll-back | Right, and narrow. Only a roll-back that changes the columns counts |
+| A replacement or roll-back undoes a keyed change of columns | Right. It permits the refusal, and also requires it. Neither record has such a key, so this rests on reading |
+| A roll-back's snapshot is known by the job that wrote its list of manifests | Stricter. Any state with the same rows used to do |
+| If an expiry rewrote that list, any earlier write with those rows will do | Right, and still stricter than the first form. Of several it takes the last, which could raise a false alarm about columns |
+| The inserts of a group take their order from its snapshots | Right, since the log gives them none. One order must still explain every snapshot, which a new planted fault checks |
+| A read settles a refresh's rows only if no other refresh explains it | The rule is right, but its code was **weaker:** [a long read hid a stale refresh](bugs/long-read-hides-a-stale-refresh-from-the-checker.md). That is mended |
+
+Both records still pass, and all 30 planted faults are caught in each. Nobody else has read the mended judge.
+
+## The gaps that earlier readings left
+
+Each test in this table passed, and then failed with the fault planted.
+
+| Gap | Test | Planted fault |
+|---|---|---|
+| A takeover keeps the version that was judged before | `RetriedKeyTest.aTryThatTakesOver…`, in two cases | `takeOver` ignores the new try's version |
+| Something new is logged before the level is raised | `BeforeTheRaiseTest`, and every other test of the core at the old level | The leader keeps origins at any level |
+| A sealed job must decline the upgrade from 0.4.0 | `EarlierLogTest.aSealedJobDeclines…` | Each of the two checks passes over it |
+| 0.4.0 must not take an upgraded log for its own | `EarlierLogTest.theEarlierReleaseCannot…`, by the rule in that release's source | The state's entry has 0.4.0's format |
+| A gateway reserves with no look at the path | `JobLifecycleTest.onlyAGatewaysResult…` | It skips the look at any path |
+| A failed job's kept work ends, on real processes | `CleanUpTest.aFailedJobsKeptWorkGoes…` | It is kept a thousand times as long |
+| A sealed job's manifest can never be stored | The core's `PublishingTest.aSealedJobFailsIf…` | The leader ignores that answer |
+
+`UpgradeTest` now also retries three keys of 0.3.0 with no option. Two must be refused, one succeeds, and the total must be exact. No fault was planted for that.
+
+The check before the raise walks each entry by the descriptors of 0.5.0's messages. For one run, nearly all the core's tests began at the old level. New fields appeared only where a test had itself set
+`untrusted` or a read's name, which the HTTP layer withholds until the raise. The check sees neither that layer, nor the simulator, nor what goes to the bucket.
+
+| Gap | Outcome |
+|---|---|
+| `ReadBudgetTest` allows the default 1.3 times the least bill | **Still so.** [Three trials](bugs/scan-of-many-tasks-pays-for-finding-the-rate.md) missed 1.25, which is now a marked test |
+| The races of `PeerRequestsTest` and `EarlyMergesTest` | [Settled before](#tests-that-failed-now-and-then-in-050) |
+| MinIO's first start | [Settled before](bugs/minio-first-start-leaves-disks-apart.md): `up` starts again, and a second reader found the set-up as strict. One test still discards stores whose disks disagree |
+
+## Ten scripts that no longer reach their fault
+
+Each test was read against the script's description.
+
+| Script | The project's tests | What they require |
+|---|---|---|
+| `ended-print-leaves-its-job-running` | `WaitingCommandsTest.aPrintingQueryThatEnds…` | The plan's reply is lost, the command gets SIGTERM, and the job is cancelled |
+| `five-minio-nodes-hide-files-from-a-query` | `MinioNodesTest.aListingIsRefusedIfTwoOfFive…`, `MinioDisksTest` | On five real nodes, the listing is whole with one down and refused with two |
+| `five-minio-nodes-raise-a-false-loss` | The same, and `VouchingTest.storageThatIsAwayIsNotStale…` | That listing fails, and a failed listing is no loss. No one test has both halves |
+| `k22-upgraded-job-publishes-for-ever` | `RefusedPathsTest.aSealedJobIsGivenUpOnlyForItsKey`, `PublishingTest.aSealedJobFailsIf…`, `OutputPathsTest.aPathThatTheStoreCannotHold…` | MinIO's answer counts as final, the sealed job then fails, and a new one is refused. The second had no test, and is new |
+| `manifest-version-stops-every-scheduler` | `LastVersionTest` | A path at its last version is refused, at the reservation and at the seal |
+| `select-star-gets-new-rows-with-old-columns` | `RacingPutsTest.aTablesColumnsAndRowsAreOfOneVersion` | An output is replaced during planning, and the query gives the new version whole |
+| `repeated-key-fails-once-its-input-is-gone` | `KeyedSubmitTest.aRepeatReturnsItsJobOnceItsInputIsGone` | A plain repeat returns its job. A retry is told to add `keep`, and then does |
+| `half-done-append-is-lost-on-retry` | `RetriedAppendTest.aCopyFromAPathThatTwoKeys…` and `anOvertakenDayArrives…` | A copy from a shared staging path is refused. With a path for each day, the overtaken day arrives once |
+| `second-upgrade-skips-the-check` | `UpgradeCheckTest` | After a trial that logged nothing, an unfinished job still declines the start |
+| `retry-empties-its-day-after-a-same-bytes-upload` | `CleanedUpInputTest.aDayOutlastsTheLossOfItsFolderThoughItsLookupWasMadeAgain`, `CopiedBucketTest.everyJobCanBeKept…` | With its day gone and its lookup made again, the retry is refused and the rows stay. Another ETag runs nothing unasked |
+
+## The promises that the manual states again
+
+Tests with a star were found by name, and not read. Those in bold failed with a fault planted.
+
+| Promise | Test |
+|---|---|
+| The platform may be killed, paused, cut off or run twice | `HostsTest.runsAreSpreadOverHosts…` and the chaos runs kill it, and `ScriptsTest` pauses it. No test was found that runs two |
+| Damage is reported with the file and offset | `CheckedInputTest` |
+| Checksums tell bytes of another offset or object | `StrayReadTest`\* |
+| A worker has a secret for redials | `AccessTest.aTicketWithoutTheWorkersSecret…` |
+| The scheduler deserializes nothing | `BoundariesTest.theSchedulerNeverDeserializes…`\* |
+| The sweep aborts uploads | **`UnfinishedUploadsTest`** |
+| Positions out of range are refused | The core's `FencingTest.positionsOutside…` |
+| An event keeps its request id, and a malformed call gets 400 | `InvokeTest.aFailedEventRunsTwiceMore…`\* and `badRequestsGetLambdasErrors` |
+| A failed start is tried on other hosts | `HostsTest.aHostThatCannotStartWorkers…` |
+| A refused write leaves the old object | The store's `ProcessTest.aWriteThatTheDiskRefuses…` |
+| A missing bucket or right is no missing object | `BundledContractTest.aMissingBucketOrAWrongSecret…`\* |
+| A copied manifest stops a prune | `ManifestsTest.pruningDeletesNothingThatTheOldJobDidNotWrite` |
+| Prunes may run at once, and fail on another's output | `ManifestsTest.racingPrunesLeakNothing`, `OutputPathsTest.listsGetsAndPrunes…` |
+| A proxy that hides MinIO's name leaves the safeguards on | A new case of **`MisbehavingServerTest.aListingCountsOnlyAtANode…`** |
+| Control characters are escaped | `TerminalTest.spellsOutControlCharacters`\* |
+| An interrupted submit frees its path and key | **`TerminatedCommandsTest`**, which is new |
+| The printed result is removed | **`CommandLineIT.aQueryFromAnArgument…`** |
+| A failed `up` stops what it started, and `down` stops only its own | `CommandLineIT.aFailedStartNamesItsCause…`, `FolderTest.aProcessBelongsToItsFolder…` |
+| A missing class fails on the client | `BadInputTest.aClassThatIsNotInTheJar` |
+| Each role gets only its secrets | `RoleTest` |
+| After SIGTERM, `get` and `put` leave all or none, also of several outputs | **`TerminatedCommandsTest`**, `CommandLineIT.aTerminatedPut…`. By reading, the command waits only a minute for that |
+| A change of `users` counts from the next request | `HttpApiTest.theUsersFileIsReadAgainWhenItChanges` |
+| The page repeats a cancel, and says that storage is down | `WebPageTest.aCancelWithNoLeader…`\*, `MorningPageTest.whileStorageIsDown…`\* |
+| An unsupported Parquet codec is named | **`OddParquetTest.aCodecThatIsNotSupportedIsNamed`**, which is new |

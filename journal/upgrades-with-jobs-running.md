@@ -74,7 +74,7 @@ so the level is not raised. Each row is one run on four busy cores. Every job wa
 
 ## Not built
 
-- Nothing checks that a later release logs no new field before the raise. Protobuf's lite runtime has no descriptors to check by. It is a duty in CONTRIBUTING.md, and going back in the test would show only what that test reaches.
+- That a release logs no new field before the raise [is checked](loosened-tests.md#the-gaps-that-earlier-readings-left) only as far as the core's tests reach at the old level.
 - `mayfly upgrade` drives only a local cluster. On several machines the operator restarts the processes. The aliases have not been tried on AWS.
 - A materialized view's parts are marked with a hash of the classes of the build that planned them, taken from the JARs' own checksums. A build's time would have been simpler, but would change every JAR in every build.
   Workers of another build at the same level are not told apart.

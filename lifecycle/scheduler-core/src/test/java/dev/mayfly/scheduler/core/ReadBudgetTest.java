@@ -11,6 +11,7 @@ import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,16 @@ class ReadBudgetTest {
     String job = rig.submit(ANA, scan(tasks, 200));
     assertThat(runToEnd(job)).isLessThan(220);
     assertThat(workerSeconds).isLessThan((long) (mostBill * 20 * 200));
+  }
+
+  @Test
+  void aScanOfManyTasksFindsTheRateWithinTheSameBill() {
+    rig = new Rig(SLOTS);
+    runToEnd(rig.submit(ANA, scan(500, 200)));
+    KnownBug.shows(
+        "scan-of-many-tasks-pays-for-finding-the-rate",
+        "the bill",
+        () -> assertThat(workerSeconds).as("the bill").isLessThan((long) (1.25 * 20 * 200)));
   }
 
   @Test
