@@ -216,7 +216,6 @@ public final class StoredRoundings {
     Plan arrays = input.plan();
     Type type = columns.getFirst().type();
     if (type.isNested() && !witnessed.getFirst().equals(columns.getFirst())) {
-
       List<Expr> zipped = new ArrayList<>(Plans.identity(arrays.schema().types()));
       zipped.set(0, Witnesses.paired(columns.getFirst(), witnessed.getFirst()));
       arrays = new Plan.Project(arrays, zipped, Plans.names(arrays.schema()));
@@ -224,6 +223,7 @@ public final class StoredRoundings {
       columns.set(0, Witnesses.half(member, 0));
       witnessed.set(0, Witnesses.half(member, 1));
     } else {
+      columns.set(0, Exprs.column(unnest.schema(), 0));
       witnessed.set(0, columns.getFirst());
     }
     Plan wide = new Plan.Unnest(arrays, unnest.keepsEmpty());
