@@ -84,6 +84,18 @@ final class TrinoScopesTest {
     assertThat(lines(plan("SELECT coalesce(x, n) FROM v", Map.of("v", view)))).containsExactly("7");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"max_by(x, k, 2)", "min_by(x, k, 2)", "max(x, 2)", "min(x, 2)"})
+  void aWindowThatPicksSeveralNullsGivesAnArray(String call) throws IOException {
+    String query =
+        "SELECT " + call + " OVER () FROM (SELECT k, # AS x FROM (VALUES 'a', 'b') t (k))";
+    Plan bare = plan(query.replace("#", "NULL"), Map.of());
+    Plan computed = plan(query.replace("#", "nullif(k, k)"), Map.of());
+
+    assertThat(lines(bare)).isEqualTo(lines(computed));
+    assertThat(bare.schema().types()).isEqualTo(computed.schema().types());
+  }
+
   @Test
   void aSubqueryOfSeveralNullsStillFails() {
     assertThatThrownBy(() -> run("SELECT coalesce((SELECT NULL FROM (VALUES 1, 2)), 7)"))

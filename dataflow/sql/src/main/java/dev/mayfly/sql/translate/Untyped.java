@@ -87,7 +87,10 @@ final class Untyped {
       case "lag", "lead" ->
           isNull(arguments.getFirst()) && (arguments.size() < 3 || isNull(arguments.getLast()));
       case "first_value", "last_value", "nth_value" -> isNull(arguments.getFirst());
-      default -> PICKING.contains(function) && isNull(arguments.getFirst());
+      // One more argument is a count, with which they give an array.
+      case "min_by", "max_by" -> arguments.size() == 2 && isNull(arguments.getFirst());
+      default ->
+          PICKING.contains(function) && arguments.size() == 1 && isNull(arguments.getFirst());
     };
   }
 
