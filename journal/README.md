@@ -26,6 +26,7 @@ The testers are models.
 | [losing-machines-at-the-peak](losing-machines-at-the-peak.md) | Two of five schedulers and a tenth of the hosts are lost at the peak, on 500 machines |
 | [two-nights-of-forty-terabytes](two-nights-of-forty-terabytes.md) | A first night and a next one at 40 TB, into a table |
 | [checking-the-first-fixes-of-the-sixth-release](checking-the-first-fixes-of-the-sixth-release.md) | What the fixes cost, the scripts, the table checker, and the leads that are left |
+| [checking-the-later-fixes-of-the-sixth-release](checking-the-later-fixes-of-the-sixth-release.md) | The table checker in the project, the scripts again, and more leads |
 
 ## The log and the schedulers
 
@@ -257,6 +258,10 @@ The testers are models.
 | [the-time-of-a-commit](the-time-of-a-commit.md) | The time of a commit |
 | [views-keep-their-columns](views-keep-their-columns.md) | A stored view keeps its columns when a rule is mended |
 | [what-a-keyed-file-may-read](what-a-keyed-file-may-read.md) | What a keyed file may read |
+| [erasing-beside-kept-work](erasing-beside-kept-work.md) | Erasing rows while a failed job keeps its work |
+| [lists-without-totals](lists-without-totals.md) | Lists of manifests without totals |
+| [surviving-a-lost-copy](surviving-a-lost-copy.md) | Surviving the loss of a commit's copy |
+| [who-holds-a-members-address](who-holds-a-members-address.md) | Which machine holds a member's address |
 
 ## Checking and measuring
 

@@ -23,19 +23,19 @@ Some of the fixed entries below also name a part that is left. The known issues 
 
 | Bug | Test |
 |---|---|
-| [Work on each element of an array takes time in the square of its length](element-of-a-long-array-costs-its-length.md) | None |
-| [One wrong clock fails waiting jobs if its scheduler starts first](l77-first-clock-after-an-outage-fails-jobs.md) | None |
-| [A function of a long constant fills the heap beside a dictionary](long-constant-beside-a-dictionary-fills-the-heap.md) | None |
-| [`accept-loss` does not name the commit whose own copy is lost](accept-loss-omits-the-commit-whose-copy-is-lost.md) | None |
-| [A filter misses old dates in adopted files of Spark 2](filter-misses-old-dates-of-migrated-files.md) | None |
-| [A fixed(n) column makes another engine's table look damaged](fixed-column-makes-a-sound-table-look-damaged.md) | None |
 | [A retry returns its old job although its input was corrected from its result](l3-retry-ignores-a-corrected-input.md) | `RetriedAppendTest` |
 | [A change of rows that others keep changing uses up its ten tries](l79-a-busy-table-uses-up-the-tries.md) | `ExactWritesTest.aChangeThatIsAlwaysOvertakenStillCommits` |
-| [A misspelled field of a ROW in JSON reads as null](misspelled-json-field-is-null.md) | `OpenQueryBugsTest.aFieldThatNoJsonObjectHasIsRefused` |
-| [A scheduler that is replaced under its own host name is never shut out](replacement-under-the-same-name-has-two-votes.md) | `TwoMajoritiesTest.aMemberThatWasReplacedAtItsOwnAddressIsKeptOut` |
-| [The simulator once evicted a healthy commit task](simulator-evicts-a-healthy-commit-task.md) | None |
-| [Time travel finds no nulls in a column that was later made required](time-travel-misses-nulls-of-a-column-made-required.md) | None |
-| [With TLS and two of five machines gone, a replacement stops the cluster](tls-replacement-of-two-of-five-stops-the-cluster.md) | `MemberTest.aReplacementWithItsOwnCertificateFollowsBeforeTheOthersRestart` |
+| [A binary file of a few dozen bytes counts as a record](few-binary-bytes-count-as-a-record.md) | `DriftingFilesTest.aFewBinaryBytesAreNoRecord` |
+| [Trino's Python client, and so dbt, drop the warnings of a write](l10-trinos-client-drops-warnings.md) | `test_trinos_client_has_the_warning_of_a_repeat` |
+| [A user can learn that a hidden table's name exists](l65-names-of-hidden-tables-can-be-guessed.md) | `HiddenValuesTest.aHiddenTableIsLikeNone` |
+| [A few users can fill the catalog](l68-a-few-users-fill-the-catalog.md) | `CommitsTest.sixteenUsersCannotFillItEither` |
+| [A commit's copy landed on a restored backup, and ruined a table](late-copy-ruins-a-restored-table.md) | `BusyRestoresTest.whatTheLeaderStillWritesThereDoesNotCount` |
+| [Late steps on outputs that look like sound ones](late-steps-that-look-sound.md) | `OpenRetryBugsTest` |
+| [A view that 0.6.0 made is stale after going back to 0.5.0](new-view-is-stale-after-going-back.md) | None |
+| [A scan of many small tasks pays for finding the store's rate](scan-of-many-tasks-pays-for-finding-the-rate.md) | `ReadBudgetTest.aScanOfManyTasksFindsTheRateWithinTheSameBill` |
+| [Sound retries of outputs are refused](sound-retries-that-are-refused.md) | `OpenRetryBugsTest` |
+| [A statement that meets a conflict with no client stays queued](statement-with-no-client-stays-queued.md) | `StatementLineTest.aStatementThatNobodyPlansAgainEnds` |
+| [One wrong clock failed waiting jobs if its scheduler started first](l77-first-clock-after-an-outage-fails-jobs.md) | `SkewedClocksTest.oneWrongClockIsOutvotedAlthoughItsMemberStartsFirst` |
 
 ### Beyond any engine
 
@@ -665,6 +665,62 @@ An entry may name more tests than this one.
 | [After its clock stepped forward, a leader with an unfinished job refused every submit](woken-leader-refuses-every-submit.md) | `AdmissionTest.aClientsClockIsJudgedByTheMachinesWhileTheLeaderHoldsBackAStep` |
 | [The pattern `M/d/y` read `1/5/26` as the year 26](year-of-one-letter-is-not-from-2000.md) | `ValuesTest.reads` |
 | [A worker that had interrupted a job's code was kept, and failed the job](yield-during-restore-poisons-the-worker.md) | `LeaseKeeperTest.aWorkerThatCutAJobsOwnCodeShortTakesNoOtherTask` |
+| [`accept-loss` did not name the commit whose own copy was lost](accept-loss-omits-the-commit-whose-copy-is-lost.md) | `RestoresTest.commitsThatAreGivenUpAreNamedThoughTheirCopiesAreLost` |
+| [`accept-loss` went back to the closing copy of a move that had failed under 0.5.0](accept-loss-trusts-a-failed-move.md) | `TakeoverTest.theClosingCopiesOfMovesThatFailedUnderTheLastReleaseCostNothing` |
+| [An adopted file showed a dropped column's values under a renamed one](adopted-file-shows-a-dropped-column.md) | `OddOutsideTablesTest.anAdoptedColumnKeepsItsValuesUnderTheNameOfADroppedOne` |
+| [A bad length beside a null failed in Trino's dialect](bad-length-beside-a-null-fails.md) | `TrinoScopesTest.aNullOperandExcusesABadOne` |
+| [A compressed copy that was put during a large listing counted twice](copy-put-during-a-listing-counts-twice.md) | `LargeTablesTest.aCopyThatIsPutDuringTheListingIsSeenBesideTheLastFileOfARun` |
+| [A dbt seed that failed left its table empty](dbt-failed-seed-empties-its-table.md) | `verify/examples/check.py` |
+| [The macros' `MERGE` compared every pair of a batch's rows, and refused a predicate with a subquery](dbt-merge-is-slow-or-refused.md) | None |
+| [Work on each element of an array takes time in the square of its length](element-of-a-long-array-costs-its-length.md) | `LongValuesTest` |
+| [An emptied disk blocked the repeat of `member grow`](emptied-disk-blocks-a-repeated-growth.md) | `GrownClusterTest.aGrowthThatWasCutShortIsRepeatedAfterTheLossOfADisk` |
+| [Overlapping sends of one key were all told that they were repeats](every-send-is-told-that-it-is-a-repeat.md) | `GatewayOutcomeTest.aSendThatHasJoinedIsNoRepeatIfALateCopyOfItDidTheWork` |
+| [Members warned "Failed to take a snapshot within timeout"](false-timeout-of-a-snapshot.md) | None |
+| [A filter misses old dates in adopted files of Spark 2](filter-misses-old-dates-of-migrated-files.md) | `OddOutsideTablesTest.aFilterFindsTheDatesOfTheOldCalendar` |
+| [A fixed(n) column makes another engine's table look damaged](fixed-column-makes-a-sound-table-look-damaged.md) | `OddOutsideTablesTest.aFixedColumnIsReadAsBytes` |
+| [After going back to 0.5.0, a roll-back into a group left keys spent without their rows](going-back-repeats-a-rolled-back-key.md) | `OffersTest.oneHeadTakesEveryOfferThatStillSuitsTheTable` |
+| [A group whose only key was -0.0 showed 0.0](group-of-negative-zeros-shows-zero.md) | `EqualValuesTest.eachRowKeepsItsOwnValue` |
+| [Huge comments on public tables broke other users' questions about the catalog](huge-comments-break-listings.md) | `HiddenValuesTest.anothersHugeCommentsFailOnlyTheQuestionsThatAskForThemAll` |
+| [An INSERT of an UNNEST gained rows](insert-of-an-unnest-gains-rows.md) | `AssignmentsTest.theCheckAddsNoRowToAnUnnest` |
+| [A write of the elements of an UNNEST failed](insert-of-unnested-elements-is-refused.md) | `StoredQueriesTest` |
+| [An `accept-loss` that was cut short named no lost commit, and left erased rows](interrupted-accept-loss-keeps-erased-rows.md) | `BusyRestoresTest.theNextLeaderNamesWhatWasGivenUp` |
+| [A keyed file was refused when others changed a table that it shares](keyed-file-is-refused-on-a-shared-table.md) | `KeyedFilesTest.aFileReadsATableThatItSharesAsItIsNow` |
+| [A keyed file loaded a stopped run's rows, or another day's renamed table](keyed-file-loads-what-a-stopped-run-left.md) | `KeyedFilesTest.aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft` |
+| [After an accepted loss, a keyed file ran out of memory](keyed-file-runs-out-of-memory-after-a-loss.md) | None |
+| [A keyed retry, or a `DELETE` and `INSERT` by the clock, replaced newer rows](keyed-retry-replaces-newer-rows.md) | `NewerWorkTest.aRetryUnderAKeyKeepsNewerRows` |
+| [A job that was cancelled just after an outage was billed for it](l127-cancel-after-an-outage-bills-it.md) | `JobLimitsTest.aJobThatIsCancelledJustAfterAnOutageIsNotBilledForIt` |
+| [On Ceph, an abort destroyed a manifest that was acknowledged (L18)](l18-ceph-abort-destroys-a-manifest.md) | `OtherStoresTest.writersOfOneManifestAbortNoUploadOfItUnlessTheStoreIsMinio` |
+| [After a power cut, a lone scheduler could take damage for a torn write](l21-lone-scheduler-forgets-what-it-acknowledged.md) | `DiskTest.aLoneMemberSyncsItsNoteOfTheLastAcknowledgedEntry` |
+| [Damage on the bundled store's disk went unnoticed in some files (L26)](l26-rot-in-bytes-with-no-checksum.md) | `DamageTest.rotInAnotherToolsFileIsAnError` |
+| [A MinIO that did not sync passed unchecked if the key could not ask](l31-minio-may-not-sync-unchecked.md) | `MinioContractTest.aKeyThatMayNotAskWhetherNodesSyncIsRefused` |
+| [The access log left out what was denied](l67-access-log-omits-denials.md) | `UntrustedUsersTest.aDenialIsRecordedWithItsUser` |
+| [The task that plans an exchange's readers could run out of memory](l76-planning-task-holds-every-read.md) | `LargeExchangeTest` |
+| [A member that died as the cluster grew was said to stop it until its return](l81-member-dies-as-the-cluster-grows.md) | `GrowthTest.aMemberThatDiesAsTheOthersGrowCanBeReplaced` |
+| [A failed training of the workers' cache was not repeated](l98-failed-training-is-not-repeated.md) | `PreparationTest` |
+| [A page of over 64 MiB got 503 for ever](large-page-gets-503-for-ever.md) | `BudgetTest` |
+| [A statement with too many stages was told only that it "could not be planned"](limit-on-stages-is-not-named.md) | `GatewayLimitsTest.aStatementWithTooManyStagesIsToldTheLimit` |
+| [A function of a long constant fills the heap beside a dictionary](long-constant-beside-a-dictionary-fills-the-heap.md) | `LongConstantsTest` |
+| [A long read hid a stale refresh from the table checker](long-read-hides-a-stale-refresh-from-the-checker.md) | None |
+| [Many equality deletes failed a scan](many-equality-deletes-fail-a-scan.md) | `DeletedKeysTest` |
+| [A misspelled field of a ROW in JSON reads as null](misspelled-json-field-is-null.md) | `MisspelledFieldsTest` |
+| [One user's large head held up every other user's Iceberg requests](one-large-head-holds-up-all-others.md) | `HeadsTest.oneUsersSlowHeadsLeaveRoomForOthers` |
+| [Only the leader's disk reserve refused jobs](only-the-leaders-reserve-refuses-jobs.md) | `DiskTest.aLeaderReportsThatAMajorityIsShortOfRoom` |
+| [A plain `up` after a reboot dropped `--set` and `--worker-sizes`](plain-up-drops-options.md) | `UpAgainTest` |
+| [Near the limit on tasks, two jobs with one key waited for each other](plan-waits-for-a-job-that-waits-for-its-key.md) | `TaskRoomTest.aPlanDoesNotWaitForTheRoomOfAJobThatWaitsForItsKey` |
+| [A resume was refused, and a later one committed](refused-resume-and-a-later-one.md) | `NewerWorkTest.aResumeThatIsRefusedWhileItsTableIsAwaySaysThatALaterOneMayCommit` |
+| [A scheduler that was replaced under its own host name was never shut out](replacement-under-the-same-name-has-two-votes.md) | `TwoMajoritiesTest` |
+| [A restarted scheduler stayed alive and silent](restarted-scheduler-stays-silent.md) | `CarriersTest` |
+| [A restore dropped a right that had been passed on, and had since become a direct grant](restore-drops-a-right-that-became-direct.md) | `RestoresTest.aRightThatWasPassedOnAndIsNowDirectStays` |
+| [A restore gave a table back to those who had lost it by a move, or by a change of owner before a drop](restore-gives-back-a-moved-tables-readers.md) | `BusyRestoresTest.aTableThatWasMovedOutOfASchemaDoesNotGoBackToThatOnesReaders` |
+| [`accept-loss` refused a whole backup if the cluster had been busy](restore-of-a-busy-cluster-is-refused.md) | `BusyRestoresTest.whatTheLeaderStillWritesThereDoesNotCount` |
+| [A healthy commit task was evicted](simulator-evicts-a-healthy-commit-task.md) | `HeadStartTest.aCommitStageIsNotEvictedForASmallJob` |
+| [The past could change after a failover](time-travel-after-a-failover.md) | `CommitTimesTest` |
+| [Time travel finds no nulls in a column that was later made required](time-travel-misses-nulls-of-a-column-made-required.md) | `OddOutsideTablesTest.anOldSnapshotHasNullsInAColumnThatIsNowRequired` |
+| [With TLS and two of five machines gone, a replacement stops the cluster](tls-replacement-of-two-of-five-stops-the-cluster.md) | `MemberTest.aReplacementThatNotAllHaveHeardOfGetsItsCertificateAndEveryStep` |
+| [Answers that nobody fetched could fill a gateway's heap](unfetched-answers-fill-the-gateway.md) | `WaitingAnswersTest` |
+| [A refresh failed on a product that its CASE leaves out](view-fails-on-a-product-that-its-case-guards.md) | `RefreshTest.unlessAConditionLeavesItOut` |
+| [A materialized view summed products that overflow in its query](view-hides-the-overflow-of-a-product.md) | `RefreshTest.aProductThatOverflowsFailsARefreshAsItDoesTheQuery` |
+| [A window that picks several nulls lost its array](window-max-by-of-nulls-loses-its-array.md) | `TrinoScopesTest.aWindowThatPicksSeveralNullsGivesAnArray` |
 
 ## The 39 wrong answers of 0.4.0
 

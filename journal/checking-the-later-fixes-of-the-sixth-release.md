@@ -1,0 +1,31 @@
+# Checking the later fixes of 0.6.0
+
+## The table checker
+
+It now lives in `verify/table-checker`. Its model had to learn that a roll-back restores columns, and so must know which commit made a snapshot.
+
+| Guess | What happened |
+|---|---|
+| A snapshot is known by its rows | Two snapshots can have equal rows and other columns |
+| The folder of its list of manifests names its job | Seed 8201 passed. Seed 8202 gave 240 false reports, because an expiry rewrites that list, and because the log gives the inserts of one group no order |
+| The same, unless an expiry wrote the list, and a group is ordered by the snapshots that were read | Both records pass |
+
+A second reader found that another change had [made it weaker](bugs/long-read-hides-a-stale-refresh-from-the-checker.md), and mended that.
+
+## A test that raced
+
+`GatewayFaultsTest.realClientsLoseAndDoubleNothingThroughKilledGatewaysAndAKilledLeader` failed at a load average of about 100. It saw an insert running and then killed the gateway, but by then JDBC
+was sending the first request of the next statement, which that driver never repeats. The writer now begins no statement between that look and the gateway's return. Its assertions are unchanged.
+
+## Leads that nobody has followed
+
+The testers, which are models, left these.
+
+- Four jobs on lives of 8 s failed because a step and its checkpoint did not fit, with a link of 16 Mbit/s that `--link-mbit` stated rightly. The machine was overloaded, and there was no control.
+- Instants as the keys of a map print other digits in different clients, and Python raises `OverflowError` outside the years 1 to 9999.
+- In dbt, widening a sort or partition column fails, as does a snapshot with `hard_deletes` and a `DATE` as its `updated_at`.
+- `mayfly wait` on the queued statement of a killed dbt run may overwrite the retry's rows.
+- By reading, `OtherManifests` may refuse a sound table with an expired parent and an older tagged snapshot.
+- By reading, an expiry after a roll-back may drop kept work whose snapshot stays, and `Secrets.generate` leaves `users-seen` behind.
+- By reading, a restore may return a view that was given away and then replaced to its former owner.
+- The tester of the engine found no wrong rows in 975 queries of other engines' tables, or in 26 with hot keys. It reached no bundle and confirmed no spill.
