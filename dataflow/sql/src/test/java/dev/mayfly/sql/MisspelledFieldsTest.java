@@ -65,12 +65,47 @@ final class MisspelledFieldsTest {
         .containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(place) FROM t",
+        "SELECT count(*) FROM t WHERE stops IS NOT NULL",
+        "SELECT cardinality(stops) FROM t",
+        "SELECT place.zip FROM (SELECT * FROM t LIMIT 5)",
+        "SELECT place.zip FROM (SELECT * FROM t ORDER BY place.zip LIMIT 5)",
+        "SELECT place.zip FROM (SELECT *, row_number() OVER (ORDER BY place.zip) AS n FROM t) WHERE"
+            + " n = 1"
+      })
+  void soMayOneWhoseRowIsOnlyCountedOrCarried(String query) throws IOException {
+    tester.put("t/a.jsonl", LINE);
+
+    assertThat(run(";" + query, "rare")).containsExactly("1");
+  }
+
   @Test
   void soMayOneThatNoOtherKeyCouldStandFor() throws IOException {
     tester.put("t/a.jsonl", "{\"place\": {\"zip\": 1}, \"stops\": []}\n");
 
     assertThat(run("; SELECT place.#, element_at(stops, 1).# AS b FROM t", "rare"))
         .containsExactly(",");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT place FROM t",
+        "SELECT place, place.zip FROM t ORDER BY 2 LIMIT 5",
+        "SELECT CAST(place AS JSON) FROM t",
+        "SELECT count(DISTINCT place) FROM t",
+        "SELECT place.zip FROM t ORDER BY place LIMIT 5",
+        "SELECT first_value(place) OVER () FROM t",
+        "SELECT rank() OVER (ORDER BY place) FROM t",
+        "SELECT place.# FROM (SELECT * FROM t LIMIT 5)"
+      })
+  void aRowThatIsShownOrComparedNeedsEveryField(String query) throws IOException {
+    tester.put("t/a.jsonl", LINE);
+
+    assertThatThrownBy(() -> run(";" + query, "contry")).hasMessageContaining("place.contry");
   }
 
   @Test

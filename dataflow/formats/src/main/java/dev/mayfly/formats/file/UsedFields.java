@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Names the fields of rows that a scan uses, at any depth, such as {@code place.country}. */
 public final class UsedFields {
-  private static final List<JsonPath> WHOLE = List.of(new JsonPath(List.of()));
+  private static final JsonPath WHOLE = new JsonPath(List.of());
 
   private UsedFields() {}
 
@@ -17,8 +17,15 @@ public final class UsedFields {
     Set<String> used = new LinkedHashSet<>();
     for (int column : format.needed()) {
       String name = format.declared().name(column);
-      for (JsonPath path : format.jsonPaths().getOrDefault(name, WHOLE)) {
-        add(name, format.declared().type(column), path, used);
+      Type type = format.declared().type(column);
+      List<JsonPath> paths = format.jsonPaths().get(name);
+      if (paths == null) {
+        add(name, type, WHOLE, used);
+      } else {
+        // The path $ says that the value is only counted or carried along, as through a sort.
+        paths.stream()
+            .filter(path -> !path.steps().isEmpty())
+            .forEach(path -> add(name, type, path, used));
       }
     }
     return used;

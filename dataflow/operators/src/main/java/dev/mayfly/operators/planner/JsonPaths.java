@@ -69,7 +69,7 @@ final class JsonPaths {
 
   private Plan apply(Plan plan, String use) {
     JsonPaths all = new JsonPaths(plan, shared);
-    all.uses.forEach(paths -> paths.add(use));
+    Plans.identity(plan.schema().types()).forEach(column -> all.noteContents(column, use));
     return all.applyTo(plan);
   }
 
@@ -109,7 +109,11 @@ final class JsonPaths {
         JsonPaths below = new JsonPaths(aggregate.input(), shared);
         aggregate.keys().forEach(below::note);
         for (Aggregation each : aggregate.aggregations()) {
-          below.note(each.argument(), each.function().counts() ? UNOPENED : WHOLE);
+          if (each.function() == Aggregation.Function.COUNT) {
+            below.note(new Expr.IsNull(each.argument()));
+          } else {
+            below.noteContents(each.argument(), each.function().counts() ? UNOPENED : WHOLE);
+          }
         }
         yield Plans.mapInputs(aggregate, below::applyTo);
       }
@@ -133,6 +137,9 @@ final class JsonPaths {
       }
       case Plan.Sort sort -> {
         uses.forEach(paths -> paths.add(UNOPENED));
+        sort.keys().stream()
+            .filter(key -> !key.breaksTies())
+            .forEach(key -> noteContents(Exprs.column(sort.schema(), key.column()), UNOPENED));
         yield Plans.mapInputs(sort, this::applyTo);
       }
       default -> Plans.mapInputs(plan, input -> apply(input, WHOLE));
@@ -174,6 +181,11 @@ final class JsonPaths {
     return WHOLE + step + (use.startsWith(WHOLE) && !use.equals(UNOPENED) ? use.substring(1) : "");
   }
 
+  /** A nested value that is shown or compared has each of its fields looked at. */
+  private void noteContents(Expr expr, String use) {
+    note(expr, use.equals(UNOPENED) && expr.type().isNested() ? WHOLE : use);
+  }
+
   private void note(Expr expr) {
     note(expr, WHOLE);
   }
@@ -197,7 +209,9 @@ final class JsonPaths {
       note(Exprs.children(expr).getLast());
     } else if (NestedFunction.JSON_TEXT.isCalledBy(expr)
         && Exprs.children(expr).getFirst().type().isNested()) {
-      note(Exprs.children(expr).getFirst(), useOfAColumn);
+      noteContents(Exprs.children(expr).getFirst(), useOfAColumn);
+    } else if (NestedFunction.CARDINALITY.isCalledBy(expr)) {
+      note(Exprs.children(expr).getFirst(), UNOPENED);
     } else if (expr instanceof Expr.Call call
         && JsonFunctions.takesAPath(call)
         && call.arguments().getLast() instanceof Expr.Literal literal
