@@ -17,6 +17,27 @@ A second reader found that another change had [made it weaker](bugs/long-read-hi
 `GatewayFaultsTest.realClientsLoseAndDoubleNothingThroughKilledGatewaysAndAKilledLeader` failed at a load average of about 100. It saw an insert running and then killed the gateway, but by then JDBC
 was sending the first request of the next statement, which that driver never repeats. The writer now begins no statement between that look and the gateway's return. Its assertions are unchanged.
 
+## The testers' scripts
+
+At a73c3fae, 138 of the 142 were right. `date_diff` differs because Trino is wrong. One needs an unpacked release, the killed dbt run has a replacement, and the job of the first clock waits.
+
+## Fixes that wait for a full run of the tests
+
+Testers of the fixes, which are models, found regressions in keyed files and retries. These commits are in the history, but their changes are not in the tree.
+
+| Commit | What it does |
+|---|---|
+| 5f3e9ead | Lets a retry past its own result, and past upkeep |
+| 383d7583 | Stops a file that deletes after its insert from loading another day, and undoes the refusal of leftovers, which stopped sound files |
+| 30727654 | Runs a lost commit again under its key. Its test has not been seen to fail |
+| 68c6f218 | Adds marked tests for open bugs |
+
+Three finds have no fix yet. A read under a fast clock raises `pastMs` for the whole cluster, where it could be kept for each table. A retry that reads its table skips the check for newer rows.
+A restore misses the move of a table that was then replaced.
+
+A second reader found four checks too loose. `DamageTest` no longer reaches the client's check of a put's checksums. `TableLosses.doubtful` holds for an empty stream.
+The table checker's `would_undo` accepts any step on the table, and its `was_away` does not read the refusal.
+
 ## Leads that nobody has followed
 
 The testers, which are models, left these.
