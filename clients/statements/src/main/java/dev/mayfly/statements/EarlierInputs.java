@@ -5,6 +5,8 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.Script;
@@ -21,9 +23,10 @@ import java.util.stream.Stream;
 /**
  * What the earlier statements of a file would read now. They are repeats, which look at no input,
  * so the retry of the file's query compares this for them. The clock and the file's own tables
- * don't count.
+ * don't count. Nor do the versions at the query's own output path, since the leader checks that the
+ * newest was made from the key's result.
  */
-record EarlierInputs(Planning planning, SqlFile file, int place) {
+record EarlierInputs(Planning planning, SqlFile file, int place, String output) {
   List<String> in(StoreCatalog storage) throws IOException {
     List<String> inputs = new ArrayList<>();
     for (int earlier = 0; earlier < place; earlier++) {
@@ -58,9 +61,11 @@ record EarlierInputs(Planning planning, SqlFile file, int place) {
         var _ = Planner.plan(LocalRun.asParquet(rows), found);
       }
     }
-    return Stream.concat(
-            Stream.of(found.inputListing().text()), found.outputsRead().stream().sorted())
-        .toList();
+    String own = OutputPaths.normalise(output);
+    Stream<String> versions =
+        found.outputsRead().stream()
+            .filter(key -> !ManifestKey.parse(key).orElseThrow().path().equals(own));
+    return Stream.concat(Stream.of(found.inputListing().text()), versions.sorted()).toList();
   }
 
   private boolean isWritten(EntryName name) {

@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
@@ -133,21 +134,42 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
           && !idFound(earlier, write.name()).equals(Optional.of(now.id()))) {
         // The table may have been made again to mend the failure. All its rows are newer.
         origin.put(FOUND + write.name(), new Found(now.id(), 0).text());
+      } else if (earlier.retries().isPresent()
+          && replaces(write)
+          && hasTheRowsFound(write, catalog)) {
+        origin.put(FOUND + write.name(), now.text());
       }
     }
     return new NewerWork(new EarlierTry(origin), text, session);
   }
 
+  /** Comments and upkeep raise a table's version too. */
+  private boolean hasTheRowsFound(Write write, CatalogReader catalog) throws IOException {
+    Found then = before(write.name()).orElse(null);
+    if (then == null || !then.id().equals(write.id()) || then.version() >= write.version()) {
+      return false;
+    }
+    CatalogEntry entry = entryOf(write, catalog).orElse(null);
+    return entry != null
+        && entry.kind() == EntryKind.TABLE
+        && catalog.table(entry).hasTheRowsOf(then.version());
+  }
+
+  private static Optional<CatalogEntry> entryOf(Write write, CatalogReader catalog)
+      throws IOException {
+    return catalog.list(CatalogRequest.selecting(List.of(write.name()), List.of())).stream()
+        .filter(entry -> entry.id().equals(write.id()))
+        .findFirst();
+  }
+
   private long versionThen(Write write, CatalogReader catalog) throws IOException {
     if (replaces(write) || refilled().contains(write.name())) {
-      for (CatalogEntry entry :
-          catalog.list(CatalogRequest.selecting(List.of(write.name()), List.of()))) {
-        if (entry.id().equals(write.id()) && entry.kind().hasRows()) {
-          return catalog
-              .table(entry)
-              .versionAt(earlier.clock().orElseThrow())
-              .orElse(write.version());
-        }
+      CatalogEntry entry = entryOf(write, catalog).orElse(null);
+      if (entry != null && entry.kind().hasRows()) {
+        return catalog
+            .table(entry)
+            .versionAt(earlier.clock().orElseThrow())
+            .orElse(write.version());
       }
     }
     return write.version();

@@ -302,7 +302,7 @@ public final class PreparedSql {
               && !output.startsWith(Layout.PRINTED)
               && client.api().level().level() >= EARLIER_INPUTS_LEVEL) {
             storage.willFollow(
-                new EarlierInputs(planningAt(file.received), file, place).in(storage));
+                new EarlierInputs(planningAt(file.received), file, place, output).in(storage));
           }
           return planned;
         };

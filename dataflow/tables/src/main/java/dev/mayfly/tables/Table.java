@@ -11,6 +11,7 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.KeptCommits;
+import dev.mayfly.tables.commit.SameRows;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
@@ -130,6 +131,11 @@ public final class Table implements Snapshots {
                 snapshot -> Long.parseLong(snapshot.summary().getOrDefault(Commit.VERSION, "0")))
             .max()
             .orElse(0));
+  }
+
+  /** Whether its history shows that no row has changed since a version in the catalog. */
+  public boolean hasTheRowsOf(long version) {
+    return SameRows.since(version, History.whole(metadata, storage));
   }
 
   /** Whether a roll-back since some time has gone to a snapshot from before it. */

@@ -1,0 +1,34 @@
+package dev.mayfly.tables.commit;
+
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/** Tells a table's upkeep from changes of its rows. */
+public final class SameRows {
+  private SameRows() {}
+
+  /** Whether a whole history shows only compactions after a version in the catalog. */
+  public static boolean since(long version, TableMetadata whole) {
+    Snapshot snapshot = whole.currentSnapshot();
+    if (snapshot == null) {
+      return true;
+    }
+    while (snapshot != null && Conflicts.versionOf(snapshot) > version) {
+      if (!snapshot.operation().equals(DataOperations.REPLACE) || snapshot.parentId() == null) {
+        return false;
+      }
+      snapshot = whole.snapshot(snapshot.parentId());
+    }
+    return snapshot != null && !wasRolledBackTo(snapshot, whole);
+  }
+
+  /** A roll-back records no version, so any may be the newer work. */
+  private static boolean wasRolledBackTo(Snapshot snapshot, TableMetadata whole) {
+    return whole.snapshotLog().stream()
+        .anyMatch(
+            entry ->
+                entry.snapshotId() == snapshot.snapshotId()
+                    && entry.timestampMillis() > snapshot.timestampMillis());
+  }
+}

@@ -1,0 +1,107 @@
+package dev.mayfly.system.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither its own result nor a table's upkeep stands in the way of a retry. */
+class SoundRetriesTest {
+  private static final String REPLACE =
+      "CREATE OR REPLACE TABLE t AS SELECT CAST(v AS INT) AS v FROM raw";
+  private static final String OPTIMIZE = "ALTER TABLE t EXECUTE optimize;";
+  private static final String EXPIRE =
+      "ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s');";
+  private static final String ROLL_BACK = "ALTER TABLE t EXECUTE rollback_to_snapshot(FIRST);";
+  private static final AtomicInteger SCHEMAS = new AtomicInteger();
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static Analyst keyed(Analyst sql) {
+    return sql.withKey(sql.session().sql().schema());
+  }
+
+  private static Analyst withAFailedReplacement() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "s" + SCHEMAS.incrementAndGet());
+    sql.run("CREATE TABLE raw AS SELECT 'oops' AS v; CREATE TABLE t AS SELECT 1 AS v");
+    sql.run("INSERT INTO t VALUES 2");
+    assertThatThrownBy(() -> keyed(sql).run(REPLACE)).hasMessageContaining("oops");
+    sql.run("UPDATE raw SET v = '7'");
+    return sql;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"COMMENT ON TABLE t IS 'daily'", EXPIRE, OPTIMIZE + EXPIRE, EXPIRE + OPTIMIZE})
+  void aFailedReplacementIsRetriedAfterUpkeep(String upkeep) throws IOException {
+    Analyst sql = withAFailedReplacement();
+    sql.run(upkeep);
+
+    keyed(sql).run(REPLACE);
+
+    assertThat(sql.rows("SELECT v FROM t")).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO t VALUES 3;" + OPTIMIZE + EXPIRE, ROLL_BACK, ROLL_BACK + EXPIRE})
+  void upkeepDoesNotHideThatRowsHaveChanged(String newer) throws IOException {
+    Analyst sql = withAFailedReplacement();
+    String first =
+        sql.rows("SELECT snapshot_id FROM \"t$snapshots\" ORDER BY committed_at").getFirst();
+    sql.run(newer.replace("FIRST", first));
+
+    keyed(sql).assertRefused(REPLACE, ".t has been written since");
+  }
+
+  @Test
+  void anAppendIsARepeatThoughAnEarlierStatementReadsItsOutput() throws Exception {
+    Command.run(cluster.folder(), "sql", "CREATE SCHEMA a; SELECT 1 AS v", "--output=total")
+        .assertSucceeded();
+    Object[] append = {
+      "sql",
+      """
+      CREATE EXTERNAL TABLE e LOCATION 'total';
+      CREATE OR REPLACE TABLE a.w AS SELECT v FROM e UNION ALL SELECT 2;
+      SELECT * FROM a.w
+      """,
+      "--output=total",
+      "--key=append",
+      "--retry",
+      "--replace",
+      "--allow-loop"
+    };
+    Command.run(cluster.folder(), append).assertSucceeded();
+
+    Command.run(cluster.folder(), append).assertSucceeded();
+
+    assertThat(
+            Analyst.inNewSchema(cluster, "reader")
+                .rows("CREATE EXTERNAL TABLE e LOCATION 'total'; SELECT v FROM e"))
+        .containsExactlyInAnyOrder("1", "2");
+    Command.run(cluster.folder(), "sql", "SELECT 9 AS v", "--output=total", "--replace")
+        .assertSucceeded();
+    Command.run(cluster.folder(), append).assertFailedWith("not known to be made from its result");
+  }
+}
