@@ -49,5 +49,10 @@ of the rewritten files counts as the file's own.
 A file is still refused if others have changed the very rows that it wrote, since staging by `UPDATE` is the same request. A statement that writes only to the table that it
 reads is exempt, because whatever takes the rows from there is checked.
 
-A file that inserts, reads and then empties its table is now refused if other rows are there. That stops a file which adds to an inbox and drains it, but the alternative was to
-load a stopped run's rows twice. A rename is traced through the note in its job's source.
+A rename is traced through the note in its job's source. A conditional `DELETE` claims its rows if the file also inserts or merges, in either order.
+
+## A rule that was undone
+
+For a while, a file that inserted, read and then emptied its table was refused if other rows were there, since a stopped run might have left them. That was a guess at
+intent. It [refused sound files halfway](bugs/keyed-rebuild-is-refused-after-its-rename.md), and it missed leftovers that the file's own `DELETE` or `UPDATE` had rewritten.
+A file that has not emptied its table asks for the rows that are there, so [it gets them](bugs/keyed-file-loads-what-a-stopped-run-left.md).

@@ -7,10 +7,10 @@ day to the staging name loaded the next day's table when it was retried.
 
 **Cause.** The check looked only at commits after the file's first write, and no commit says which table a rename moved.
 
-**Fix.** Both are refused. See [what a keyed file may read](../what-a-keyed-file-may-read.md#the-second-rule).
+**Fix.** The renamed table is refused. The stopped run's rows are **open**: a refusal was built and
+[undone](../what-a-keyed-file-may-read.md#a-rule-that-was-undone), because it stopped sound files.
 
-**Test.** `KeyedFilesTest.aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft` and
-`aRetryDoesNotLoadATableThatAnotherDayHasRenamedToItsName`. Both were seen to fail without the fix.
+**Test.** `KeyedFilesTest.aRetryDoesNotLoadATableThatAnotherDayHasRenamedToItsName` was seen to fail without the fix.
+`aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft` is marked as expected to fail.
 
-**Cost.** A keyed file can't add to an inbox and then drain it. After a rename, a file goes on only for a user who can still read
-that job.
+**Cost.** After a rename, a file goes on only for a user who can still read that job.

@@ -21,19 +21,20 @@ record Claims(CatalogReader catalog, Table table) {
   /** Those of the changes that it has made. */
   List<OwnRows.Claim> ofEarlier(List<Script> steps) throws IOException {
     List<OwnRows.Claim> claims = new ArrayList<>();
-    boolean isFilledLater = false;
-    for (Script step : steps.reversed()) {
+    boolean fills =
+        steps.stream()
+            .map(Script::statement)
+            .anyMatch(
+                change -> change instanceof Statement.Insert || change instanceof Statement.Merge);
+    for (Script step : steps) {
       switch ((Statement.Change) step.statement()) {
         case Statement.Delete delete when delete.where() != null -> {
-          if (isFilledLater) {
+          if (fills) {
             deletedBy(queryOf(step)).forEach(rows -> claims.add(new OwnRows.Refilled(rows)));
           }
         }
-        case Statement.Insert insert when insert.overwrites() -> {
-          claims.add(new OwnRows.Partitions());
-          isFilledLater = true;
-        }
-        case Statement.Insert _, Statement.Merge _ -> isFilledLater = true;
+        case Statement.Insert insert when insert.overwrites() ->
+            claims.add(new OwnRows.Partitions());
         case Statement.Change change -> {
           if (empties(change)) {
             claims.add(new OwnRows.Whole());
@@ -45,28 +46,13 @@ record Claims(CatalogReader catalog, Table table) {
   }
 
   /** Those of the changes that it has yet to make. */
-  List<OwnRows.Claim> ofLater(List<Script> steps, boolean hasOnlyAppended) throws IOException {
-    // A file that fills the table again keeps rows there.
-    boolean leavesItEmpty =
-        hasOnlyAppended
-            && steps.stream()
-                .map(Script::statement)
-                .allMatch(
-                    change ->
-                        change instanceof Statement.Truncate
-                            || change instanceof Statement.Delete
-                            || change instanceof Statement.Drop
-                            || change instanceof Statement.AlterTable
-                            || change instanceof Statement.CreateTable);
+  List<OwnRows.Claim> ofLater(List<Script> steps) throws IOException {
     List<OwnRows.Claim> claims = new ArrayList<>();
     for (Script step : steps) {
       if (step.statement() instanceof Statement.Delete delete && delete.where() != null) {
-        Optional<Plan> query = queryOf(step);
-        boolean surely = leavesItEmpty && query.flatMap(Plan::streamedScan).isPresent();
-        deletedBy(query).forEach(rows -> claims.add(new OwnRows.Cleared(rows, surely)));
+        deletedBy(queryOf(step)).forEach(rows -> claims.add(new OwnRows.Cleared(rows)));
       } else if (empties((Statement.Change) step.statement())) {
         claims.add(new OwnRows.Whole());
-        claims.add(new OwnRows.Cleared(Wanted.EVERYTHING, leavesItEmpty));
       }
     }
     return claims;

@@ -242,10 +242,7 @@ final class EarlierSteps {
         aside -> {
           var claims = new Claims(aside, catalog.table(entry));
           List<OwnRows.Claim> earlier = claims.ofEarlier(steps.stream().map(Step::script).toList());
-          boolean appends =
-              earlier.isEmpty()
-                  && steps.stream().anyMatch(step -> step.change() instanceof Statement.Insert);
-          return Stream.concat(earlier.stream(), claims.ofLater(later, appends).stream()).toList();
+          return Stream.concat(earlier.stream(), claims.ofLater(later).stream()).toList();
         });
   }
 

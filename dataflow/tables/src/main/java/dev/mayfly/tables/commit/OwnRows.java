@@ -33,15 +33,13 @@ public record OwnRows(List<Long> versions, List<String> folders, List<Claim> cla
   /** The partitions that the file has written. */
   public record Partitions() implements Claim {}
 
-  /** Rows that the file has deleted, to put its own in their place. */
+  /** Rows that the file has deleted, before or after it put its own there. */
   public record Refilled(Wanted rows) implements Claim {}
 
   /**
    * Rows that the file deletes afterwards. That claims the table if its own rows are among them.
-   *
-   * @param onlyThen whether it surely deletes them all, and did not empty the table beforehand
    */
-  public record Cleared(Wanted rows, boolean onlyThen) implements Claim {}
+  public record Cleared(Wanted rows) implements Claim {}
 
   /** What others have done, as far as the table's metadata shows it. */
   public sealed interface Disturbance {}
@@ -82,9 +80,7 @@ public record OwnRows(List<Long> versions, List<String> folders, List<Claim> cla
           switch (claim) {
             case Whole _ -> isShared;
             case Partitions _ -> isShared && sharesAPartition(since, read);
-            case Cleared(Wanted rows, boolean onlyThen) ->
-                (isShared && hasOwnIn(since, narrowed(read, rows)))
-                    || (onlyThen && readsLeftovers(since, read, rows));
+            case Cleared(Wanted rows) -> isShared && hasOwnIn(since, narrowed(read, rows));
             case Refilled(Wanted rows) -> {
               FileChoice refilled = narrowed(read, rows);
               Change theirs = Change.sum(since.changes(this::isAnothers, refilled));
@@ -134,16 +130,6 @@ public record OwnRows(List<Long> versions, List<String> folders, List<Claim> cla
     FileChoice partitions = within(read, own.stream());
     return !since.changes(this::isAnothers, partitions).stream().allMatch(Change::isEmpty)
         || hasAnothersAppend(since.changes(versions::contains, partitions));
-  }
-
-  /** Whether none of the file's rows is meant to stay, and yet others are there. */
-  private boolean readsLeftovers(Conflicts since, FileChoice read, Wanted cleared) {
-    boolean passesThrough =
-        cleared.equals(Wanted.EVERYTHING)
-            || (hasOwnIn(since, read)
-                && !hasOwnIn(since, narrowed(read, Filters.allBut(cleared, read.table()))));
-    return passesThrough
-        && narrowed(read, cleared).in(read.table().currentSnapshot(), this::isOwn).contains(false);
   }
 
   private boolean hasOwnIn(Conflicts since, FileChoice files) {

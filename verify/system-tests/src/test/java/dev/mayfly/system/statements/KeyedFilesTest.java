@@ -14,6 +14,7 @@ import dev.mayfly.statements.Statements;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -125,7 +126,8 @@ class KeyedFilesTest {
       }
     }
 
-    for (List<PreparedSql> day : days) {
+    // A file that does not empty the table first asks for whatever was there before it.
+    for (List<PreparedSql> day : outline.startsWith("STAGE") ? days.subList(0, 1) : days) {
       assertThatThrownBy(day.get(2).asChange()::commit).hasMessageContaining("another run's rows");
     }
     assertThat(sql.rows("SELECT * FROM total")).isEmpty();
@@ -189,11 +191,58 @@ class KeyedFilesTest {
     on(sql, 4).assertRefused(file, "gate");
     sql.run(OPEN);
 
-    on(sql, 5).assertRefused(file, "another run's rows");
-    sql.run("TRUNCATE TABLE stage");
-    on(sql, 6).run(file);
+    on(sql, 5).run(file);
 
-    assertThat(sql.rows("SELECT * FROM total")).containsExactly("6");
+    List<String> days = sql.rows("SELECT * FROM total");
+    KnownBug.shows(
+        "keyed-file-loads-what-a-stopped-run-left",
+        "loaded days",
+        () -> assertThat(days).as("loaded days").doesNotContain("4"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE stage RENAME TO old; CREATE TABLE stage AS SELECT DISTINCT * FROM old; DROP"
+            + " TABLE old; LOAD | 8",
+        "LOAD AND day > 2; DELETE FROM stage WHERE day > 2 | 7",
+        "LOAD; TRUNCATE TABLE stage | 8"
+      })
+  void aFileThatHasNotEmptiedItsTableReadsTheRowsThatWereThere(String rest, String sum)
+      throws IOException {
+    Analyst sql = withATotal();
+    sql.run(OPEN + "; CREATE TABLE stage (day) AS VALUES 1, 3");
+
+    on(sql, 4).run(file("INSERT INTO stage DAY; " + rest));
+
+    assertThat(sql.rows("SELECT sum(day) FROM total")).containsExactly(sum);
+  }
+
+  @Test
+  void anothersOptimizeDoesNotStopAFile() throws IOException {
+    Analyst sql = withATotal();
+    sql.run(file("STAGE"));
+    String file = file("INSERT INTO stage DAY; INSERT INTO stage DAY; LOAD; TRUNCATE TABLE stage");
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN + "; ALTER TABLE stage EXECUTE optimize");
+
+    on(sql, 4).run(file);
+
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("4", "4");
+  }
+
+  @Test
+  void aFileThatDeletesOtherDaysAfterItsInsertDoesNotLoadALaterOne() throws IOException {
+    Analyst sql = withATotal();
+    sql.run("CREATE TABLE stage AS SELECT 4 AS day");
+    String file = file("INSERT INTO stage DAY; DELETE FROM stage WHERE day <> 5; LOAD");
+    on(sql, 5).assertRefused(file, "gate");
+    sql.run(OPEN + "; INSERT INTO stage VALUES 6");
+
+    on(sql, 5).assertRefused(file, "another run's rows");
+
+    assertThat(sql.rows("SELECT * FROM total")).isEmpty();
   }
 
   @Test
