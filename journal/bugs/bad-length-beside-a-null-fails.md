@@ -10,4 +10,6 @@
 
 **Test.** `TrinoScopesTest.aNullOperandExcusesABadOne`.
 
+**Still open.** `NeedlessFailuresTest.aNullOperandExcusesABadConstantUnitOrGroup` shows the refusal of such a constant, marked as expected to fail.
+
 **Cost.** The operands are computed again in the rows that fail the check.

@@ -50,4 +50,7 @@ a projection below a limit with no order, if it is too large to move above the l
 **Test.** `GuardsTest.caseGuardsASubquery` runs each query in both ways, and `aSubqueryStillFailsWhereItsBranchIsPicked` shows that no failure is lost.
 `caseGuardsAnyNumberOfSubqueries` runs up to 80, and `aDeferredFailureReachesOnlyTheOuterRowsThatDependOnIt` follows a note through each kind of step.
 
+`NeedlessFailuresTest.caseGuardsTheOverflowOfADeeperOrWiderSum` is marked as expected to fail. No test shows the large projection: one that
+doubles `1 / v` 14 times over an `UNNEST` gave the right answer.
+
 **Cost.** A guarded subquery reads the outer query up to twice more. A deferred one computes what can fail twice, and row by row in a batch where it does fail.

@@ -11,4 +11,6 @@ A null witness lost rows in the same way.
 
 **Test.** `AssignmentsTest.theCheckAddsNoRowToAnUnnest` and `norDoesItDropOne`.
 
+`aRoundedElementThatIsRemovedFailsNoWrite` shows the cost below, marked as expected to fail.
+
 **Cost.** Other functions that compare a rounded element, such as `array_remove`, can still fail a write that does not store it.

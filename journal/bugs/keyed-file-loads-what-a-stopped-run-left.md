@@ -13,4 +13,7 @@ day to the staging name loaded the next day's table when it was retried.
 **Test.** `KeyedFilesTest.aRetryDoesNotLoadATableThatAnotherDayHasRenamedToItsName` was seen to fail without the fix.
 `aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft` is marked as expected to fail.
 
+**Still open.** A file's own expiry hides another's overwrite if one of its changes of columns had nothing to do, so day 4 loads
+day 5. `OpenKeyBugsTest.aFilesOwnExpiryDoesNotHideAnothersCommit` is marked as expected to fail.
+
 **Cost.** After a rename, a file goes on only for a user who can still read that job.

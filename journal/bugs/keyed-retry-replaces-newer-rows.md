@@ -13,5 +13,8 @@ rows that it finds.
 **Test.** `NewerWorkTest.aRetryUnderAKeyKeepsNewerRows` and `anOvertakenDeleteAndInsertDoNotBringBackAnOlderTime`. Both were seen
 to fail without the fix.
 
+**Still open.** A colleague's retry replaces the newer rows, and so does that of a file which reads the table later.
+`OpenKeyBugsTest.aColleaguesRetryKeepsNewerRows` and `aRetriedFileThatReadsItsTableLaterKeepsNewerRows` are marked as expected to fail.
+
 **Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. The check needs the sender's own failed
 job. It leaves out a table that a later statement of the file names.

@@ -16,5 +16,8 @@ needed a clean-up. Such a clock has no notes, so newer rows are found by their s
 
 **Test.** `ClockTest.aRetryAfterMidnightLoadsTheDayOfItsKey`, and the three after it, which were seen to fail without that part.
 
+**Still open.** A mended statement takes the new date. `OpenKeyBugsTest.aMendedStatementsRetryAfterMidnightLoadsTheDayOfItsKey`
+is marked as expected to fail.
+
 **Cost.** Two more passes over the history for each keyed statement, and a place there for each that can't be planned. A send
 that never reached the cluster leaves no clock, nor does an output's query that had no job. A mended statement has only its file's.

@@ -15,6 +15,7 @@ import dev.mayfly.operators.planner.StoredRoundings;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -244,5 +245,23 @@ class AssignmentsTest {
     String query = "SELECT v FROM t, UNNEST(" + array + ") AS u (v)";
     assertThatThrownBy(() -> stored(query, "9007199254740993", "BIGINT", Dialect.MAYFLY))
         .hasMessageContaining("would be rounded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "array_remove(ARRAY[n, 1e0], 9007199254740992e0)",
+        "array_except(ARRAY[n, 1e0], ARRAY[9007199254740992e0])"
+      })
+  void aRoundedElementThatIsRemovedFailsNoWrite(String array) throws IOException {
+    String query = "SELECT v FROM t, UNNEST(" + array + ") AS u (v) WHERE n > 0";
+    assertThat(stored(query, "9007199254740992", "BIGINT", Dialect.MAYFLY)).containsExactly("1");
+
+    KnownBug.shows(
+        "insert-of-an-unnest-gains-rows",
+        "would be rounded",
+        () ->
+            assertThat(stored(query, "9007199254740993", "BIGINT", Dialect.MAYFLY))
+                .containsExactly("1"));
   }
 }

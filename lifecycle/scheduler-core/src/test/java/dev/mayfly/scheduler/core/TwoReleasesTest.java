@@ -11,6 +11,7 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +108,24 @@ class TwoReleasesTest {
     rig.handle(new Event.Drain("a", Duration.ofMinutes(1)));
 
     assertThat(rig.core.workers()).extracting("job").containsExactly(job);
+  }
+
+  @Test
+  void aDrainOutlastsAFailover() {
+    rig.submit(ANA, stage(1));
+    rig.handle(new Event.Drain("a", Duration.ofSeconds(30)));
+    ScriptedWorker drained = rig.dial("a");
+    rig.passSeconds(1);
+    assertThat(drained.working).isFalse();
+
+    rig.failOver();
+    drained.dial(false);
+    rig.passSeconds(1);
+
+    KnownBug.shows(
+        "failover-forgets-a-drain",
+        "the drained host has a task",
+        () -> assertThat(drained.working).as("the drained host has a task").isFalse());
   }
 
   @Test
