@@ -124,9 +124,7 @@ public final class PreparedChange implements TryPlanner {
     if (before.equals(EarlierTry.NONE)) {
       String job = known.lastTry();
       EarlierTry last = job == null ? before : Replanning.earlierTry(client, job);
-      // After a conflict its statement may still be going on, and this send is as good as its next
-      // try.
-      if (job != null && !client.api().status(job).needsANewPlan()) {
+      if (job != null && hasFailedForGood(client.api().status(job))) {
         last = last.retriedAfter(job);
       }
       earlier =
@@ -136,6 +134,16 @@ public final class PreparedChange implements TryPlanner {
     return options
         .apply(earlier.passOn(submissions.apply(earlier)))
         .resumingIfKept(known.resumable());
+  }
+
+  /**
+   * After a conflict a statement may still be going on, and a send is as good as its next try. A
+   * job whose commit was lost had succeeded, and what it saw belongs to another history.
+   */
+  private static boolean hasFailedForGood(JobStatus job) {
+    JobStatus.Failure error = job.failure();
+    return !job.needsANewPlan()
+        && (error == null || !error.message().equals(JobStatus.Failure.RESULT_LOST));
   }
 
   /** Leaves the clock of a try that has failed with no job, for a retry on a later day. */

@@ -100,6 +100,21 @@ class CatalogTest {
   }
 
   @Test
+  void aReplacementThatAnOldBucketLosesRunsAgainUnderItsKey() throws IOException {
+    String replace = "CREATE OR REPLACE TABLE redone AS SELECT CAST(7 AS BIGINT) AS n";
+    statements.execute("CREATE TABLE redone (n BIGINT)", SESSION);
+    Folders.copy(kill(STORAGE), folder.resolve("earlier"));
+    cluster.nodes().start(STORAGE);
+    statements.execute(replace, SESSION.withKey("redone"));
+
+    Folders.copy(folder.resolve("earlier"), kill(STORAGE));
+    acceptLossAfterStarting(STORAGE, "bucket is older");
+
+    assertThat(statements.execute(replace, SESSION.withKey("redone")).repeat()).isFalse();
+    assertThat(sum("redone")).isEqualTo(7L);
+  }
+
+  @Test
   void aDroppedTableLeavesNoObjectAndCostsALaterRebuildNothing() throws Exception {
     List<String> jobs =
         List.of(
