@@ -17,6 +17,8 @@ from model import Fields, Row
 
 SLACK = 1.0  # Seconds by which a fault's effect may precede or follow its note.
 REPLACING = {"overwrite", "rewrite", "partition", "truncate", "replace"}
+MISSING = "NOT_FOUND|does not exist|not found|created, replaced or dropped"
+KEEPING_ROWS = {"comment", "layout", "optimize", "expire", "grant", "revoke"}
 DEFINITIONS = ("add", "remove", "layout", "comment", "replace", "away", "back")
 
 
@@ -449,7 +451,11 @@ class Judge:
             promise, fair = "KY3", self.would_undo(event, s, rivals)
         elif "can't be resumed" in why or event.get("verb") == "resume" and re.search("resum", why):
             # A resume starts nothing while its table has another name, so a later one may commit.
-            was_away = "c" in tables and any(state["c"]["away"] for state in states)
+            was_away = (
+                "c" in tables
+                and any(state["c"]["away"] for state in states)
+                and re.search(MISSING, why)
+            )
             if any(not was_away or c["at"] <= window[0] for c in self.of_send[event["tag"]]):
                 self.broke(
                     "RS6",
@@ -574,7 +580,7 @@ class Judge:
             ops[step.get("t")].add(step["op"])
         replaced = {t for t, own in ops.items() if own & REPLACING or {"delete", "insert"} <= own}
         return bool(failed) and any(
-            step.get("t") in replaced
+            step.get("t") in replaced and step["op"] not in KEEPING_ROWS
             for c in self.commits[self.floor(min(failed)) : bisect.bisect(self.born, event["end"])]
             for step in model.steps(c["s"])
         )

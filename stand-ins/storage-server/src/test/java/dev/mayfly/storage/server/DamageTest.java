@@ -51,6 +51,19 @@ class DamageTest {
     assertThatThrownBy(() -> read(500, 1, etag)).hasMessageContaining("k is damaged");
   }
 
+  /** The store keeps no checksums of its own under this name, as for a file of 0.5.0's. */
+  @Test
+  void rotThatTheStoreCannotSeeIsFoundByTheClient() throws IOException {
+    String key = "_mayfly/k";
+    String etag = Fixtures.putAsAFile(store, key, new byte[1000]);
+    try (var file = new RandomAccessFile(fileOf(key).toFile(), "rw")) {
+      file.write(1);
+    }
+    try (InputStream in = store.read(key, 500, 10, etag)) {
+      assertThatThrownBy(in::read).hasMessageContainingAll("k is damaged", "fail their checksum");
+    }
+  }
+
   /** It has no checksums of a put's. The later places are met when the reply is under way. */
   @ParameterizedTest
   @ValueSource(ints = {0, 65_536, 1_048_576, 3_000_000, 4_999_999})

@@ -45,6 +45,15 @@ class GatewayFaultsTest {
   private static final String TRILLION =
       " FROM s.thousand a, s.thousand b, s.thousand c, s.thousand d";
 
+  private record Kill(String victim, String during) {}
+
+  private static final List<Kill> KILLS =
+      List.of(
+          new Kill("gateway-1", "INTO s.log"),
+          new Kill("the leader", "INTO s.log"),
+          new Kill("gateway-1", "INTO s.log"),
+          new Kill("gateway-1", "FROM s.log"));
+
   private static TestCluster cluster;
   private static Analyst ana;
   private static RawClient raw;
@@ -229,6 +238,8 @@ class GatewayFaultsTest {
           threads.submit(
               () -> {
                 while (!Files.exists(stop)) {
+                  newStatements.acquire();
+                  newStatements.release();
                   assertThat(ana.run("INSERT INTO s.log VALUES " + acknowledged.get())).isOne();
                   newStatements.acquire();
                   newStatements.release();
@@ -238,20 +249,21 @@ class GatewayFaultsTest {
                 return null;
               });
       try {
-        for (String victim : List.of("gateway-1", "the leader", "gateway-1")) {
+        for (Kill kill : KILLS) {
+          String victim = kill.victim();
           int before = acknowledged.get();
           pythonRounds++;
           Path round = dir.resolve("round-" + pythonRounds);
           Eventually.until(
               "Python is at work", () -> Files.exists(round) || !python.process().isAlive());
           Eventually.until(
-              "an insert is running",
+              kill.during() + " is running",
               () -> {
                 newStatements.acquire();
                 boolean running =
                     writer.isDone()
                         || (acknowledged.get() > before
-                            && jobsNamed("INTO s.log").stream()
+                            && jobsNamed(kill.during()).stream()
                                 .anyMatch(job -> !job.state().ended()));
                 if (!running || victim.equals("the leader")) {
                   newStatements.release();
