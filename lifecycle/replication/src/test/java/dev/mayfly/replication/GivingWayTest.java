@@ -19,6 +19,8 @@ class GivingWayTest {
   @TempDir Path root;
 
   private static void awaitSuccessor(Members members, Members.Node old, String reason) {
+    // On a busy machine, an election may come before the old leader has found its fault.
+    members.awaitGated(old.name(), reason);
     Members.await(
         "another leader",
         () -> members.currentLeader().filter(leader -> !leader.equals(old)).isPresent());

@@ -3,6 +3,7 @@ package dev.mayfly.system.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.system.fixture.Eventually;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -15,7 +16,7 @@ import java.util.Properties;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 
-/** One insert after another through Trino's JDBC driver, with no key and no retry of its own. */
+/** One insert after another through Trino's JDBC driver, with no key. */
 final class Inserts implements AutoCloseable {
   private final Connection connection;
   private final List<Integer> acknowledged = new CopyOnWriteArrayList<>();
@@ -23,7 +24,7 @@ final class Inserts implements AutoCloseable {
   private volatile boolean ending;
 
   /** The token is that of an administrator named loader. */
-  Inserts(URI gateway, String token) throws SQLException {
+  Inserts(URI gateway, String token) throws Exception {
     var properties = new Properties();
     properties.setProperty("user", "loader");
     properties.setProperty("extraHeaders", "Authorization:" + token);
@@ -35,7 +36,7 @@ final class Inserts implements AutoCloseable {
     Thread.ofPlatform().daemon().start(stream);
   }
 
-  private Void insertAll() throws SQLException {
+  private Void insertAll() throws Exception {
     for (int number = 0; !ending; number++) {
       execute("INSERT INTO night.ledger VALUES (" + number + ")");
       acknowledged.add(number);
@@ -43,9 +44,23 @@ final class Inserts implements AutoCloseable {
     return null;
   }
 
-  private void execute(String sql) throws SQLException {
+  private void execute(String sql) throws Exception {
+    Eventually.until("a gateway takes the statement", () -> offer(sql));
+  }
+
+  /**
+   * Returns false if no gateway took the statement. The driver repeats every request but the first,
+   * which starts nothing, and only that one's failure reaches us unwrapped.
+   */
+  private boolean offer(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+      return true;
+    } catch (SQLException e) {
+      if (e.getCause() instanceof UncheckedIOException) {
+        return false;
+      }
+      throw e;
     }
   }
 
