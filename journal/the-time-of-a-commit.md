@@ -27,3 +27,20 @@ The library has no way to be given a time. `Stamps` takes the times out of the h
 puts them back with the new one. That is two more parses of a head for each commit, which was not timed.
 
 A new leader's clock may be behind the old one's, so the time of such a query [is logged](bugs/time-travel-after-a-failover.md).
+
+## Whose clock
+
+That logged time let [one read under a fast clock](bugs/one-read-under-a-fast-clock-misdates-every-table.md) misdate all
+later commits. Once a query has been answered for a time that had not come, its answer and the later dates can't both
+stay true. A leader that finds the logged time ahead of its own clock must decide which of the two clocks was wrong.
+Only the last option was built.
+
+| Option | Against |
+|---|---|
+| Keep the logged time for each table | The table that was read still gives wrong rows, and a transaction passes that on to others |
+| Hold commits until the clock reaches the logged time | One read could stop all writers for a day |
+| Note both times in the snapshot, and refuse a query as of a time between them | Sound queries would be refused for good, and a write under a fast leader would still be misdated |
+| Ask the store for the time | On one machine it has the same clock |
+| **Believe what most members' machines show now** | A lone scheduler has only its own clock, so a write while that is wrong is misdated |
+
+If too few members have answered for a majority, the logged time binds as before.

@@ -59,6 +59,7 @@ public final class SchedulerCore {
   private Timeline timeline;
   private @Nullable Leader leader;
   private long lastRecordAtMs;
+  private CommitClock commitClock = CommitClock.UNCHECKED;
 
   /** Jobs at which a leader of this process has failed. No later one does anything for them. */
   private final Set<String> setAside = new HashSet<>();
@@ -140,11 +141,26 @@ public final class SchedulerCore {
     }
   }
 
+  /** It counts from the next time that this member starts to lead. */
+  public void dateCommitsBy(CommitClock clock) {
+    commitClock = clock;
+  }
+
   /** Starts to lead. Every entry of earlier terms must have been applied. */
   public void lead(Instant now) {
     leader =
         new Leader(
-            state, timeline, settings, policy, release, cluster, random, effects, setAside, now);
+            state,
+            timeline,
+            settings,
+            policy,
+            release,
+            cluster,
+            random,
+            effects,
+            setAside,
+            commitClock,
+            now);
   }
 
   /**

@@ -32,6 +32,18 @@ class CommitTimesTest {
   }
 
   @Test
+  void aCommitHasTheTimeOfTheClockThatTheMemberWasGiven() {
+    TableRig tables = new TableRig();
+    tables.define(ANA, TableRig.creation("t"));
+    tables.rig.core.dateCommitsBy((_, _) -> 1234);
+    tables.rig.core.lead(tables.rig.now);
+
+    String insert = tables.define(ANA, tables.write(WriteSpec.Action.COMMIT, "t"));
+
+    assertThat(tables.workerOf(insert).grant.getBases(0).getNowMs()).isEqualTo(1234);
+  }
+
+  @Test
   void nothingIsLoggedBeforeTheLevelIsRaised() {
     assertThat(OpenCommits.closing(1, TableRig.beforeTheRaise().rig.core.state())).isEmpty();
   }

@@ -24,6 +24,7 @@ import dev.mayfly.scheduler.server.loop.AuditTrail;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.Outside;
 import dev.mayfly.scheduler.server.members.Directory;
+import dev.mayfly.scheduler.server.members.MajorityTime;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import dev.mayfly.scheduler.server.members.Peers;
 import dev.mayfly.scheduler.server.metrics.MeteredStore;
@@ -69,6 +70,7 @@ final class Scheduler implements AutoCloseable {
   private final Directory directory;
   private final CompletableFuture<Driver> running = new CompletableFuture<>();
   private final MemberClock clock;
+  private final MajorityTime majorityTime;
   private final Metrics metrics = new Metrics();
 
   /** The log is opened with the driver, whose invoker needs the log's list of members. */
@@ -82,6 +84,7 @@ final class Scheduler implements AutoCloseable {
     clock =
         new MemberClock(
             machine, System::nanoTime, () -> running.isDone() && running.join().runsJobs());
+    majorityTime = new MajorityTime(machine, System::nanoTime, options.members.size());
     settings = options.settings.toSettings();
     secret = environment.getOrDefault(SECRET, "");
     if (secret.isEmpty()) {
@@ -158,6 +161,7 @@ final class Scheduler implements AutoCloseable {
                 new AccessLog(options.dir.resolve("access.jsonl")),
                 fatal));
     running.complete(driver);
+    driver.dateCommitsBy(majorityTime);
     Peers peers = own(new Peers(tls));
     var time = new LeadersTime(clock, peers, options.dir.resolve("clock-offset"));
     List<String> others = directory.configuredUrlsOfOthers();
@@ -173,6 +177,7 @@ final class Scheduler implements AutoCloseable {
             workerPort(), new WorkerPort.Services(driver, tickets, directory, clock, metrics)));
     if (!others.isEmpty()) {
       own(time).follow(directory, driver::leadsNoJob);
+      own(majorityTime).watch(directory, peers);
     }
     var incidents = new IncidentBook(options.dir.resolve("incidents.json"));
     own(new OutageWatch(driver, log, directory, incidents, options.dir.resolve("last-led")));
@@ -182,6 +187,7 @@ final class Scheduler implements AutoCloseable {
             log,
             directory,
             peers,
+            majorityTime,
             outputs,
             own(new TimelineArchive(driver, store)),
             own(new AbandonedQueries(driver, options.clientTimeout)),

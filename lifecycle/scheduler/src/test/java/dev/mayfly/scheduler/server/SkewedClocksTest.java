@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +93,31 @@ class SkewedClocksTest {
 
     assertThat(rig.driver(rig.leader()).query(core -> core.state().pastMs()).join())
         .isEqualTo(pastMs);
+  }
+
+  @Test
+  void aLeaderWhoseMachineIsOutvotedAnswersForNoTimeThatIsYetToCome() throws Exception {
+    others.forEach(rig.clockErrors::remove);
+    finishOn(first);
+    rig.clockErrors.put(first, AHEAD);
+    Rig.eventually(
+        "a fast leader", () -> rig.driver(first).now().isAfter(Instant.now().plusSeconds(60)));
+    long pastMs = System.currentTimeMillis() + AHEAD.toMillis() / 2;
+
+    Rig.eventually("a refusal", () -> statusAsOf(pastMs) == 400);
+
+    assertThat(statusAsOf(System.currentTimeMillis())).isEqualTo(200);
+  }
+
+  private int statusAsOf(long pastMs) throws Exception {
+    return rig.api(first)
+        .send("POST", "/v1/catalog/read", CatalogRequest.SCHEMAS.asOf(pastMs))
+        .statusCode();
+  }
+
+  private void finishOn(int leader) throws Exception {
+    worker.finish(rig.store, "n\n7\n".getBytes(UTF_8));
+    assertThat(rig.api(leader).awaitEnd(job).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   private void finishTheJob() throws Exception {

@@ -57,7 +57,7 @@ record Grants(
       grant.setHead(task.head());
     }
     if (task.stage().commits()) {
-      long nowMs = Math.max(context.wallMs(), context.state.pastMs() + 1);
+      long nowMs = context.commitMs();
       transactions
           .basesOf(task.job())
           .forEach(base -> grant.addBases(base.toBuilder().setNowMs(nowMs)));

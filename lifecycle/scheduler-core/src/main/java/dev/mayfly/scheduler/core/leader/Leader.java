@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.core.CommitClock;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Settings;
@@ -99,10 +100,18 @@ public final class Leader {
       RandomGenerator random,
       Consumer<Effect> effects,
       Set<String> setAside,
+      CommitClock commitClock,
       Instant now) {
     context =
         new LeaderContext(
-            state, settings, release, random, effects.andThen(this::emitted), setAside, now);
+            state,
+            settings,
+            release,
+            random,
+            effects.andThen(this::emitted),
+            setAside,
+            commitClock,
+            now);
     billing = new Billing(context);
     chores = new Chores(context);
     executors = new Executors(context);

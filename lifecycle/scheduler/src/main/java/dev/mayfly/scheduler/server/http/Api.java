@@ -17,6 +17,7 @@ import dev.mayfly.scheduler.server.incidents.IncidentBook;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
+import dev.mayfly.scheduler.server.members.MajorityTime;
 import dev.mayfly.scheduler.server.members.Peers;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import java.io.IOException;
@@ -58,6 +59,7 @@ public final class Api implements RequestHandler, AutoCloseable {
       ReplicatedLog log,
       Directory directory,
       Peers peers,
+      MajorityTime time,
       StoredOutputs outputs,
       TimelineArchive timelines,
       AbandonedQueries abandonedQueries,
@@ -115,7 +117,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     IncidentRoutes incidents = new IncidentRoutes(services);
     StatementRoutes statements = new StatementRoutes(services.driver(), services.log());
     PutRoutes puts = new PutRoutes(services.driver());
-    CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log());
+    CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log(), services.time());
     routes =
         List.of(
             new Route("GET " + JOB, 0, evenBeforeALook(ifSeen(jobs::status))),
@@ -270,7 +272,8 @@ public final class Api implements RequestHandler, AutoCloseable {
       respond(
           exchange,
           Json.ok(member.status())
-              .withHeader(Peers.OWN_TIME_HEADER, String.valueOf(ownTime.getAsBoolean())));
+              .withHeader(Peers.OWN_TIME_HEADER, String.valueOf(ownTime.getAsBoolean()))
+              .withHeader(Peers.MACHINE_TIME_HEADER, Long.toString(services.time().machineMs())));
     } else {
       admit(exchange).ifPresent(Body::finish);
     }

@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.core.catalog.OpenCommits;
 import dev.mayfly.scheduler.core.state.KeyClock;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
+import dev.mayfly.scheduler.server.members.MajorityTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** What the leader answers about the catalog of tables. Each method blocks its caller. */
-record CatalogRoutes(Driver driver, ReplicatedLog log) {
+record CatalogRoutes(Driver driver, ReplicatedLog log, MajorityTime time) {
   private static final Duration POLL = Duration.ofMillis(25);
 
   /** The client then asks again. */
@@ -56,12 +57,12 @@ record CatalogRoutes(Driver driver, ReplicatedLog log) {
 
   /** Returns once the request's time has passed, and every commit that it may cover has ended. */
   private void awaitPast(CatalogRequest request) {
-    if (request.pastMs() > driver.now().plus(LONGEST_WAIT).toEpochMilli()) {
+    if (request.pastMs() > time.nowMs() + LONGEST_WAIT.toMillis()) {
       throw new RefusedException(
           Refusal.Reason.INVALID,
-          "FOR TIMESTAMP AS OF needs a time that is past by the leader's clock");
+          "FOR TIMESTAMP AS OF needs a time that is past by the schedulers' clocks");
     }
-    awaitEnd(() -> driver.now().toEpochMilli() <= request.pastMs());
+    awaitEnd(() -> time.nowMs() <= request.pastMs());
     boolean closed =
         Call.await(driver.query(core -> OpenCommits.closing(request.pastMs(), core.state())))
             .map(record -> Call.append(driver, log, log.status().term(), record))

@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.core.CommitClock;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.JobFault;
@@ -121,6 +122,11 @@ public final class Driver implements AutoCloseable {
   /** Sets what runs on the log's thread each time before this member leads. */
   public void beforeLeading(Runnable step) {
     feed.beforeLeading = step;
+  }
+
+  /** Call before the log is opened. */
+  public void dateCommitsBy(CommitClock commitClock) {
+    loop.post(() -> core.dateCommitsBy(commitClock));
   }
 
   /** Runs a step on the loop, to see that it answers. */

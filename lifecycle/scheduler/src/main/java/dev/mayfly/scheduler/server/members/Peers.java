@@ -22,11 +22,15 @@ public final class Peers implements AutoCloseable {
   /** True if a member has not led or taken the cluster's time from another since it started. */
   public static final String OWN_TIME_HEADER = "Mayfly-Own-Time";
 
+  /** The header with the time by a member's machine, whatever the other members' times. */
+  public static final String MACHINE_TIME_HEADER = "Mayfly-Machine-Time";
+
   private static final Duration CONNECT = Duration.ofSeconds(10);
   private static final Duration GREETING = Duration.ofSeconds(3);
 
-  /** What a member states in every answer. */
-  public record Greeting(Release release, Instant time, boolean ownTime) {}
+  /** What a member states of itself. One of level 5 does not state its machine's time. */
+  public record Greeting(
+      Release release, Instant time, boolean ownTime, Optional<Instant> machineTime) {}
 
   private final Tls tls;
   private @Nullable HttpClient client;
@@ -47,10 +51,12 @@ public final class Peers implements AutoCloseable {
               .headers();
       Instant time = Instant.ofEpochMilli(headers.firstValueAsLong(TIME_HEADER).orElse(0));
       boolean own = headers.allValues(OWN_TIME_HEADER).contains("true");
+      Optional<Instant> machineTime =
+          headers.firstValue(MACHINE_TIME_HEADER).map(Long::valueOf).map(Instant::ofEpochMilli);
       return headers
           .firstValue(Release.HEADER)
           .flatMap(Release::parse)
-          .map(release -> new Greeting(release, time, own));
+          .map(release -> new Greeting(release, time, own, machineTime));
     } catch (IOException | IllegalArgumentException e) {
       return Optional.empty();
     } catch (InterruptedException e) {

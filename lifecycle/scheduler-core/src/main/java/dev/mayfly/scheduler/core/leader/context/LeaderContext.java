@@ -5,6 +5,7 @@ import dev.mayfly.proto.FailJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Release;
+import dev.mayfly.scheduler.core.CommitClock;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.JobFault;
 import dev.mayfly.scheduler.core.Metric;
@@ -32,6 +33,7 @@ public final class LeaderContext {
 
   private final Consumer<Effect> effects;
   private final Set<String> setAside;
+  private final CommitClock commitClock;
   private long wallMs;
   private long lastTickWallMs;
   private long listeningMs;
@@ -44,8 +46,10 @@ public final class LeaderContext {
       RandomGenerator random,
       Consumer<Effect> effects,
       Set<String> setAside,
+      CommitClock commitClock,
       Instant now) {
     this.setAside = setAside;
+    this.commitClock = commitClock;
     this.state = state;
     this.settings = settings;
     classes = new WorkerClasses(settings.functionSpecs(), release);
@@ -67,6 +71,11 @@ public final class LeaderContext {
   /** Unix time, for records and for periods that outlast a leader. */
   public long wallMs() {
     return wallMs;
+  }
+
+  /** The time of a commit whose stage is granted now. */
+  public long commitMs() {
+    return commitClock.dateMs(wallMs, state.pastMs());
   }
 
   /** How long this leader has been able to listen. Every deadline on a worker uses this clock. */

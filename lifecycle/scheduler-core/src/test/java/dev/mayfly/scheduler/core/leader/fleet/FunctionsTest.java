@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.leader.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.protocol.Release;
+import dev.mayfly.scheduler.core.CommitClock;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.InvocationResult;
@@ -50,6 +51,7 @@ class FunctionsTest {
             }
           },
           Set.of(),
+          CommitClock.UNCHECKED,
           Instant.EPOCH);
   private final Fleet fleet = new Fleet(context, () -> false);
   private int alive;
