@@ -12,8 +12,10 @@ plain URL of another machine. `MAYFLY_TRUSTED_NETWORK=1` lifts both.
 
 A folder that 0.5.0 had made went through neither command. So a scheduler that serves other machines checks its store's URLs too.
 
-**Test.** `GatewayLimitsTest.noRoleServesTheNetworkInTheClearUnlessItIsTrusted` and `aSchedulerForOtherMachinesRefusesAPlainStoreOnAnother`.
+`up --storage-host` had MinIO listen on the network without TLS, and is now refused in the same way. A machine with only a loopback interface needs no refusal.
 
-**Still open.** MinIO itself is not patched, and `up --storage-host` has it listen beyond loopback without TLS.
+**Test.** `FolderTest.minioGetsNoAddressOfTheNetworkWithoutTls`, `GatewayLimitsTest.noRoleServesTheNetworkInTheClearUnlessItIsTrusted` and `aSchedulerForOtherMachinesRefusesAPlainStoreOnAnother`.
+
+**Still open.** MinIO itself is not patched.
 
 **Cost.** A cluster on several machines without TLS must set that variable before it upgrades.

@@ -6,6 +6,7 @@ import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.minio.StorageNodes;
 import java.io.IOException;
 import java.net.URI;
@@ -25,6 +26,9 @@ record Launch(Path folder, ClusterSpec spec) {
       new RetryLimits(Duration.ofSeconds(3), Duration.ofSeconds(5));
 
   LocalCluster run() throws IOException {
+    if (spec.storageHost() != null && !spec.tls()) {
+      ClearText.refusePlainOn(spec.storageHost(), "give a new cluster --tls", System.getenv());
+    }
     if (spec.storageNodes() > 1) {
       Minio.require(Installation.find());
     }

@@ -57,8 +57,9 @@ public final class Secrets {
     secrets.put(CLUSTER_SECRET, random());
     secrets.put("MAYFLY_PLATFORM_ACCESS_KEY", "mayfly");
     secrets.put("MAYFLY_PLATFORM_SECRET_KEY", random());
-    Files.deleteIfExists(folder.resolve(Users.FILE));
-    Files.deleteIfExists(folder.resolve(Users.NAMES_FILE));
+    for (String ofUsers : List.of(Users.FILE, Users.NAMES_FILE, Users.SEEN_FILE)) {
+      Files.deleteIfExists(folder.resolve(ofUsers));
+    }
     new Profile(schedulers, Users.add(folder, "admin", Users.Trust.ADMIN), client).write(folder);
     // Last, because its presence says that the rest is there.
     PrivateFiles.writeSettings(folder.resolve(FILE), secrets);

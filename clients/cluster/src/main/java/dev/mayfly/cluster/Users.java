@@ -26,6 +26,9 @@ public final class Users {
    */
   static final String NAMES_FILE = "user-names";
 
+  /** The schedulers' own record of who has left. */
+  static final String SEEN_FILE = FILE + "-seen";
+
   /** How far a user is trusted. */
   public enum Trust {
     /** Runs SQL through a gateway, within their grants. */

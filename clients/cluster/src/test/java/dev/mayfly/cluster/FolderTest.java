@@ -3,8 +3,12 @@ package dev.mayfly.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.mayfly.storage.StoreKind;
 import java.io.IOException;
+import java.net.NetworkInterface;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,5 +89,25 @@ class FolderTest {
     assertThatThrownBy(() -> LocalCluster.up(root, spec).close())
         .hasMessageContaining(Secrets.FILE + " is missing");
     assertThat(root.resolve(Users.FILE)).content().contains("ana");
+  }
+
+  @Test
+  void aNewClusterInAnOldFolderKnowsNoLeavers() throws IOException {
+    Files.writeString(root.resolve("users-seen"), "admin left\n");
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:1"));
+
+    Secrets.generate(root, urls, Secrets.newStore(urls, StoreKind.BUNDLED), List.of());
+
+    assertThat(root.resolve("users-seen")).doesNotExist();
+  }
+
+  @Test
+  void minioGetsNoAddressOfTheNetworkWithoutTls() throws IOException {
+    assumeTrue(NetworkInterface.networkInterfaces().count() > 1, "the machine has a network");
+    ClusterSpec spec = ClusterSpec.builder().storageNodes(4).storageHost("192.0.2.1").build();
+
+    assertThatThrownBy(() -> LocalCluster.up(root.resolve("new"), spec).close())
+        .hasMessageContainingAll("in the clear on 192.0.2.1", "--tls", "MAYFLY_TRUSTED_NETWORK");
+    assertThat(root.resolve("new")).doesNotExist();
   }
 }

@@ -23,6 +23,16 @@ public final class ClearText {
     }
   }
 
+  /** Refuses a server with no TLS on this address, unless the machine has no network at all. */
+  public static void refusePlainOn(String bind, String remedy, Map<String, String> environment)
+      throws IOException {
+    for (NetworkInterface link : NetworkInterface.networkInterfaces().toList()) {
+      if (!link.isLoopback() && !isLoopback(bind)) {
+        refuse("on " + bind + "; " + remedy, environment);
+      }
+    }
+  }
+
   /** Refuses a plain URL of another machine. */
   public static void refuseTo(URI url, Map<String, String> environment) {
     if ("http".equals(url.getScheme()) && !isThisMachine(url.getHost())) {
