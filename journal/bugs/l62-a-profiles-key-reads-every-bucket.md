@@ -7,9 +7,10 @@ without a word.
 
 **Cause.** A safe listing of MinIO needs that right, and no policy confines it to one bucket.
 
-**Fix.** `user add` asks the disks which buckets they hold, and refuses the profile if there are others, unless it is given `--all-buckets`.
+**Fix.** `user add` refuses the profile of a key that can inspect the disks, or whose store gives no answer, unless it is given `--all-buckets`.
+The first fix refused only if it saw other buckets, and so missed later ones and a MinIO that was down. That rule remains for the MinIO that `up` runs for one cluster.
 Having the scheduler make the check would spare analysts the right, but would put each of their listings through the leader.
 
-**Test.** `MinioNodesTest.aKeyThatMayInspectDisksIsKnownToReachOtherBuckets`.
+**Test.** `MinioNodesTest.aKeyThatMayInspectDisksIsKnownToReachOtherBuckets` and `KeyReachTest`. The command was also tried on a MinIO with one bucket, on one that was down, and on the bundled store.
 
-**Cost.** One request. A bucket that is created later, or one on a MinIO that is down at the time, is not noticed.
+**Cost.** One request, and an option for whoever runs MinIO themselves. The key still has that right.

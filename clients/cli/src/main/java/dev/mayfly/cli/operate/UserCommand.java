@@ -9,20 +9,14 @@ import dev.mayfly.cluster.Users;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
-import dev.mayfly.storage.RemoteStore;
-import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.connect.Stores;
-import dev.mayfly.storage.minio.MinioStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -69,25 +63,6 @@ public final class UserCommand {
         description =
             "Write a trusted user's profile even if its key can read MinIO's other buckets.")
     private boolean allBuckets;
-
-    /** Listing MinIO safely takes a right that no policy can confine to one bucket. */
-    private static void requireNoOtherBuckets(Profile profile) throws IOException {
-      Set<String> others;
-      Duration patience = Duration.ofSeconds(5);
-      try (RemoteStore store =
-          Stores.open(
-              StorageSettings.fromEnvironment(profile.environment()),
-              new RetryLimits(patience, patience))) {
-        others = store instanceof MinioStore minio ? minio.otherBucketsInReach() : Set.of();
-      } catch (IOException isDownOrIsNotMinio) {
-        return;
-      }
-      if (!others.isEmpty()) {
-        throw new IOException(
-            "the key in this profile could also read every file of MinIO's buckets %s; give Mayfly a MinIO of its own, or add --all-buckets"
-                .formatted(others));
-      }
-    }
 
     /** Rights go by name. While the cluster is down, only its folder can tell of earlier users. */
     private void requireUnusedName() throws IOException {
@@ -148,7 +123,11 @@ public final class UserCommand {
         requireUnusedName();
       }
       if ((admin || trusted) && profileFolder != null && own.hasStorage() && !allBuckets) {
-        requireNoOtherBuckets(own);
+        KeyReach.requireOneBucket(
+            StorageSettings.fromEnvironment(own.environment()),
+            LocalCluster.find(folder())
+                .filter(local -> local.spec().externalStore() == null)
+                .isPresent());
       }
       Users.Trust trust =
           admin ? Users.Trust.ADMIN : trusted ? Users.Trust.TRUSTED : Users.Trust.UNTRUSTED;
