@@ -21,7 +21,7 @@ class GatewaySqlIT {
   private static final String EVERY_TYPE =
       """
       SELECT *, ARRAY[ROW(b, t, r, d, nan, z, m, s, e, j, raw, bare, u, dt, early, far, clock, ts,
-        twice, mean, late), NULL] AS nested
+        twice, mean, late), NULL] AS nested, MAP(ARRAY[late, ts AT TIME ZONE 'UTC'], ARRAY[1, 2]) AS by_instant
       FROM (SELECT true b, TINYINT '7' t, SMALLINT '7' sm, 9007199254740993 l, REAL '0.1' r,
         REAL '3.4028235E38' big, 1e300 d, nan() nan, -infinity() inf, -0e0 z, 0.000000010 m,
         ' é",' || chr(10) s, '' e, 'null' word, JSON '{"a":[1]}' j, JSON '"x"' js, X'00ff' raw, X'' bare,

@@ -80,15 +80,7 @@ final class ProtocolRows {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     List<JsonNode> arguments = argumentsOf(signature);
     return switch (value.isNull() ? "null" : signature.get("rawType").asString()) {
-      case INSTANT ->
-          nodes.stringNode(
-              FRACTION
-                  .matcher(value.asString())
-                  .replaceFirst(
-                      found ->
-                          found.group(1).matches("0+")
-                              ? ""
-                              : (found.group() + "00000").substring(0, 7)));
+      case INSTANT -> nodes.stringNode(withSixDigitsOrNone(value.asString()));
       case "array" ->
           nodes
               .arrayNode()
@@ -96,7 +88,12 @@ final class ProtocolRows {
                   value.valueStream().map(each -> asInFiles(each, arguments.getFirst())).toList());
       case "map" -> {
         ObjectNode map = nodes.objectNode();
-        value.forEachEntry((key, each) -> map.set(key, asInFiles(each, arguments.getLast())));
+        boolean ofInstants = arguments.getFirst().get("rawType").asString().equals(INSTANT);
+        value.forEachEntry(
+            (key, each) ->
+                map.set(
+                    ofInstants ? withSixDigitsOrNone(key) : key,
+                    asInFiles(each, arguments.getLast())));
         yield map;
       }
       case "row" -> {
@@ -111,5 +108,12 @@ final class ProtocolRows {
       }
       default -> value;
     };
+  }
+
+  private static String withSixDigitsOrNone(String instant) {
+    return FRACTION
+        .matcher(instant)
+        .replaceFirst(
+            found -> found.group(1).matches("0+") ? "" : (found.group() + "00000").substring(0, 7));
   }
 }
