@@ -1,5 +1,6 @@
 """Loads a day of orders exactly once, and then builds the dbt project. See docs/reference/dbt.md."""
 
+import logging
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -26,7 +27,10 @@ def load(day: str) -> int:
     ) as connection:
         cursor = connection.cursor()
         cursor.execute("INSERT INTO orders SELECT * FROM landing WHERE day = date(?)", [day])
-        return cursor.fetchall()[0][0]
+        [[rows]] = cursor.fetchall()
+        for warning in cursor.stats.get("warnings", []):
+            logging.getLogger(__name__).warning(warning)
+        return rows
 
 
 with DAG(

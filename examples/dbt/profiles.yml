@@ -13,11 +13,16 @@ shop:
       schema: shop
       timezone: UTC
       threads: 4
-      retries: 10 # about a minute, in which a gateway can restart
+      # Ten take about a minute, in which a gateway can restart. The driver ignores `cert` if one of
+      # these variables names another file, and would repeat its refusal for minutes before it says so.
+      retries: >-
+        {{ (10 if (env_var('REQUESTS_CA_BUNDLE', '') or env_var('CURL_CA_BUNDLE', ''))
+        in ('', env_var('MAYFLY_CERTIFICATE', 'public.crt')) else 1) | as_number }}
     # For a cluster without TLS, to which the driver sends no password.
     loopback:
       <<: *gateway
       method: none
       host: 127.0.0.1
+      retries: 10
       http_headers:
         Authorization: "Bearer {{ env_var('DBT_ENV_SECRET_MAYFLY_TOKEN') }}"

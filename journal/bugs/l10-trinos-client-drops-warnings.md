@@ -1,19 +1,25 @@
-# Trino's Python client, and so dbt, drop the warnings of a write
+# Trino's Python client, and so dbt, dropped the warnings of a write
 
-This is **open**. **Found by** the reviewer of the project's recorded bugs, a model that wrote none of the code.
+**Found by** the reviewer of the project's recorded bugs, a model that wrote none of the code.
 
-**How it shows.** `cursor.warnings` is empty after a repeat, and after a write that left out bad records. Both are in `cursor.stats`, which dbt does not show. Such a write also keeps no
-list of those records.
+**How it showed.** `cursor.warnings` was empty after a repeat, and dbt showed plain success for a model that had left out bad records.
 
-**Cause.** That client keeps only the warnings of the first response, which comes before anything is planned. A job's lists of bad records are swept unless a manifest names them.
+**Cause.** That client keeps only the warnings of the first response, which came before anything was planned. dbt shows only a statement's update type and count.
 
-**What could mend it.** None of these was built.
+**Fix.** For that client, a keyed write's first response waits for a planner to look up the key, which starts nothing. For dbt, the update type carries the warnings.
+The example's macros raise them for every statement, since an incremental model reads its input in one whose outcome dbt does not show.
 
-| Option | |
+| Other way | Why not |
 |---|---|
-| Run the statement before the first response | A client that lost that response could neither follow the write nor cancel it |
-| Look up the key before it | That takes a planner, which may not be free, so the warning would come only sometimes |
-| Let the table own the lists | They quote rejected values, which no `DELETE` could erase |
-| Keep the lists with the job's history, and put the count in the snapshot for a hook of dbt | This would do. It needs a new record, a route and a command |
+| Run the statement before the first response, or redirect until it has ended | The client sends its statement again if that response is lost, so a write with no key would run twice |
+| Look up the key without a planner | A colleague's key counts by the statement's hash, which takes the parser |
+| Put warnings in every client's update type | Programs compare it with `INSERT` |
+| Let the table own the lists of bad records | They quote rejected values, which no `DELETE` could erase |
 
-**Test.** `test_trinos_client_has_the_warning_of_a_repeat` in the Python package is marked as expected to fail.
+**Still open.** A first run's bad records are known only at its end, so that client has them only in `cursor.stats["warnings"]`. So it has a repeat that joined a running send, or that found no
+planner in 10 s. A write keeps the count and no list. A load of no rows spends its key, as every write does: otherwise a late copy of it could still add rows after it had been reported as done.
+
+**Tests.** `test_trinos_client_has_the_warning_of_a_repeat`, which was marked as failing before, and `test_a_write_and_its_repeat_warn_of_bad_records` in the Python package.
+`check_warnings` in `verify/examples/run` uses the real dbt, and `test_trinos_client_has_the_warning_of_bad_records` is marked as expected to fail.
+
+**Cost.** One more trip to a planner and the leader for each keyed write of that client.

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+import certifi
 import trino
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -216,6 +217,9 @@ def check_features(trial: Trial) -> None:
         "3 False",
     )
     trial.expect(
+        "SELECT id, typeof(dbt_valid_from) FROM by_day WHERE dbt_is_deleted = 'True'", "1 date"
+    )
+    trial.expect(
         "SELECT table_name, grantee FROM information_schema.table_privileges", "renamed bo"
     )
     dbt(2, "build", "--full-refresh")
@@ -229,7 +233,7 @@ def check_failed_runs(trial: Trial) -> None:
 
     trial.sql("CREATE TABLE texts AS SELECT '1' AS n")
     for run in (1, 2):
-        dbt(run, "--exclude", "slow+")
+        dbt(run, "--exclude", "slow+", "lenient")
     trial.expect("SELECT count(*) FROM unchanged", "1")
     trial.expect('SELECT count(*) FROM "was_a_view$snapshots"', "1")
     trial.expect(
@@ -253,6 +257,27 @@ def check_failed_runs(trial: Trial) -> None:
     trial.expect("SELECT rate FROM rates", "1.5")
     trial.run("dbt", "seed", "--vars", "{run: 2}", project=FAULTS)
     trial.expect("SHOW TABLES LIKE 'rates%'", "rates")
+
+
+def check_warnings(trial: Trial) -> None:
+    (trial.folder / "unclean").mkdir()
+    (trial.folder / "unclean/a.csv").write_text("n\n1\nx\ny\n")
+    trial.mayfly("put", str(trial.folder / "unclean"), "unclean")
+    trial.mayfly(
+        "sql",
+        "CREATE EXTERNAL TABLE shop.unclean (n INT) LOCATION 'unclean' OPTIONS (max_bad_records 2)",
+    )
+    run = ["dbt", "run", "--select", "lenient", "--vars", "{run: 1}"]
+    # The second run reads the files in a statement that is not its main one.
+    for _ in range(2):
+        shown = subprocess.check_output(run, cwd=FAULTS, text=True, stderr=trial.log)
+        assert "lenient: Bad records of the input that were left out: 2" in shown, shown
+
+    other_bundle = os.environ | {"REQUESTS_CA_BUNDLE": certifi.where()}
+    refused = subprocess.run(
+        run, cwd=FAULTS, env=other_bundle, capture_output=True, text=True, timeout=50, check=False
+    )
+    assert "CERTIFICATE_VERIFY_FAILED" in refused.stdout, refused.stdout
 
 
 @contextmanager
@@ -329,6 +354,7 @@ def main() -> None:
         check_shop(trial)
         check_features(trial)
         check_failed_runs(trial)
+        check_warnings(trial)
         check_killed_runs(trial)
         print("every answer was right")
     finally:

@@ -154,9 +154,16 @@ def test_a_write_and_its_repeat_warn_of_bad_records(
     repeated, left_out = cursor.stats["warnings"]
     assert "already committed" in repeated
     assert left_out.endswith("left out: 2")
+    assert [each["message"] for each in cursor.warnings] == [repeated, left_out]
+    assert cursor.update_type == "INSERT"
+
+    dbt = trino.dbapi.connect(
+        access[0], http_headers={"Authorization": access[1].strip()}, source="dbt-trino-1.10.1"
+    ).cursor()
+    assert dbt.execute(load).fetchall() == [[1]]
+    assert dbt.update_type == f"INSERT [warning: {left_out}]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="l10-trinos-client-drops-warnings")
 def test_trinos_client_has_the_warning_of_a_repeat(access: tuple[str, str]) -> None:
     cursor = trino.dbapi.connect(
         access[0],
@@ -164,8 +171,26 @@ def test_trinos_client_has_the_warning_of_a_repeat(access: tuple[str, str]) -> N
         session_properties={"mayfly.key": "warned"},
         timezone="UTC",
     ).cursor()
-    for _ in range(2):
-        cursor.execute("CREATE TABLE tess.warned (n INT)").fetchall()
+    cursor.execute("CREATE TABLE tess.warned (n INT)").fetchall()
+    assert not cursor.warnings
+
+    cursor.execute("CREATE TABLE tess.warned (n INT)").fetchall()
+    assert ["already committed" in each["message"] for each in cursor.warnings] == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="l10-trinos-client-drops-warnings")
+def test_trinos_client_has_the_warning_of_bad_records(
+    cluster: mayfly.Cluster, access: tuple[str, str], tmp_path: Path
+) -> None:
+    (tmp_path / "a.csv").write_text("n\nx\n")
+    cluster.put(tmp_path, "spoilt")
+    cluster.execute(
+        "CREATE EXTERNAL TABLE tess.spoilt (n INT) LOCATION 'spoilt' OPTIONS (max_bad_records 1)"
+    )
+    headers = {"Authorization": access[1].strip()}
+    cursor = trino.dbapi.connect(access[0], http_headers=headers).cursor()
+
+    cursor.execute("CREATE TABLE tess.unspoilt AS SELECT n FROM tess.spoilt").fetchall()
 
     assert cursor.warnings
 

@@ -6,6 +6,21 @@
   repeated, loses and doubles no row. See docs/reference/dbt.md.
 #}
 
+{# dbt shows the outcome of only a model's main statement, but any may leave out bad records. #}
+{% macro statement(name=none, fetch_result=false, auto_begin=true, language='sql') -%}
+  {%- if execute -%}
+    {%- set sql, name = caller(), name or 'mayfly_unnamed' -%}
+    {%- call dbt.statement(name, fetch_result, auto_begin, language) %}{{ sql }}{% endcall -%}
+    {#- A result can be loaded only once. -#}
+    {%- set result = load_result(name) -%}
+    {%- do store_result(name, response=result.response, agate_table=result.table) -%}
+    {%- for warning in modules.re.findall('\\[warning: (.*?)\\]', result.response | string) -%}
+      {%- do exceptions.warn(model.get('name') ~ ': ' ~ warning) -%}
+    {%- endfor -%}
+  {%- endif -%}
+{%- endmacro %}
+
+
 {# For a contract, the adapter commits an empty table and then inserts. A temporary table may
    have been left by a run that was killed. #}
 {% macro trino__create_table_as(temporary, relation, sql, on_exists=none) -%}
@@ -117,6 +132,14 @@
     {{ create_view_as(staging, snapshot_staging_table(strategy, sql, target)) }}
   {% endcall %}
   {{ return(staging) }}
+{% endmacro %}
+
+{# The time at which a row was found deleted. A snapshot whose updated_at is a date holds only days. #}
+{% macro trino__snapshot_get_time() %}
+  {%- set names = config.get('snapshot_table_column_names') or get_snapshot_table_column_names() %}
+  {%- set columns = adapter.get_columns_in_relation(this) if execute and config.get('updated_at') else [] %}
+  {%- set dates = columns | selectattr('dtype', 'equalto', 'date') | map(attribute='name') %}
+  {{- 'current_date' if names.dbt_valid_from | lower in dates else current_timestamp() -}}
 {% endmacro %}
 
 

@@ -25,6 +25,12 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
   private static final String STATEMENT = "/v1/statement";
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
 
+  /** This client drops the warnings of every response but the first. */
+  private static final String KEEPS_FIRST_WARNINGS = "Trino Python Client/";
+
+  /** This one shows nothing of a statement that succeeds but its update type and its count. */
+  private static final String SHOWS_ONLY_THE_TYPE = "dbt-trino";
+
   /** For clients' and load balancers' checks, with no token. */
   static Response info() {
     return Response.json(
@@ -81,7 +87,7 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
 
   /** It starts nothing, because a client that gets no answer sends the statement again. */
   private Response receive(User user, Exchange exchange, byte @Nullable [] body)
-      throws IOException {
+      throws IOException, InterruptedException {
     String id = UUID.randomUUID().toString().replace("-", "");
     var results = new QueryResults(id, page);
     try {
@@ -89,7 +95,13 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
         throw ClientStatement.tooLarge();
       }
       var statement = ClientStatement.of(body, exchange::headers);
-      results.next(uri(user, exchange, cursors.first(id, statement)));
+      Cursor.Planning first = cursors.first(id, statement);
+      if (statement.mayWrite()
+          && statement.properties().containsKey("mayfly.key")
+          && startsWith(exchange, "User-Agent", KEEPS_FIRST_WARNINGS)) {
+        flow.warningsOfARepeat(user, first).forEach(results::warn);
+      }
+      results.next(uri(user, exchange, first));
       return results
           .toResponse()
           .withHeader("X-Mayfly-May-Write", String.valueOf(statement.mayWrite()));
@@ -108,7 +120,14 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
     } catch (StatementException e) {
       results.error(e.error());
     }
+    if (startsWith(exchange, "X-Trino-Source", SHOWS_ONLY_THE_TYPE)) {
+      results.putWarningsInUpdateType();
+    }
     return results.toResponse();
+  }
+
+  private static boolean startsWith(Exchange exchange, String header, String start) {
+    return Objects.requireNonNullElse(exchange.header(header), "").startsWith(start);
   }
 
   /** It names the host that the client called, which may be a load balancer. */

@@ -226,6 +226,16 @@ public final class PreparedSql {
     return new Outcome.Query(job, columns.get());
   }
 
+  /** The commit that it would repeat, as things stand. This starts nothing. */
+  public Optional<Outcome.Finished> earlierCommit() throws IOException {
+    String type = changeType().orElse(null);
+    CommitKey key = type == null ? null : file.keyAt(place, client.api());
+    return type == null || key == null
+        ? Optional.empty()
+        : Optional.ofNullable(client.api().catalog().key(key, List.of()).repeat())
+            .map(commit -> new Outcome.Finished(type, commit.rows(), commit.job(), true));
+  }
+
   /** Only for a statement that has a {@link #changeType}. */
   public PreparedChange asChange() throws IOException {
     CommitKey key = file.keyAt(place, client.api());

@@ -42,7 +42,7 @@ public final class Cursors {
   }
 
   /** The cursor of a statement that has just arrived. */
-  public Cursor first(String id, ClientStatement statement) throws IOException {
+  public Cursor.Planning first(String id, ClientStatement statement) throws IOException {
     byte[] json = Json.MAPPER.writeValueAsBytes(statement);
     boolean inline = json.length <= INLINE_BYTES;
     if (!inline) {

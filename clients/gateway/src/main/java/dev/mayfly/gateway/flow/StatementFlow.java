@@ -26,6 +26,7 @@ import dev.mayfly.statements.StatementDriver;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages) {
   private static final Logger LOG = LoggerFactory.getLogger(StatementFlow.class);
   private static final Duration POLL = Duration.ofSeconds(1);
+  private static final Duration LONGEST_LOOK = Duration.ofSeconds(10);
 
   /** Fills in a response, and returns the next cursor unless the statement has ended. */
   public Optional<Cursor> advance(User user, Cursor cursor, QueryResults results)
@@ -80,22 +82,43 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     }
   }
 
+  /**
+   * The warnings of a new statement that is a repeat, if a planner finds them soon enough. This
+   * starts nothing.
+   */
+  public List<String> warningsOfARepeat(User user, Cursor.Planning cursor)
+      throws IOException, InterruptedException {
+    Optional<PlanAnswer> answer = Optional.empty();
+    for (long start = System.nanoTime();
+        answer.isEmpty() && System.nanoTime() - start < LONGEST_LOOK.toNanos(); ) {
+      answer = askPlanner(user, cursor, true);
+    }
+    return answer.orElse(null) instanceof PlanAnswer.Done(Content content)
+        ? content.warnings()
+        : List.of();
+  }
+
+  private Optional<PlanAnswer> askPlanner(User user, Cursor.Planning cursor, boolean onlyLooks)
+      throws IOException, InterruptedException {
+    return planners.answer(
+        user.name(),
+        cursor.submitKey() + " " + cursor.after() + " " + onlyLooks,
+        () ->
+            new PlanRequest(
+                user.token(),
+                user.signedIn(),
+                cursors.statementOf(cursor),
+                cursor.submitKey(),
+                cursor.after(),
+                cursor.receivedAt(),
+                cursor.clock(),
+                cursor.output(),
+                onlyLooks));
+  }
+
   private Optional<Cursor> plan(User user, Cursor.Planning cursor, QueryResults results)
       throws IOException, InterruptedException {
-    Optional<PlanAnswer> answer =
-        planners.answer(
-            user.name(),
-            cursor.submitKey() + " " + cursor.after(),
-            () ->
-                new PlanRequest(
-                    user.token(),
-                    user.signedIn(),
-                    cursors.statementOf(cursor),
-                    cursor.submitKey(),
-                    cursor.after(),
-                    cursor.receivedAt(),
-                    cursor.clock(),
-                    cursor.output()));
+    Optional<PlanAnswer> answer = askPlanner(user, cursor, false);
     if (answer.isEmpty()) {
       return Optional.of(cursor);
     }

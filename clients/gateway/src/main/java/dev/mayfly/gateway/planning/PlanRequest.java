@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedAt when the statement was first sent
  * @param clock the time of {@code now()}
  * @param output where a query publishes its rows
+ * @param onlyLooks whether it asks only for an earlier commit under its key, and starts nothing
  */
 public record PlanRequest(
     String token,
@@ -21,7 +22,8 @@ public record PlanRequest(
     @Nullable String after,
     long receivedAt,
     long clock,
-    String output) {
+    String output,
+    boolean onlyLooks) {
   /** Leaves out the token. */
   @Override
   public String toString() {

@@ -5,6 +5,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import java.net.URI;
 import java.util.Map;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -92,12 +93,25 @@ public final class QueryResults {
     for (String warning : content.warnings()) {
       // Trino's Python client keeps only the first response's warnings, but the last one's stats.
       stats.withArrayProperty("warnings").add(warning);
-      warnings
-          .addObject()
-          .put("message", warning)
-          .putObject("warningCode")
-          .put("code", 0)
-          .put("name", "MAYFLY");
+      warn(warning);
+    }
+  }
+
+  public void warn(String warning) {
+    warnings
+        .addObject()
+        .put("message", warning)
+        .putObject("warningCode")
+        .put("code", 0)
+        .put("name", "MAYFLY");
+  }
+
+  /** The example's macros for dbt look for these brackets. */
+  public void putWarningsInUpdateType() {
+    for (JsonNode warning : stats.path("warnings")) {
+      body.put(
+          "updateType",
+          body.path("updateType").asString("SELECT") + " [warning: " + warning.asString() + "]");
     }
   }
 

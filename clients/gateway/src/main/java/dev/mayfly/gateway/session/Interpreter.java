@@ -104,6 +104,10 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
         new SessionStatements(
             statement, request.user().name(), client.api(), sql -> runner.describe(sql, session()));
     String sql = own.withoutExecute();
+    if (request.onlyLooks()) {
+      Outcome.Finished earlier = runner.prepare(sql, session()).earlierCommit().orElse(null);
+      return earlier == null ? new PlanAnswer.Queued() : reportOf(earlier, runner);
+    }
     Optional<Content> answered = own.answer(sql);
     if (answered.isPresent()) {
       return new PlanAnswer.Done(answered.get());
@@ -134,11 +138,14 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
       case Outcome.Change change ->
           new PlanAnswer.Started(change.job().id(), change.type(), change.job().repeat());
       case Outcome.Finished done when done.job() == null -> new PlanAnswer.NothingToDo(done.type());
-      case Outcome.Finished done ->
-          new PlanAnswer.Done(
-              Content.ofChange(done.type(), done.rows(), done.job(), done.repeat())
-                  .withBadRecords(runner.badRecordsOf(done)));
+      case Outcome.Finished done -> reportOf(done, runner);
     };
+  }
+
+  private static PlanAnswer reportOf(Outcome.Finished done, Statements runner) throws IOException {
+    return new PlanAnswer.Done(
+        Content.ofChange(done.type(), done.rows(), done.job(), done.repeat())
+            .withBadRecords(runner.badRecordsOf(done)));
   }
 
   private Session session() {
