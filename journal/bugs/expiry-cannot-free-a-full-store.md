@@ -9,8 +9,10 @@ ended.
 
 **Fix.** A table's metadata and lists of released files may use the margin, as markers and manifests do.
 
-**Still open.** An insert that waits for room still pins its table's old files, so cancel it first.
-`ReleasesTest.anInsertThatWaitsHoldsUpNoDeletionOfRows` is marked as expected to fail.
+An insert that waited for room also pinned its table's old files. It reads nothing of the table but the head that its
+commit stage is granted, so from level 6 it pins nothing there until then.
+`ReleasesTest.anInsertThatWaitsHoldsUpNoDeletionOfRows` failed without that. A statement that reads its table must
+still pin it.
 
 **Test.** `ReserveTest`.
 

@@ -17,8 +17,8 @@ was dropped. A deletion now puts the copy back from [its spare](../surviving-a-l
 `GroupsTest.anExpiryDeletesARidersFilesThoughTheGroupsCopyIsLost`. A commit from before level 6 has no spare, so there the
 deletion still waits for the copy.
 
-**Still open.** If no table remains after an accepted loss, the files of dropped ones stay until some table's next expiry.
-`BusyRestoresTest.theDeletionOfTheOnlyTableCanBeRenewed` is marked as expected to fail.
+If no table remained, there was nothing to expire, and the files of dropped ones stayed. From level 6 the command has a
+record logged that renews those deletions. `BusyRestoresTest.theDeletionOfTheOnlyTableCanBeRenewed` failed without it.
 
 **Test.** `ReleasesTest.anExpiryDeletesFilesOnBothSidesOfAMissingCopy` and
 `anAcceptedLossCancelsDeletionsUntilTheNextExpiry`.

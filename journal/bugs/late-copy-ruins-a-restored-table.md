@@ -8,9 +8,11 @@
 
 **Fix.** On a disk that is older than the log, the rebuild ignores the copies and marks of commits that the log has sealed and never served.
 
-**Still open.** If the log is then lost too, nothing shows that the copy came late. `BusyRestoresTest.aLateCopyDoesNoHarmThoughTheLogIsLostToo` is marked as expected to fail.
-Writing each copy beside a witness would prevent it. That was not tried, and today's form of it takes seven requests in a row for each commit.
+If the log is lost too, the disk itself must show it. From level 6 a summary precedes each deletion, so a release that no summary includes has deleted nothing there.
+The rebuild may stop short of such a commit, after it has checked the objects that the commit released. A first try did so for any missing object, and gave up confirmed
+commits that `RebuildsTest` requires it to keep. So no whole commit may lie between the last sound state and the release.
+Writing each copy beside a witness was the other way, and takes seven requests in a row for each commit.
 
-**Test.** `BusyRestoresTest.whatTheLeaderStillWritesThereDoesNotCount`, which failed without the fix.
+**Tests.** `BusyRestoresTest.whatTheLeaderStillWritesThereDoesNotCount` and `aLateCopyDoesNoHarmThoughTheLogIsLostToo`, which failed without the fixes, and `norDoTheLateCopiesOfAnInsertAndADrop`.
 
-**Cost.** None.
+**Cost.** Without the log, a late copy looks like a commit whose objects are lost, so the operator must add `--give-up-commits`. At level 5 the table still stays damaged.

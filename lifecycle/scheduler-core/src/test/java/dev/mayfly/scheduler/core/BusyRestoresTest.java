@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.TransactionSpec;
@@ -13,7 +14,6 @@ import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
-import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,17 +95,39 @@ class BusyRestoresTest {
 
   @Test
   void aLateCopyDoesNoHarmThoughTheLogIsLostToo() {
+    String head = tables.entry("t").getHead().getKey();
     Runnable backup = rig.backUpBucket();
     replaceTableWhileRestoring(backup, CatalogObjects.COPIES);
     rig.loseLog();
 
     tables.vouch(Kind.GIVE_UP_COMMITS);
 
-    String head = tables.entry("t").getHead().getKey();
-    KnownBug.shows(
-        "late-copy-ruins-a-restored-table",
-        "to contain",
-        () -> assertThat(rig.objects).contains(head));
+    rig.passSeconds(10);
+    assertThat(tables.entry("t").getHead().getKey()).isEqualTo(head);
+    assertThat(rig.objects).contains(head);
+  }
+
+  @Test
+  void norDoTheLateCopiesOfAnInsertAndADrop() {
+    tables.define(ANA, creation("u"));
+    var head = tables.entry("t").getHead();
+    Runnable backup = rig.backUpBucket();
+    rig.storageFails =
+        work -> work instanceof Effect.Put put && put.key().startsWith(CatalogObjects.COPIES);
+    tables.insert("t", 1);
+    tables.define(ANA, tables.write(Action.DROP, "u"));
+    rig.failOver();
+    rig.passSeconds(1);
+    backup.run();
+    rig.storageFails = _ -> false;
+    rig.passSeconds(20);
+    assertThat(rig.objects).filteredOn(key -> key.startsWith(CatalogObjects.COPIES)).hasSize(5);
+    rig.loseLog();
+
+    tables.vouch(Kind.GIVE_UP_COMMITS);
+
+    assertThat(tables.entry("t").getHead()).isEqualTo(head);
+    assertThat(tables.entry("u")).isNotNull();
   }
 
   @Test
@@ -115,15 +137,16 @@ class BusyRestoresTest {
     rig.loseLog();
     accept();
 
-    CancelledDeletions.in(rig.core.state().catalog())
-        .tables()
-        .forEach(table -> tables.expire(table.name(), List.of()));
+    rig.core.apply(
+        LogEntry.newBuilder()
+            .setFormatVersion(rig.core.state().level())
+            .addRecords(CancelledDeletions.renewal(rig.core.state()).orElseThrow())
+            .build(),
+        rig.now);
     rig.passSeconds(10);
 
-    KnownBug.shows(
-        "l63-erased-rows-stay-after-a-loss",
-        "not to contain",
-        () -> assertThat(rig.objects).doesNotContainAnyElementsOf(files));
+    assertThat(rig.objects).doesNotContainAnyElementsOf(files);
+    assertThat(CancelledDeletions.renewal(rig.core.state())).isEmpty();
   }
 
   /** The backup is mounted just before the first write under some prefix. */

@@ -17,7 +17,6 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
-import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,10 +87,18 @@ class ReleasesTest {
     assertThat(rig.status(insert).state()).isEqualTo(JobState.RUNNING);
     assertThat(rig.core.state().catalog().releases().of(tables.entry("t").getId()).getReleased())
         .isPositive();
-    KnownBug.shows(
-        "expiry-cannot-free-a-full-store",
-        "not to contain",
-        () -> assertThat(rig.objects).doesNotContainAnyElementsOf(files));
+    assertThat(rig.objects).doesNotContainAnyElementsOf(files);
+  }
+
+  @Test
+  void anInsertPinsTheHeadThatItsCommitStageWasGranted() {
+    String head = tables.entry("t").getHead().getKey();
+    tables.workerOf(
+        tables.define(ANA, tables.write(Action.COMMIT, "t").addPrivileges(Right.INSERT)));
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    rig.passSeconds(10);
+
+    assertThat(rig.objects).contains(head);
   }
 
   @Test

@@ -238,10 +238,11 @@ public final class Restores {
     Invariant.RIGHTS_HOLD.require(granted.containsAll(now), () -> "a grant has appeared: " + now);
     for (String table : granted) {
       boolean revoked =
-          !grantedInLog.contains(table)
-              && inLog.stream()
-                  .filter(write -> write.table().equals(table) && !stored.contains(write))
-                  .anyMatch(write -> write.revokes() && !isUndoneUntilADrop(write, inLog));
+          wasDroppedRevoked(table, inLog)
+              || (!grantedInLog.contains(table)
+                  && inLog.stream()
+                      .filter(write -> write.table().equals(table) && !stored.contains(write))
+                      .anyMatch(write -> write.revokes() && !isUndoneUntilADrop(write, inLog)));
       boolean mayGo =
           !stored.containsAll(logged)
               && givenUp.contains("the grant of SELECT on s." + table + " to bo");
@@ -268,7 +269,24 @@ public final class Restores {
 
   /** Whether the log has gone on from the disk, and still has the grant. */
   private boolean isUntouched(String table, List<Write> inLog, Set<String> grantedInLog) {
-    return inLog.containsAll(stored) && grantedInLog.contains(table);
+    return inLog.containsAll(stored)
+        && grantedInLog.contains(table)
+        && !wasDroppedRevoked(table, inLog);
+  }
+
+  /**
+   * Whether the log has gone on from the disk, revoked the grant and dropped the table. A grant on
+   * a later table of that name does not undo this.
+   */
+  private boolean wasDroppedRevoked(String table, List<Write> inLog) {
+    List<Action> since =
+        inLog.stream()
+            .filter(write -> write.table().equals(table) && !stored.contains(write))
+            .map(Write::action)
+            .filter(action -> action != Action.CREATE)
+            .toList();
+    int drop = since.indexOf(Action.DROP);
+    return inLog.containsAll(stored) && drop > 0 && since.get(drop - 1) == Action.REVOKE;
   }
 
   /**

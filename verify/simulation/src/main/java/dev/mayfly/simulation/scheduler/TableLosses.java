@@ -194,35 +194,39 @@ public final class TableLosses implements Bucket.Watcher {
         () -> "of %s copies, %s were kept".formatted(copies, kept));
     world.reachIf(kept > logged.lastSealed().getSequence(), Branch.CATALOG_REBUILT);
     world.reachIf(kept < logged.lastServed().getSequence(), Branch.COMMITS_GIVEN_UP);
-    for (CatalogRecord entry : catalog.served().all()) {
-      // A replacement has a new id, and keeps the grants.
-      CatalogRecord known =
-          Optional.ofNullable(logged.sealed().byId(entry.getId()))
-              .or(() -> Optional.ofNullable(logged.sealed().byName(entry.getName())))
-              .orElse(null);
-      int last = (int) Math.min(logged.lastSealed().getSequence(), history.size() - 1);
-      boolean revoked =
-          kept < logged.lastSealed().getSequence()
-              && ((known != null && known.getGrantsCount() == 0)
-                  || !wasLastGranted(entry.getId(), last));
-      // The last entry of its name may have had no grant, and level 5 remembers no dropped one.
-      boolean doubtful =
-          kept < last
-              && known == null
-              && Stream.ofNullable(logged.dropped().byName(entry.getName()))
-                  .allMatch(dropped -> dropped.getGrantsCount() == 0);
-      boolean granted =
-          history.get(kept).tables().values().stream()
-              .anyMatch(table -> table.id().equals(entry.getId()) && table.granted());
-      Invariant.RIGHTS_HOLD.require(
-          entry.getGrantsCount() > 0
-              ? granted && !revoked
-              : !granted || revoked || doubtful || !whole,
-          () -> "after a loss, the grants are wrong: " + entry.getId());
-      world.reachIf(granted && revoked, Branch.REVOKE_OUTLIVED_ITS_COPY);
-    }
+    catalog.served().all().forEach(entry -> requireGrants(entry, logged, kept, whole));
     require(history.get(kept));
     return Optional.of(history.get(kept));
+  }
+
+  private void requireGrants(CatalogRecord entry, Catalog logged, int kept, boolean whole) {
+    // A replacement has a new id, and keeps the grants.
+    CatalogRecord known =
+        Optional.ofNullable(logged.sealed().byId(entry.getId()))
+            .or(() -> Optional.ofNullable(logged.sealed().byName(entry.getName())))
+            .orElse(null);
+    int last = (int) Math.min(logged.lastSealed().getSequence(), history.size() - 1);
+    TableFate fate = TableFate.of(entry.getId(), history, kept, last);
+    // Below level 6, the log keeps no trace of what is dropped or replaced.
+    boolean untraced =
+        fate.firstLoss() > 0 && fate.firstLoss() <= around.oracle().tables().lastBelowLevelSix();
+    boolean revoked =
+        kept < logged.lastSealed().getSequence()
+            && ((known != null && known.getGrantsCount() == 0)
+                || !wasLastGranted(entry.getId(), last)
+                || (!untraced && !fate.granted()));
+    boolean doubtful =
+        kept < last
+            && known == null
+            && (untraced
+                || TableFate.wasDroppedUngranted(entry.getName().getName(), history, last));
+    boolean granted = TableFate.of(entry.getId(), history, kept, kept).granted();
+    Invariant.RIGHTS_HOLD.require(
+        entry.getGrantsCount() > 0
+            ? granted && !revoked
+            : !granted || revoked || doubtful || !whole,
+        () -> "after a loss, the grants are wrong: " + entry.getId());
+    world.reachIf(granted && revoked, Branch.REVOKE_OUTLIVED_ITS_COPY);
   }
 
   /** Whether a table had its grant when it was last seen, unless it was then replaced. */

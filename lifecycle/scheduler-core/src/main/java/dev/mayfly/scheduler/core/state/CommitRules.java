@@ -106,6 +106,7 @@ final class CommitRules {
                           .setKeyTurn(step.getAdmit())));
       case CONCEAL -> note(job, spec -> spec.setConfidential(true));
       case TAKE_KEY_FROM -> takeKey(job, state.job(step.getTakeKeyFrom()));
+      case RENEW_DROPPED -> doneIf(renewDropped(step.getRenewDropped()));
       case PAST_MS -> {
         state.pastMs = Math.max(state.pastMs, step.getPastMs());
         yield Verdict.DONE;
@@ -144,17 +145,25 @@ final class CommitRules {
   }
 
   private boolean close(ReleaseStep step) {
-    return isOfThisEra(step)
+    return isCurrent(step.getEra())
         && step.getVersion() <= new Pins(state).oldestOf(step.getId())
         && state.catalog.releases().close(step.getId(), step.getVersion());
   }
 
   private boolean deleted(ReleaseStep step) {
-    return isOfThisEra(step) && state.catalog.releases().deleted(step.getId(), step.getVersion());
+    return isCurrent(step.getEra())
+        && state.catalog.releases().deleted(step.getId(), step.getVersion());
   }
 
-  private boolean isOfThisEra(ReleaseStep step) {
-    return step.getEra() == state.catalog.era() && !state.markers().accepting();
+  private boolean renewDropped(long era) {
+    if (isCurrent(era)) {
+      state.catalog.releases().renewDropped();
+    }
+    return isCurrent(era);
+  }
+
+  private boolean isCurrent(long era) {
+    return era == state.catalog.era() && !state.markers().accepting();
   }
 
   private Verdict seal(Job job, SealCommit seal, long at) {

@@ -13,10 +13,16 @@ import java.util.stream.Stream;
  * ended and can't be resumed.
  */
 public final class Pins {
+  private static final int LEVEL_OF_IDLE_APPENDS = 6;
+
   private final Map<String, Long> oldest = new HashMap<>();
 
   public Pins(State state) {
-    state.activeJobs().forEach(job -> of(job.transaction()).forEach(this::pin));
+    for (Job job : state.activeJobs()) {
+      boolean readsOnly = state.level() >= LEVEL_OF_IDLE_APPENDS && isAppendWithoutBase(job);
+      (readsOnly ? job.transaction().getReadsList().stream() : of(job.transaction()))
+          .forEach(this::pin);
+    }
     for (Job job : state.resumableJobs()) {
       job.resumableWork()
           .ifPresent(work -> of(work, state.catalog().releases()).forEach(this::pin));
@@ -38,6 +44,15 @@ public final class Pins {
                   || (pin.getVersion() < release.getIntactFrom()
                       && !onlyAppendsTo(transaction, pin.getId()));
             });
+  }
+
+  /** An append needs nothing of its table but the head that its commit stage is granted. */
+  private static boolean isAppendWithoutBase(Job job) {
+    if (!Groups.appends(job) || job.stages().isEmpty()) {
+      return false;
+    }
+    Stage last = job.stages().getLast();
+    return !last.commits() || (!last.finished() && last.attempts().findAny().isEmpty());
   }
 
   private static boolean onlyAppendsTo(TransactionSpec transaction, String id) {

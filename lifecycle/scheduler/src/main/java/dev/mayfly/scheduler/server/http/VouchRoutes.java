@@ -138,6 +138,13 @@ final class VouchRoutes {
               "the loss can't be accepted while storage fails: " + problem);
     }
     accepted.get().givenUp().forEach(line -> LOG.warn("Given up: {}", line));
+    boolean renewed =
+        await(driver.query(core -> CancelledDeletions.renewal(core.state())))
+            .map(record -> Call.append(driver, log, log.status().term(), record))
+            .orElse(true);
+    if (!renewed) {
+      throw RefusedException.unavailable("the leader changed; repeat the request");
+    }
     CancelledDeletions cancelled =
         await(driver.query(core -> CancelledDeletions.in(core.state().catalog())));
     return new AcceptedLoss(

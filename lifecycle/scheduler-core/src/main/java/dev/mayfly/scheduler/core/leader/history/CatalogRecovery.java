@@ -133,13 +133,30 @@ final class CatalogRecovery {
   }
 
   private void replay(Runnable then) {
-    LostObjects lost = new LostObjects(witness, chain);
-    lost.find(() -> replay(lost, then));
+    LostObjects lost = new LostObjects(witness, chain, chain.commits());
+    lost.find(() -> findSoundPrefix(lost, sound -> replay(lost, sound, then)));
   }
 
-  private void replay(LostObjects lost, Runnable then) {
+  /**
+   * From level 6 a summary precedes each deletion, so a release that no summary includes has had no
+   * effect on this disk. Its copy may have been meant for another, and the rebuild can stop short
+   * of it. What it released is then needed, so the commits before it are checked again.
+   */
+  private void findSoundPrefix(LostObjects lost, Consumer<OptionalInt> then) {
     List<CommitId> commits = chain.commits();
-    OptionalInt sound = lost.soundPrefix();
+    OptionalInt release = lost.strayRelease();
+    if (release.isEmpty()
+        || fence.foundLevel() == 0
+        || commits.get(release.getAsInt()).getSequence() <= chain.summarized()) {
+      then.accept(lost.soundPrefix());
+    } else {
+      var earlier = new LostObjects(witness, chain, commits.subList(0, release.getAsInt()));
+      earlier.find(() -> then.accept(earlier.soundPrefix()));
+    }
+  }
+
+  private void replay(LostObjects lost, OptionalInt sound, Runnable then) {
+    List<CommitId> commits = chain.commits();
     if (sound.isEmpty()) {
       lost.oldest().forEach(object -> damagedEntries.put(object.entry(), object));
       damagedCommits.addAll(lost.damagedCommits());

@@ -46,12 +46,16 @@ final class LostObjects {
   /** The lengths of the prefixes after which some entry lacks an object. */
   private final BitSet unsound = new BitSet();
 
+  /** The places of the commits that added objects, and lack none of them. */
+  private final BitSet whole = new BitSet();
+
   private int checked;
 
-  LostObjects(DiskWitness witness, CopyChain chain) {
+  /** The commits are the chain's, or its first ones. */
+  LostObjects(DiskWitness witness, CopyChain chain, List<CommitId> commits) {
     this.witness = witness;
     this.chain = chain;
-    commits = chain.commits();
+    this.commits = commits;
   }
 
   void find(Runnable then) {
@@ -96,6 +100,7 @@ final class LostObjects {
     Set<String> absent = Set.of();
     if (next.place() == checked && next.absent().isPresent() && suspects.size() < MOST_SUSPECTS) {
       absent = next.absent().get();
+      whole.set(checked, absent.isEmpty() && next.commit().getAddedCount() > 0);
       checked++;
     }
     for (EntryObjects added : next.commit().getAddedList()) {
@@ -151,6 +156,17 @@ final class LostObjects {
     return commits.stream().skip(length).anyMatch(chain::releases)
         ? OptionalInt.empty()
         : OptionalInt.of(length);
+  }
+
+  /**
+   * The place of the first commit that stands in the way of such a prefix, unless a whole commit
+   * since the last sound state shows that it was made on this disk.
+   */
+  OptionalInt strayRelease() {
+    return IntStream.range(unsound.previousClearBit(commits.size()), commits.size())
+        .takeWhile(place -> !whole.get(place))
+        .filter(place -> chain.releases(commits.get(place)))
+        .findFirst();
   }
 
   /** The oldest of each entry that lacks any after the whole chain, oldest first. */

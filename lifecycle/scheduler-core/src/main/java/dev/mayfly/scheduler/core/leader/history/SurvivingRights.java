@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the owners and grants of a rebuilt catalog. No right comes back that a commit which is
@@ -32,6 +33,9 @@ final class SurvivingRights {
 
   /** For an entry that those copies made, the one that it replaced in the end. */
   private final Map<String, String> origins = new HashMap<>();
+
+  /** The last entry of each line that the log knows, dropped or not. It is filled when needed. */
+  private final Map<String, CatalogRecord> lastOfLine = new HashMap<>();
 
   SurvivingRights(Catalog logged, Catalog rebuilt, SharedHistory shared, Fence fence) {
     this.fence = fence;
@@ -81,7 +85,7 @@ final class SurvivingRights {
   private static CatalogRecord afterMove(
       CatalogRecord schema, CatalogRecord member, Entries later) {
     NameSpec name = member.getName();
-    if (name.getName().isEmpty() || name.getSchema().equals(schema.getName().getSchema())) {
+    if (!member.hasName() || name.getSchema().equals(schema.getName().getSchema())) {
       return schema;
     }
     CatalogRecord target =
@@ -117,7 +121,7 @@ final class SurvivingRights {
           before == null
               ? later.getId().equals(entry.getId())
               : !before.getOwner().equals(later.getOwner());
-      entry = narrowed(entry, later, ownerChanged);
+      entry = narrowed(entry, later, ownerChanged && !isMerelyReplaced(entry, before, later));
     }
     return entry;
   }
@@ -129,26 +133,45 @@ final class SurvivingRights {
         ? List.of(same)
         : Stream.of(
                 logged.dropped().byId(entry.getId()),
+                lastInLineOf(entry),
                 logged.sealed().byName(entry.getName()),
                 logged.dropped().byName(entry.getName()))
             .filter(Objects::nonNull)
             .toList();
   }
 
+  private @Nullable CatalogRecord lastInLineOf(CatalogRecord entry) {
+    if (lastOfLine.isEmpty()) {
+      Stream.concat(logged.dropped().all().stream(), logged.sealed().all().stream())
+          .forEach(last -> lastOfLine.put(Entries.lineOf(last), last));
+    }
+    return lastOfLine.get(Entries.lineOf(entry));
+  }
+
   private CatalogRecord afterCopies(CatalogRecord entry) {
-    return narrowed(entry, latest.getOrDefault(entry.getId(), entry), true);
+    CatalogRecord later = latest.getOrDefault(entry.getId(), entry);
+    return narrowed(entry, later, !isMerelyReplaced(entry, entry, later));
+  }
+
+  /**
+   * Whoever replaces a view takes nothing from the owner of its old text, unless it was also given
+   * away.
+   */
+  private static boolean isMerelyReplaced(
+      CatalogRecord entry, @Nullable CatalogRecord before, CatalogRecord later) {
+    return entry.getKind() == WriteSpec.Kind.VIEW
+        && !later.getId().equals(entry.getId())
+        && !(Entries.lineOf(later).equals(Entries.lineOf(entry))
+            && later.getHandovers() > Objects.requireNonNullElse(before, entry).getHandovers());
   }
 
   /**
    * The former owner has lost the entry, and the later one never had its old rows, so neither gets
-   * it. Whoever replaces a view takes nothing from the owner of its old text.
+   * it.
    */
   private static CatalogRecord narrowed(
       CatalogRecord entry, CatalogRecord later, boolean ownerChanged) {
-    boolean isReplacedView =
-        entry.getKind() == WriteSpec.Kind.VIEW && !later.getId().equals(entry.getId());
-    boolean disputed =
-        ownerChanged && !isReplacedView && !later.getOwner().equals(entry.getOwner());
+    boolean disputed = ownerChanged && !later.getOwner().equals(entry.getOwner());
     return GrantLists.narrowed(entry, later).toBuilder()
         .setOwner(disputed ? NOBODY : entry.getOwner())
         .build();
@@ -180,6 +203,9 @@ final class SurvivingRights {
     if (!logHasChangedRights()) {
       return rebuilt.rightsChanged();
     }
-    return shared.last() == rebuilt.lastServed().getSequence() ? logged.rightsChanged() : closing;
+    boolean diskAddsNone =
+        shared.last() == rebuilt.lastServed().getSequence()
+            || (!shared.forked() && rebuilt.rightsChanged() == logged.rightsChanged());
+    return diskAddsNone ? logged.rightsChanged() : closing;
   }
 }

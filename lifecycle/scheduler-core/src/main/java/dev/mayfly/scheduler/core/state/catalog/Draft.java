@@ -205,7 +205,20 @@ public final class Draft {
             && after.build().getSerializedSize() > before.getSerializedSize())) {
       after.setPayer(proposal.analyst());
     }
+    if (seal.getKeepsOrigins()) {
+      continueLine(before, after, write.getAction());
+    }
     put(after.build());
+  }
+
+  /** A restore knows by these what has become of an entry, however often it was replaced. */
+  private static void continueLine(
+      CatalogRecord before, CatalogRecord.Builder after, WriteSpec.Action action) {
+    if (action == WriteSpec.Action.CREATE) {
+      after.setOrigin(Entries.lineOf(before)).setHandovers(before.getHandovers());
+    } else if (!after.getOwner().equals(before.getOwner())) {
+      after.setHandovers(before.getHandovers() + 1);
+    }
   }
 
   private void put(CatalogRecord entry) {

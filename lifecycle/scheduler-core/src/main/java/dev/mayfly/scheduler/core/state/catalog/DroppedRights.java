@@ -23,7 +23,7 @@ public final class DroppedRights {
 
   private final SequencedMap<String, CatalogRecord> byId = new LinkedHashMap<>();
 
-  /** Only those whose names no entry has had since. The others are kept without a name. */
+  /** Only those whose names no entry has had since. The others keep only their schemas. */
   private final Map<NameSpec, CatalogRecord> byName = new HashMap<>();
 
   private long bytes;
@@ -32,7 +32,7 @@ public final class DroppedRights {
     saved.forEach(this::put);
   }
 
-  Collection<CatalogRecord> all() {
+  public Collection<CatalogRecord> all() {
     return byId.values();
   }
 
@@ -63,7 +63,7 @@ public final class DroppedRights {
       CatalogRecord former = byName.remove(entry.getName());
       if (former != null) {
         bytes -= former.getSerializedSize();
-        put(former.toBuilder().clearName().build());
+        put(withoutName(former));
       }
     }
     while (bytes > MOST_BYTES) {
@@ -73,11 +73,27 @@ public final class DroppedRights {
     }
   }
 
+  private static CatalogRecord withoutName(CatalogRecord rights) {
+    CatalogRecord.Builder rest = rights.toBuilder().clearName();
+    return rights.getKind() == WriteSpec.Kind.SCHEMA
+        ? rest.build()
+        : rest.setName(Entries.schemaNamed(rights.getName().getSchema())).build();
+  }
+
+  private static boolean hasItsName(CatalogRecord rights) {
+    return rights.getKind() == WriteSpec.Kind.SCHEMA
+        ? rights.hasName()
+        : !rights.getName().getName().isEmpty();
+  }
+
   /** Nothing would note it if a grant that was passed on lapsed after the drop. */
   private static CatalogRecord rightsOf(CatalogRecord entry) {
     return CatalogRecord.newBuilder()
         .setId(entry.getId())
         .setName(entry.getName())
+        .setKind(entry.getKind())
+        .setOrigin(entry.getOrigin())
+        .setHandovers(entry.getHandovers())
         .setOwner(entry.getOwner())
         .addAllGrants(
             entry.getGrantsList().stream().filter(grant -> grant.getGrantor().isEmpty()).toList())
@@ -86,7 +102,7 @@ public final class DroppedRights {
 
   private void put(CatalogRecord rights) {
     byId.put(rights.getId(), rights);
-    if (rights.hasName()) {
+    if (hasItsName(rights)) {
       byName.put(rights.getName(), rights);
     }
     bytes += rights.getSerializedSize();

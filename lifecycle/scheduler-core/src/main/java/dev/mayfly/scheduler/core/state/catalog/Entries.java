@@ -46,6 +46,11 @@ public final class Entries {
         .takeWhile(entry -> entry.getName().getSchema().equals(schema));
   }
 
+  /** What an entry has in common with those that it has replaced, and those that replace it. */
+  public static String lineOf(CatalogRecord entry) {
+    return entry.getOrigin().isEmpty() ? entry.getId() : entry.getOrigin();
+  }
+
   public static NameSpec schemaNamed(String schema) {
     return NameSpec.newBuilder().setSchema(schema).build();
   }

@@ -75,10 +75,7 @@ public final class Releases {
     }
     // A dropped entry has no expiry of its own to wait for.
     if (!expiries.isEmpty() && dropped.total() > 0) {
-      all().stream()
-          .filter(release -> release.getDropped() && release.getCancelled())
-          .toList()
-          .forEach(release -> put(release.toBuilder().setCancelled(false).build()));
+      renewDropped();
     }
     for (CatalogRecord entry : commit.getDroppedList()) {
       if (entry.hasHead()) {
@@ -92,6 +89,14 @@ public final class Releases {
                 .build());
       }
     }
+  }
+
+  /** Lets the cancelled deletions of dropped entries go on. */
+  public void renewDropped() {
+    all().stream()
+        .filter(release -> release.getDropped() && release.getCancelled())
+        .toList()
+        .forEach(release -> put(release.toBuilder().setCancelled(false).build()));
   }
 
   private EntryRelease after(EntryObjects expiry, CommitId id) {
