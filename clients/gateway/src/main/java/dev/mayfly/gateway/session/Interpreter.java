@@ -37,6 +37,7 @@ import dev.mayfly.statements.QueryOutput;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.statements.Statements;
+import dev.mayfly.storage.StorageDownException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -186,6 +187,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
               new StatementError(
                   ErrorName.named(e.code().name()), e.problem(), e.line(), e.column()));
       case UnavailableException _ -> new PlanAnswer.Unavailable(message);
+      case Exception e when StorageDownException.isBehind(e) -> storageIsDown(e);
       case RefusedException e ->
           switch (e.refusal().reason()) {
             case OVERLOADED -> new PlanAnswer.Queued();
@@ -214,6 +216,15 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
         request.user().trusted()
             ? String.valueOf(failure.getMessage())
             : "The statement could not be planned. The gateway's log says why, under " + request);
+  }
+
+  /** The failure may name a file that this user may not see. */
+  private PlanAnswer storageIsDown(Exception failure) {
+    LOG.warn("{} waits for storage: {}", request, failure.getMessage());
+    return new PlanAnswer.Unavailable(
+        request.user().trusted()
+            ? String.valueOf(failure.getMessage())
+            : "storage does not answer; the gateway's log says more");
   }
 
   private static PlanAnswer failed(ErrorName name, String message) {

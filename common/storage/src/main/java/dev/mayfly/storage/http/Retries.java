@@ -1,5 +1,6 @@
 package dev.mayfly.storage.http;
 
+import dev.mayfly.storage.StorageDownException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
@@ -57,7 +58,7 @@ public final class Retries {
     stalls += stalled ? 1 : 0;
     long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
     if (++failures >= MIN_TRIES && elapsedMillis >= total.toMillis()) {
-      throw new IOException(
+      throw new StorageDownException(
           "storage failed "
               + failures
               + " times in "
