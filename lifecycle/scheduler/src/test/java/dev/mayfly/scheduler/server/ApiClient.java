@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -45,6 +46,18 @@ record ApiClient(HttpClient http, String url, String token) {
 
   HttpResponse<String> send(String method, String path, Object body, String... headers) {
     return start(method, path, body, headers).join();
+  }
+
+  /** The first status that is not 503. */
+  int statusOnceAvailable(String path) throws Exception {
+    var status = new AtomicInteger();
+    Rig.eventually(
+        "an answer",
+        () -> {
+          status.set(send("GET", path, "").statusCode());
+          return status.get() != 503;
+        });
+    return status.get();
   }
 
   static <T> T parse(HttpResponse<String> response, Class<T> type) {

@@ -63,13 +63,13 @@ class HttpApiTest {
   }
 
   @Test
-  void theUsersFileIsReadAgainWhenItChanges() throws IOException {
+  void theUsersFileIsReadAgainWhenItChanges() throws Exception {
     String original = Files.readString(rig.users);
     Files.writeString(rig.users, original + Rig.user("cleo", "token-of-cleo") + "\r\n");
     assertThat(api.as("token-of-cleo").send("GET", "/v1/jobs", "").statusCode()).isEqualTo(200);
 
     Files.writeString(rig.users, original + "a typo\n");
-    assertThat(api.as("token-of-cleo").send("GET", "/v1/jobs", "").statusCode()).isEqualTo(401);
+    assertThat(api.as("token-of-cleo").statusOnceAvailable("/v1/jobs")).isEqualTo(401);
     assertThat(api.send("GET", "/v1/jobs", "").statusCode()).isEqualTo(200);
   }
 

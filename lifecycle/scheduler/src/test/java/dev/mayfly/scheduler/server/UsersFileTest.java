@@ -57,18 +57,18 @@ class UsersFileTest {
   }
 
   @Test
-  void besideACommentInAnotherEncoding() throws IOException {
+  void besideACommentInAnotherEncoding() throws Exception {
     Files.writeString(rig.users, original + "# Zoë left\n", ISO_8859_1);
-    assertThat(cleoGets()).isEqualTo(401);
+    assertThat(api.as("token-of-cleo").statusOnceAvailable("/v1/me")).isEqualTo(401);
     assertThat(api.send("GET", "/v1/me", "").statusCode()).isEqualTo(200);
   }
 
   @Test
-  void afterAnEditThatKeepsTheSizeAndTheTime() throws IOException {
+  void afterAnEditThatKeepsTheSizeAndTheTime() throws Exception {
     FileTime modified = Files.getLastModifiedTime(rig.users);
     Files.writeString(rig.users, withCleo.replace("cleo ", "#leo "));
     Files.setLastModifiedTime(rig.users, modified);
-    assertThat(cleoGets()).isEqualTo(401);
+    assertThat(api.as("token-of-cleo").statusOnceAvailable("/v1/me")).isEqualTo(401);
   }
 
   @Test

@@ -13,17 +13,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,12 +36,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Users {
   private static final Logger LOG = LoggerFactory.getLogger(Users.class);
-  private static final Pattern LINE =
-      Pattern.compile(
-          "(\\S{1,64})\\s+(\\p{XDigit}{64})(?:\\s+(admin|untrusted))?(?:\\s+#.*)?", Pattern.DOTALL);
 
-  private static final Pattern INHERITS = Pattern.compile("\\s#\\s*inherits\\b");
-  private static final String NOT_UTF_8 = "\uFFFD";
+  /** A file that is copied in place is cut short at first, which looks like a removal. */
+  private static final Duration SETTLING = Duration.ofSeconds(1);
 
   private final Path file;
   private final Leavers leavers;
@@ -49,12 +47,22 @@ public final class Users {
   private Map<String, Access> byTokenHash = Map.of();
   private boolean isWellFormed;
   private byte @Nullable [] loaded;
+  private final LongSupplier nanos;
+  private long changedAt;
+
+  /** Tokens that are neither served nor refused until the file has settled. */
+  private Set<String> inDoubt = Set.of();
 
   /** The most that each user has been trusted, since {@link #settle} was last called for them. */
   private final Map<String, Integer> highest = new HashMap<>();
 
   /** Reads the file, which must be there and well formed. */
   public Users(Path file, String gatewaySecret) throws IOException {
+    this(file, gatewaySecret, System::nanoTime);
+  }
+
+  Users(Path file, String gatewaySecret, LongSupplier nanos) throws IOException {
+    this.nanos = nanos;
     this.gatewaySecret = gatewaySecret.getBytes(UTF_8);
     this.file = file;
     leavers = new Leavers(file);
@@ -79,6 +87,10 @@ public final class Users {
     }
     reread();
     String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
+    if (inDoubt.contains(hash)) {
+      throw RefusedException.unavailable(
+          "the scheduler's users file is being changed, or is empty");
+    }
     Access newcomer = newcomers.get(hash);
     if (newcomer != null) {
       throw new RefusedException(
@@ -160,50 +172,51 @@ public final class Users {
     }
   }
 
+  /** Returns the problems of a file that has changed. */
   private List<String> loadIfChanged() throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    if (Arrays.equals(bytes, loaded)) {
-      return List.of();
+    long now = nanos.getAsLong();
+    if (!Arrays.equals(bytes, loaded)) {
+      UserLines lines = UserLines.of(bytes);
+      load(lines, doubtfulIn(lines));
+      loaded = bytes;
+      changedAt = now;
+      return lines.problems().stream().map(problem -> file + " " + problem).toList();
     }
-    Map<String, Access> users = new HashMap<>();
-    List<String> problems = new ArrayList<>();
-    List<Leavers.Line> sound = new ArrayList<>();
-    List<String> lines = new String(bytes, UTF_8).lines().toList();
-    for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i).replace("\uFEFF", "").strip();
-      Matcher user = LINE.matcher(line);
-      if (line.isEmpty() || line.startsWith("#")) {
-        continue;
-      }
-      if (!user.matches() || user.group(1).contains(NOT_UTF_8)) {
-        problems.add(
-            file + " line " + (i + 1) + " is not like NAME SHA256_OF_TOKEN [admin|untrusted]");
-      } else if (users.putIfAbsent(
-              user.group(2).toLowerCase(Locale.ROOT),
-              new Access(
-                  new Caller(user.group(1), "admin".equals(user.group(3))),
-                  !"untrusted".equals(user.group(3)),
-                  false))
-          != null) {
-        problems.add(file + " line " + (i + 1) + " repeats an earlier line's token");
-      } else {
-        sound.add(
-            new Leavers.Line(
-                user.group(1),
-                user.group(2).toLowerCase(Locale.ROOT),
-                INHERITS.matcher(line).find()));
+    if (!inDoubt.isEmpty() && now - changedAt >= SETTLING.toNanos()) {
+      UserLines lines = UserLines.of(bytes);
+      if (!lines.byTokenHash().isEmpty()) {
+        load(lines, Set.of());
       }
     }
-    isWellFormed = problems.isEmpty() && !users.isEmpty();
-    Set<String> takenOver = leavers.takenOverIn(sound, isWellFormed);
+    return List.of();
+  }
+
+  /** The tokens whose users the rest of a file could still keep, or trust less. */
+  private Set<String> doubtfulIn(UserLines lines) {
+    Set<String> doubtful = new HashSet<>(byTokenHash.keySet());
+    doubtful.removeAll(lines.byTokenHash().keySet());
+    String last = lines.openEnded();
+    if (last != null
+        && !byTokenHash.isEmpty()
+        && !Objects.equals(lines.byTokenHash().get(last), byTokenHash.get(last))) {
+      doubtful.add(last);
+    }
+    return doubtful;
+  }
+
+  private void load(UserLines lines, Set<String> doubtful) throws IOException {
+    Map<String, Access> users = new HashMap<>(lines.byTokenHash());
+    isWellFormed = doubtful.isEmpty() && lines.problems().isEmpty() && !users.isEmpty();
+    Set<String> takenOver = leavers.takenOverIn(lines.sound(), isWellFormed);
     newcomers = new HashMap<>(users);
     newcomers
         .values()
         .removeIf(user -> !takenOver.contains(user.caller().analyst().toLowerCase(Locale.ROOT)));
     users.keySet().removeAll(newcomers.keySet());
+    doubtful.forEach(hash -> users.compute(hash, (_, _) -> byTokenHash.get(hash)));
     byTokenHash = users;
+    inDoubt = doubtful;
     trust().forEach((name, now) -> highest.merge(name, now, Math::max));
-    loaded = bytes;
-    return problems;
   }
 }

@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.scheduler.api.Refusal.Reason;
+import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LeaversTest {
+  private static final long SECOND = 1_000_000_000;
+
   @TempDir private Path folder;
+  private final AtomicLong time = new AtomicLong();
 
   private static String line(String name, String token) {
     return name + " " + HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
@@ -22,7 +29,7 @@ class LeaversTest {
   /** A scheduler that starts with an administrator and these lines. */
   private Users started(String... lines) throws IOException {
     String text = line("root", "r") + " admin\n" + String.join("\r\n", lines);
-    return new Users(Files.writeString(folder.resolve("users"), text), "secret");
+    return new Users(Files.writeString(folder.resolve("users"), text), "secret", time::get);
   }
 
   @Test
@@ -40,11 +47,47 @@ class LeaversTest {
   }
 
   @Test
+  void aFileThatIsCutAnywhereWhileItIsCopiedRemovesAndPromotesNobody() throws IOException {
+    Users users = started(line("ana", "a") + " untrusted", line("sam", "s") + " untrusted", "");
+    Path file = folder.resolve("users");
+    String whole = Files.readString(file);
+    Optional<Access> sam = users.find("s", null);
+
+    for (int cut = 0; cut < whole.length(); cut++) {
+      Files.writeString(file, whole.substring(0, cut));
+      try {
+        assertThat(users.find("s", null)).as("cut at %s", cut).isEqualTo(sam);
+      } catch (RefusedException e) {
+        assertThat(e.refusal().reason()).isEqualTo(Reason.UNAVAILABLE);
+      }
+      assertThat(users.demoted()).isEmpty();
+      time.addAndGet(SECOND / 2);
+    }
+
+    Files.writeString(file, whole);
+    assertThat(users.find("s", null)).isEqualTo(sam);
+    assertThat(folder.resolve("users-seen")).content().doesNotContain("left");
+  }
+
+  @Test
+  void anEmptyFileRefusesNoTokenForGood() throws IOException {
+    Users users = started();
+    Files.writeString(folder.resolve("users"), "");
+
+    for (int look = 0; look < 3; look++) {
+      assertThatThrownBy(() -> users.find("r", null)).hasMessageContaining("is empty");
+      time.addAndGet(SECOND);
+    }
+  }
+
+  @Test
   void aUserMayChangeTokensAndSurvivesAnOldCopyOrATypo() throws IOException {
     started(line("sam", "first"));
     started();
     Users users = started(line("sam", "first"), line("sam", "second"));
     Files.writeString(folder.resolve("users"), line("root", "r") + "\nsam typo");
+    assertThatThrownBy(() -> users.find("second", null)).hasMessageContaining("being changed");
+    time.addAndGet(SECOND);
     assertThat(users.find("second", null)).isEmpty();
 
     assertThat(started(line("sam", "third")).find("third", null)).isPresent();
