@@ -15,7 +15,7 @@ has found who made each, and the next seal records that.
 
 **Test.** `PassedOnGrantsTest` and `EarlierGrantsTest`.
 
-**Cost.** It needs level 6. If anyone holds a grant option, then after the level is raised, and after an accepted loss, statements that can
+**Cost.** It needs level 6. If anyone holds a grant option, then after the level is raised, statements that can
 change a right wait until the leader has read the copies, eight at a time. An earlier grant stays the owner's if its copy is lost, or if its
 maker lost the option before the raise. A copy does not show a grant that changed nothing, so an owner's repeat of an earlier grant
 that another user had passed on ends with that user's option.

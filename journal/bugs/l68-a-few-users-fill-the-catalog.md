@@ -1,12 +1,14 @@
-# A few users can fill the catalog
+# A few users could fill the catalog
 
-This is **open**. **Found by** the reviewer of the project's recorded bugs, a model that wrote none of the code.
+**Found by** the reviewer of the project's recorded bugs, a model that wrote none of the code.
 
-**How it shows.** Once sixteen users have each taken all that they may, nobody else can create a table.
+**How it showed.** Once sixteen users had each taken all that they might, nobody else could create a table.
 
 **Cause.** Each may take half of the room that is left.
 
-**What could mend it.** A fixed share would be 25 entries for each of 2,000 users, which one dbt project exceeds, and any smaller fraction refuses catalogs that 0.5.0 allowed.
-So it takes a quota that an operator sets, which has not been built. An administrator can drop the tables.
+**Fix.** A fifth more lies beyond each bound, and only a user who holds at most a hundredth of that may use it. So it takes a hundred more users to stop a small one.
+A fixed share would be 25 entries for each of 2,000 users, which one dbt project exceeds. A smaller fraction, or a reserve within the bound, would refuse catalogs that 0.5.0 allowed.
 
-**Test.** `CommitsTest.sixteenUsersCannotFillItEither` is marked as expected to fail.
+**Test.** `CommitsTest.sixteenUsersCannotFillItEither`, which was marked as failing before.
+
+**Cost.** It needs level 6. The catalog may reach 60,000 entries and 19.2 MiB, and a record of the log holds 32 MiB. A user with over 100 entries still finds no room in a full catalog.

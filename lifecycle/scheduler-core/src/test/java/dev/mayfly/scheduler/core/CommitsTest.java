@@ -30,7 +30,6 @@ import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
-import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -276,12 +275,17 @@ class CommitsTest {
           .gather(Gatherers.windowFixed(1000))
           .forEach(writes -> commit(caller, TransactionSpec.newBuilder().addAllWrites(writes)));
     }
-    JobStatus own = rig.status(commit(keyed("u")));
+    assertThat(rig.status(commit(keyed("u"))).failure()).isNull();
 
-    KnownBug.shows(
-        "l68-a-few-users-fill-the-catalog",
-        "used up their share",
-        () -> assertThat(own.failure()).isNull());
+    fillUpTo(98, ANA);
+    assertThat(
+            rig.status(commit(TransactionSpec.newBuilder().addWrites(creation("hundredth"))))
+                .failure())
+        .isNull();
+    assertThat(
+            rig.status(commit(TransactionSpec.newBuilder().addWrites(creation("beyond"))))
+                .failure())
+        .isNotNull();
   }
 
   @Test

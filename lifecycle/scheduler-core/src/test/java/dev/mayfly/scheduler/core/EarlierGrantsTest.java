@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grants that were passed on before level 6, when none named its grantor. */
 class EarlierGrantsTest {
@@ -134,5 +135,26 @@ class EarlierGrantsTest {
   private Stream<String> readers() {
     return Stream.of("bo", "cy", "di")
         .filter(user -> sql.mayRead(new Event.Caller(user, false), "t"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLossDoesNotHaveThemTracedAgain(boolean ofTheLog) {
+    raise();
+    sql.rig.passSeconds(1);
+    sql.run(ANA, sql.right(GRANT, "t", "root").setGrantOption(true));
+    sql.run(ROOT, sql.right(GRANT, "t", "cy"));
+    if (ofTheLog) {
+      sql.rig.loseLog();
+    } else {
+      sql.rig.markers.clear();
+    }
+    sql.rig.request(number -> new Event.Vouch(number, Event.Vouch.Kind.ACCEPT_LOSS));
+    assertThat(sql.rig.core.state().catalog().era()).isPositive();
+    sql.rig.passSeconds(1);
+
+    sql.run(ANA, sql.right(REVOKE, "t", "root"));
+
+    assertThat(readers()).containsExactly("cy");
   }
 }

@@ -213,9 +213,6 @@ final class CommitRules {
       catalog.dropped().follow(commit, catalog.sealed());
     }
     catalog.seal(notingOutputs(group, commit).setPrevious(previous).build());
-    if (seal.hasTraced()) {
-      catalog.noteGrantorsKnown();
-    }
     for (int index = 0; index < group.size(); index++) {
       Job member = group.get(index);
       String folder = Layout.jobFolder(member.id());

@@ -47,6 +47,8 @@ final class CatalogRecovery {
   private static final long GAP = 1_000_000;
 
   /** How the name of a commit that accepts a loss begins, in the place of a job's id. */
+  private static final int LEVEL_OF_GRANTORS = 6;
+
   private static final String LOSS = "loss";
 
   /** One record must hold the result. The files of any further dropped entries stay for good. */
@@ -425,7 +427,7 @@ final class CatalogRecovery {
                 CatalogStep.newBuilder()
                     .setRestore(
                         RestoreCatalog.newBuilder()
-                            .setCatalog(after)
+                            .setCatalog(inTheLog(after))
                             .addAllKept(keptOfJobs)
                             .addAllGivenUp(givenUpOfJobs)
                             .addAllDamaged(damagedCommits)
@@ -440,6 +442,13 @@ final class CatalogRecovery {
                         new Effect.Put(key, CatalogObjects.encode(closing)), _ -> next.run()),
                 () -> vouching.log(record, then));
     marks.mend(() -> StoredReports.write(witness, level, after.getEra(), report, store));
+  }
+
+  /** A new log is raised only later. Its leader then reads this fact from the closing copy. */
+  private SavedCatalog inTheLog(SavedCatalog after) {
+    return context.state.level() >= LEVEL_OF_GRANTORS
+        ? after
+        : after.toBuilder().clearGrantorsKnown().build();
   }
 
   /**
@@ -501,6 +510,7 @@ final class CatalogRecovery {
         .addAllEarlierEras(rebuilt.eras())
         .addAllReleases(rebuilt.releases().cancelled())
         .setEra(era)
+        .setGrantorsKnown(rebuilt.grantorsKnown() || logged.grantorsKnown())
         .setRightsChanged(rights.changedBy(era))
         .build();
   }

@@ -94,6 +94,11 @@ final class EarlierGrantors {
   }
 
   void see(CatalogCommit commit) {
+    if (commit.getAfterLoss().getGrantorsKnown()) {
+      // A log that has been lost had traced them, so a grant with no grantor is direct.
+      open.clear();
+      searches.clear();
+    }
     String user = commit.getSummary().getAnalyst();
     for (CatalogRecord entry : commit.getChangedList()) {
       Set<GrantRecord> grants = Set.copyOf(entry.getGrantsList());

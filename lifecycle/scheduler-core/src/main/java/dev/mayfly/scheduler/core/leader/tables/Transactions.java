@@ -46,6 +46,7 @@ public final class Transactions {
   private static final int MOST_ENTRIES = 50_000;
 
   private static final long MOST_BYTES = 16 << 20;
+  private static final int RESERVE_PERCENT = 20;
 
   /** From this level, the log says who passed a grant on, and what a job read by which name. */
   public static final int LEVEL_OF_ORIGINS = 6;
@@ -331,7 +332,7 @@ public final class Transactions {
     for (Job rider : Groups.ridersOf(job, context.state).orElse(List.of())) {
       var _ = rejectIfDenied(rider);
     }
-    if (!rejectIfDenied(job)) {
+    if (!rejectIfDenied(job) && !rejectIfANameWouldPassOnRights(job)) {
       SealCommit.Builder seal =
           SealCommit.newBuilder()
               .setEpoch(job.epoch())
@@ -339,7 +340,8 @@ public final class Transactions {
               .setMaxEntries(MOST_ENTRIES)
               .setMaxBytes(MOST_BYTES);
       if (keepsOrigins()) {
-        asSealed().noteGrants(job, seal.setKeepsOrigins(true));
+        seal.setKeepsOrigins(true).setClearsDroppedRoles(true).setReservePercent(RESERVE_PERCENT);
+        asSealed().noteGrants(job, seal);
       }
       if (grantors.complete(job, seal)) {
         sealing.put(job, unbroken);
@@ -348,6 +350,12 @@ public final class Transactions {
         awaitingGrantors.add(job);
       }
     }
+  }
+
+  private boolean rejectIfANameWouldPassOnRights(Job job) {
+    Optional<Obstacle> obstacle = new RoleNames(catalog().sealed(), job, keepsOrigins()).obstacle();
+    obstacle.ifPresent(found -> reject(job, found));
+    return obstacle.isPresent();
   }
 
   /** The log has applied a step, and its changes have been followed. */

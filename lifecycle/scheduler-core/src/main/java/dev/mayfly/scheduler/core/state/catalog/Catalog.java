@@ -91,11 +91,7 @@ public final class Catalog {
 
   /** Whether a seal has said who passed on the grants that were made before level 6. */
   public boolean grantorsKnown() {
-    return grantorsKnown;
-  }
-
-  public void noteGrantorsKnown() {
-    grantorsKnown = true;
+    return grantorsKnown || pending.stream().anyMatch(CatalogCommit::getNamesGrantors);
   }
 
   /** The number of the commit that accepted the last loss, or zero. */
@@ -142,6 +138,7 @@ public final class Catalog {
     }
     served.apply(pending.removeFirst());
     releases.apply(next);
+    grantorsKnown |= next.getNamesGrantors();
     lastServed = next.getSummary().getId();
     return Optional.of(next);
   }

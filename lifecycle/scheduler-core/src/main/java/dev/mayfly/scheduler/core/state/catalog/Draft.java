@@ -112,6 +112,7 @@ public final class Draft {
   }
 
   private void nameGrantors() {
+    commit.setNamesGrantors(seal.hasTraced());
     for (CatalogRecord traced : seal.getTraced().getEntriesList()) {
       CatalogRecord entry = base.byId(traced.getId());
       if (entry != null) {
@@ -183,6 +184,9 @@ public final class Draft {
       }
       case DROP -> {
         drop(before);
+        if (before.getKind() == Kind.ROLE && seal.getClearsDroppedRoles()) {
+          removeGrantsTo(before.getName().getName());
+        }
         return;
       }
       case GRANT ->
@@ -359,6 +363,14 @@ public final class Draft {
     vacate(entry);
     changed.remove(entry.getId());
     commit.addDropped(entry);
+  }
+
+  private void removeGrantsTo(String role) {
+    Stream.concat(base.all().stream(), changed.values().stream())
+        .flatMap(entry -> named(entry.getName()).stream())
+        .flatMap(entry -> GrantLists.withoutGrantee(entry, role).stream())
+        .toList()
+        .forEach(this::put);
   }
 
   private void vacate(CatalogRecord entry) throws Obstacle {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,17 @@ public final class GrantLists {
       }
     }
     return after;
+  }
+
+  /** Empty if the entry has no grant to that name. */
+  static Optional<CatalogRecord> withoutGrantee(CatalogRecord entry, String name) {
+    List<GrantRecord> kept =
+        entry.getGrantsList().stream()
+            .filter(grant -> !grant.getGrantee().equalsIgnoreCase(name))
+            .toList();
+    return kept.size() == entry.getGrantsCount()
+        ? Optional.empty()
+        : Optional.of(entry.toBuilder().clearGrants().addAllGrants(kept).build());
   }
 
   static CatalogRecord without(CatalogRecord entry, Set<LapsedGrants> lapsed) {

@@ -60,6 +60,9 @@ public record Room(Catalog catalog, SealCommit bounds, String user, boolean admi
   }
 
   private void require(Shares held, long more, long bound, String what) throws Obstacle {
+    if (held.fitsReserve(user, more, bound, bound * bounds.getReservePercent() / 100)) {
+      return;
+    }
     if (more > 0 && held.total() + more > bound) {
       throw new Obstacle(Obstacle.Kind.INVALID, "the catalog is full: it holds at most " + what);
     }

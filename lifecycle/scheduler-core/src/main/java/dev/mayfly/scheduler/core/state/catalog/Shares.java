@@ -23,4 +23,9 @@ final class Shares {
   boolean allow(String user, long more, long bound) {
     return byUser.getOrDefault(user, 0L) + more <= bound - total - more;
   }
+
+  /** Beyond the bound lies a reserve for those who hold little. It takes a hundred to fill it. */
+  boolean fitsReserve(String user, long more, long bound, long reserve) {
+    return byUser.getOrDefault(user, 0L) + more <= reserve / 100 && total + more <= bound + reserve;
+  }
 }
