@@ -42,6 +42,15 @@ final class Tasks {
         });
   }
 
+  static Scripted takesStepsOf(long millis) {
+    return new Scripted(
+        _ -> {
+          Thread.sleep(millis);
+          return true;
+        },
+        _ -> {});
+  }
+
   static Scripted needs(String className) {
     return Scripted.once(_ -> Class.forName(className));
   }

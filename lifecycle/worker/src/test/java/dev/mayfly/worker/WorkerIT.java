@@ -162,6 +162,17 @@ class WorkerIT {
     }
   }
 
+  /** Its third step would end after the life of 8 s, and begin before the usual hand-off. */
+  @Test
+  void handsOffInsteadOfBeginningAStepThatWouldNotEnd() throws Exception {
+    try (Peer peer = invokeForAShortLife()) {
+      // A backup takes no periodic checkpoints.
+      peer.grant(grant(Tasks.takesStepsOf(2800)).setBackup(true));
+
+      assertThat(peer.next().getCommit().getKind()).isEqualTo(Commit.Kind.HANDOFF);
+    }
+  }
+
   @Test
   void exitsThoughALostAttemptWillNotStop() throws Exception {
     try (Peer peer = stand.invoke(LIFE)) {

@@ -4,6 +4,7 @@ import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.ObjectRef;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
 
 /** Learns what one attempt's checkpoints cost, and from that how often to take them. */
 final class CheckpointPacer {
@@ -77,8 +78,13 @@ final class CheckpointPacer {
 
   /** The speed to allow for in a hand-off, until the attempt has timed a write of its own. */
   static double expectedBytesPerSecond(Grant grant) {
-    long fastest = grant.getFastestBytesPerSecond();
-    return Math.min(ASSUMED_BYTES_PER_SECOND, fastest > 0 ? (double) fastest : Double.MAX_VALUE);
+    return DoubleStream.of(
+            ASSUMED_BYTES_PER_SECOND,
+            grant.getSpeeds().getLinkBytesPerSecond(),
+            (double) grant.getFastestBytesPerSecond())
+        .filter(known -> known > 0)
+        .min()
+        .orElseThrow();
   }
 
   private static Duration transferTime(long bytes) {

@@ -80,6 +80,7 @@ final class HeldLease {
   private long position;
   private long progress;
   private Duration replay = Duration.ZERO;
+  private Duration longestStep = Duration.ZERO;
   private Duration checkAt;
   private int stalledChecks;
   private @Nullable String stalledKey;
@@ -142,8 +143,9 @@ final class HeldLease {
   }
 
   private Duration handOffAt() {
-    return lifetime.handOffAt(
-        stage.closes() ? Duration.ZERO : pacer.saveTime().plus(turn.backlog()));
+    return stage.closes()
+        ? lifetime.handOffAt()
+        : lifetime.handOffAt(longestStep, pacer.saveTime().plus(turn.backlog()));
   }
 
   /** Starts the attempt if it is waiting and worth starting. Returns whether it did. */
@@ -171,6 +173,10 @@ final class HeldLease {
     phase = newPhase;
     position = newPosition;
     progress = newProgress;
+  }
+
+  void steppedFor(Duration time) {
+    longestStep = time;
   }
 
   void replayTakes(Duration time) {

@@ -204,6 +204,12 @@ public final class LeaseKeeper {
     ifHeld(token, held -> held.restored(now));
   }
 
+  /** Takes an attempt's longest step so far, and begins the hand-off if no other such would fit. */
+  public void steppedFor(long token, Duration time, Duration now) {
+    ifHeld(token, held -> held.steppedFor(time));
+    tick(now);
+  }
+
   /** An attempt has nearly all its input, so the leader may say which task will follow. */
   public void wantsNext(long token) {
     WantNext.Builder want = WantNext.newBuilder().setToken(token);
@@ -287,7 +293,7 @@ public final class LeaseKeeper {
     if (ended) {
       return DurationMath.NEVER;
     }
-    Duration next = lease == null ? lifetime.handOffAt(Duration.ZERO) : lease.nextTick();
+    Duration next = lease == null ? lifetime.handOffAt() : lease.nextTick();
     next = DurationMath.min(next, DurationMath.min(link.nextTick(), giveUpAt()));
     return DurationMath.min(
         next, DurationMath.min(lifetime.endAt(), DurationMath.min(stopBy, exitBy)));
@@ -384,7 +390,7 @@ public final class LeaseKeeper {
     }
     return retired
         ? Duration.ZERO
-        : DurationMath.max(lifetime.handOffAt(Duration.ZERO).minus(now), Duration.ZERO);
+        : DurationMath.max(lifetime.handOffAt().minus(now), Duration.ZERO);
   }
 
   private void ifHeld(long token, Consumer<HeldLease> change) {

@@ -12,7 +12,7 @@ final class Lifetime {
 
   Lifetime(Duration cap, RandomGenerator random) {
     this.cap = cap;
-    // Long enough for a step, a small upload and a commit; at full size, for a failover too.
+    // Long enough for a short step, a small upload and a commit; at full size, for a failover too.
     baseMargin =
         DurationMath.clamp(
             DurationMath.part(cap, 10), Duration.ofMillis(750), Duration.ofSeconds(10));
@@ -27,9 +27,14 @@ final class Lifetime {
     return cap;
   }
 
-  /** When to start a hand-off whose checkpoint should take {@code saveTime}. */
-  Duration handOffAt(Duration saveTime) {
-    Duration margin = baseMargin.plus(DurationMath.scale(saveTime, 2)).plus(jitter);
+  /** The latest start of any hand-off. */
+  Duration handOffAt() {
+    return handOffAt(Duration.ZERO, Duration.ZERO);
+  }
+
+  /** When to start a hand-off, given what the step under way and the checkpoint should take. */
+  Duration handOffAt(Duration step, Duration saveTime) {
+    Duration margin = baseMargin.plus(step).plus(DurationMath.scale(saveTime, 2)).plus(jitter);
     return cap.minus(DurationMath.min(margin, DurationMath.scale(cap, 0.65)));
   }
 

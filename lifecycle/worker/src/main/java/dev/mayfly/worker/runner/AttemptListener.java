@@ -2,10 +2,14 @@ package dev.mayfly.worker.runner;
 
 import dev.mayfly.proto.Failure;
 import dev.mayfly.worker.lease.Saved;
+import java.time.Duration;
 
 /** Hears how attempts fare, from the task thread and from upload threads. */
 public interface AttemptListener {
   void restored(long token);
+
+  /** A step took longer than those before it. The next begins only once this has returned. */
+  void steppedFor(long token, Duration time);
 
   /** The attempt has nearly all its input, and could open that of another task. */
   void wantsNext(long token);

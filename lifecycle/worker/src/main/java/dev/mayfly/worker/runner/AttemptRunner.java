@@ -9,12 +9,16 @@ import dev.mayfly.worker.task.Failures;
 import dev.mayfly.worker.task.HeapReserve;
 import dev.mayfly.worker.task.Sandbox;
 import dev.mayfly.worker.task.TaskAttempt;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Takes an attempt from its grant to its last checkpoint or failure, on the task thread. */
 public final class AttemptRunner {
+  /** A step is reported if it took this much longer than the last one that was. */
+  private static final long NOTABLE_NANOS = Duration.ofMillis(50).toNanos();
+
   private final Sandbox sandbox;
   private final TaskAttempt attempt;
   private final long token;
@@ -28,6 +32,7 @@ public final class AttemptRunner {
   private volatile boolean lastSaveAsked;
   private volatile boolean abandoned;
   private boolean askedForNext;
+  private long longestStepNanos;
 
   /**
    * Completes once the latest periodic checkpoint is reported, so that reports keep their order.
@@ -125,7 +130,13 @@ public final class AttemptRunner {
 
   private boolean step() throws Exception {
     askForNextIfDue();
+    long began = System.nanoTime();
     boolean more = attempt.step();
+    long took = System.nanoTime() - began;
+    if (more && took > longestStepNanos + NOTABLE_NANOS) {
+      longestStepNanos = took;
+      reports.steppedFor(token, Duration.ofNanos(took));
+    }
     askForNextIfDue();
     return more;
   }

@@ -231,6 +231,11 @@ final class Session implements ControlConnection.Listener, AttemptListener {
   }
 
   @Override
+  public void steppedFor(long token, Duration time) {
+    tell(now -> keeper.steppedFor(token, time, now));
+  }
+
+  @Override
   public void wantsNext(long token) {
     tell(_ -> keeper.wantsNext(token));
   }

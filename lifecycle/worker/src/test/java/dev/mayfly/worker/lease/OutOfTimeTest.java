@@ -9,6 +9,7 @@ import dev.mayfly.proto.Failure.Cause;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.SpeedProfile;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,30 @@ class OutOfTimeTest {
       assertThat(end(rig).getCause()).isEqualTo(Cause.OUT_OF_TIME);
       assertThat(rig.failure().getExcusedPermille()).isZero();
     }
+  }
+
+  @Test
+  void noStepBeginsThatIsLikelyToOutlastTheLife() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.pauseSaves(true);
+    rig.pass(ofSeconds(6));
+    rig.keeper.steppedFor(1, ofSeconds(6), rig.now);
+
+    assertThat(rig.await(Action.Save.class).last()).isTrue();
+    assertThat(rig.now.plusSeconds(6)).isLessThan(LIFE.minusSeconds(2));
+  }
+
+  @Test
+  void theHandOffAllowsForTheStatedLinkBeforeAWriteIsTimed() {
+    Rig rig = new Rig(LIFE, 1).welcome();
+    rig.grant(
+        Grant.newBuilder().setSpeeds(SpeedProfile.newBuilder().setLinkBytesPerSecond(2e6)), 1);
+    rig.keeper.restored(1, rig.now);
+    rig.pauseSaves(true);
+    rig.keeper.writesBuffered(1, 12_000_000);
+
+    assertThat(rig.await(Action.Save.class).last()).isTrue();
+    assertThat(rig.now.plusSeconds(6)).isLessThan(LIFE.minusSeconds(2));
   }
 
   @Test
