@@ -32,7 +32,22 @@ And when an operator put a skewed leader's clock right, as `doctor` advises, the
 In one run on real processes, libfaketime put two of three schedulers 10 minutes ahead. A job of 40 s, with a deadline of 8 minutes, passed to one of them and then through a restart of all three.
 It succeeded in 41.2 s and was billed for 82 GB-seconds on its 2 GB worker. `doctor` named the skew.
 
+## A leader whose machine is wrong
+
+Storage and the platform refused the signatures of such a leader, and with no jobs it returned to its machine's time.
+
+| Option | Why not, or why |
+|---|---|
+| Sign by the jobs' clock | It holds a step forward back while jobs run. After a machine's sleep the store would refuse it, so that those jobs never ended |
+| Give way when the store refuses the time | Nobody would lead if the store's clock were the wrong one, and a leader that is ten minutes wrong would stay |
+| Take the store's time, as AWS's libraries do | One wrong clock, the store's, would then move every wait and deadline |
+| The median of the members' machines | Two wrong followers would stop a leader that is right, and with one member down nobody could decide |
+| **That median, with one more vote for the store** | Chosen. A tie outvotes nobody. It is also [the time of commits](the-time-of-a-commit.md) |
+
+The jobs' clock now rests on that time in place of the machine's. Clients still sign by their own clocks, since the wait after an unanswered delete relies on the store to refuse a wrong one.
+
 ## Still open
 
+- A single scheduler whose clock is over 15 minutes wrong is refused by the store, and its jobs wait.
 - After an outage of all, one wrong clock is [outvoted](bugs/l77-first-clock-after-an-outage-fails-jobs.md). If most have changed, or there is a single scheduler, that can't be told from a long outage.
 - A follower learns of a change within about a second, so a clock that steps in the second before it takes over is believed.

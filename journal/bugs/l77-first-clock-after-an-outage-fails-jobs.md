@@ -12,5 +12,9 @@
 
 **Cost.** The first leader after an outage of all asks the others before it leads. That takes up to 3 s if one is silent.
 
-**Still open.** The tester's script does not pass yet. Its job no longer fails, but the member with the wrong clock leads, and signs its requests to storage by its machine's time. The store refuses
-a time that is over 15 minutes off, so the job waits. Signing by the cluster's time has not been tried, and this part has no test.
+## The job then waited
+
+The member with the wrong clock led, and signed its requests by its machine's time. The store and the platform refuse one that is over 15 minutes off. Any member with such a clock stopped all jobs once it was elected.
+
+A member now works and signs by [the time of most clocks](../one-clock-for-a-job.md#a-leader-whose-machine-is-wrong). `WrongLeaderTest`, `MajorityTimeTest.theStoreHasOneVote` and
+`CloudConditionsTest.requestsAreSignedByTheGivenClockWhichHearsTheStores` cover that. Mayfly's own servers now send a `Date` header, as S3 does.

@@ -16,6 +16,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Date;
 import java.util.function.LongConsumer;
 
 /** Turns responses into Netty messages. Runs on the connection's network thread. */
@@ -39,6 +41,7 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
         new DefaultHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
     response.headers().forEach(head.headers()::set);
+    head.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
     head.headers().set(HttpHeaderNames.CONTENT_LENGTH, response.body().length());
     HttpUtil.setKeepAlive(head, keepAlive);
     channel.write(head);

@@ -2,6 +2,7 @@ package dev.mayfly.storage;
 
 import dev.mayfly.storage.environment.Variables;
 import dev.mayfly.storage.http.Tls;
+import dev.mayfly.storage.signing.SigningClock;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param endpoints equivalent servers, each {@code http[s]://host[:port]}
  * @param proxy {@code host:port} of a SOCKS5 proxy
  * @param tls whom to trust at {@code https} endpoints
+ * @param clock holds in this process only
  */
 public record StorageSettings(
     List<URI> endpoints,
@@ -24,7 +26,8 @@ public record StorageSettings(
     Credentials credentials,
     @Nullable String proxy,
     Tls tls,
-    StoreKind kind) {
+    StoreKind kind,
+    SigningClock clock) {
   public static final String DEFAULT_REGION = "us-east-1";
 
   /** The start of the names of the variables that hold the store's credentials. */
@@ -47,6 +50,18 @@ public record StorageSettings(
             "a storage endpoint must look like http://host:port, not " + endpoint);
       }
     }
+  }
+
+  /** Settings that sign by the machine's clock. */
+  public StorageSettings(
+      List<URI> endpoints,
+      String bucket,
+      String region,
+      Credentials credentials,
+      @Nullable String proxy,
+      Tls tls,
+      StoreKind kind) {
+    this(endpoints, bucket, region, credentials, proxy, tls, kind, SigningClock.MACHINE);
   }
 
   /** Settings for the default region, with no proxy, no truststore and every safeguard. */
@@ -76,12 +91,16 @@ public record StorageSettings(
   }
 
   public StorageSettings withBucket(String name) {
-    return new StorageSettings(endpoints, name, region, credentials, proxy, tls, kind);
+    return new StorageSettings(endpoints, name, region, credentials, proxy, tls, kind, clock);
+  }
+
+  public StorageSettings withClock(SigningClock other) {
+    return new StorageSettings(endpoints, bucket, region, credentials, proxy, tls, kind, other);
   }
 
   /** The same bucket, on a store of a known kind. */
   public StorageSettings withKind(StoreKind known) {
-    return new StorageSettings(endpoints, bucket, region, credentials, proxy, tls, known);
+    return new StorageSettings(endpoints, bucket, region, credentials, proxy, tls, known, clock);
   }
 
   /** The variables that let another process reach the bucket. They never name a keystore. */
@@ -113,6 +132,6 @@ public record StorageSettings(
 
   /** The same store, reached at only one of its nodes. */
   public StorageSettings withEndpoint(URI node) {
-    return new StorageSettings(List.of(node), bucket, region, credentials, proxy, tls, kind);
+    return new StorageSettings(List.of(node), bucket, region, credentials, proxy, tls, kind, clock);
   }
 }

@@ -316,7 +316,7 @@ final class MinioListing {
         rulesAreHidden = true;
       }
     }
-    Instant latest = Instant.now().plus(CLOCK_SKEW);
+    Instant latest = transport.now().plus(CLOCK_SKEW);
     return rules.stream()
         .anyMatch(rule -> rule.mayExpire(key, Xml.text(entry, "LastModified"), latest));
   }

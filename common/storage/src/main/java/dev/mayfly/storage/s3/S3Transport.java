@@ -96,6 +96,11 @@ public final class S3Transport {
     }
   }
 
+  /** The time by which it signs. */
+  public Instant now() {
+    return settings.clock().instant();
+  }
+
   public Retries newRetries() {
     return new Retries(patience.stall(), patience.total());
   }
@@ -241,7 +246,8 @@ public final class S3Transport {
 
   /**
    * A file of keys may be renewed a little late, and a process may stand still between signing and
-   * sending. A wrong clock is not corrected, since the wait after an unanswered delete rests on it.
+   * sending. The store's word alone corrects no clock, since the wait after an unanswered delete
+   * rests on it.
    */
   private boolean mayPassOnceSignedAgain(S3Exception refusal, Retries retries) {
     return (refusal.is("ExpiredToken") && settings.credentials().file() != null)
@@ -266,6 +272,7 @@ public final class S3Transport {
   }
 
   private Answer interpret(S3Request request, Reply reply, boolean streamed) throws IOException {
+    settings.clock().storeShowed(reply.header("date"));
     // That is a health check's way to say no, and its headers say why.
     boolean success = reply.status / 100 == 2 || (reply.status == 412 && request.ownPath != null);
     if (success && streamed) {
@@ -503,7 +510,7 @@ public final class S3Transport {
         new SigV4.Request(request.method, path, request.query, headers, request.payloadHash);
     StringBuilder head = new StringBuilder(768).append(request.method).append(' ').append(path);
     head.append(request.query.isEmpty() ? "" : "?").append(request.query).append(" HTTP/1.1\r\n");
-    for (Map.Entry<String, String> header : signer().sign(unsigned, Instant.now()).entrySet()) {
+    for (Map.Entry<String, String> header : signer().sign(unsigned, now()).entrySet()) {
       if (header.getValue().indexOf('\n') >= 0 || header.getValue().indexOf('\r') >= 0) {
         throw new IllegalArgumentException("the " + header.getKey() + " header has a line break");
       }

@@ -12,6 +12,7 @@ import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.storage.signing.SigningClock;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +23,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -124,6 +126,30 @@ class CloudConditionsTest {
     try (RemoteStore store = store()) {
       assertThat(store.get("k")).asString(UTF_8).isEqualTo("data");
     }
+  }
+
+  @Test
+  void requestsAreSignedByTheGivenClockWhichHearsTheStores() throws IOException {
+    List<String> dates = new CopyOnWriteArrayList<>();
+    var clock =
+        new SigningClock() {
+          @Override
+          public Instant instant() {
+            return Instant.parse("2001-02-03T04:05:06Z");
+          }
+
+          @Override
+          public void storeShowed(String date) {
+            dates.add(date);
+          }
+        };
+    handler = exchange -> reply(exchange, 403, "<Code>AccessDenied</Code>");
+    StorageSettings settings = StorageSettings.fromEnvironment(environment).withClock(clock);
+    try (RemoteStore store = Stores.open(settings.withBucket("other"))) {
+      assertThatThrownBy(() -> store.get("k")).hasMessageContaining("AccessDenied");
+    }
+    assertThat(seen.getLast().getFirst("x-amz-date")).isEqualTo("20010203T040506Z");
+    assertThat(dates).isNotEmpty().allMatch(date -> date.endsWith(" GMT"));
   }
 
   @Test

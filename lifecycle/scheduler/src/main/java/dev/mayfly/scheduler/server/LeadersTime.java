@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a member's clock at the leader's time, so that the times in a job's records all come from
- * one clock, whoever leads. A leader returns to its machine's time once it has no jobs.
+ * one clock, whoever leads. A leader returns to the majority's time once it has no jobs.
  */
 final class LeadersTime implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeadersTime.class);
@@ -143,10 +143,10 @@ final class LeadersTime implements AutoCloseable {
     return difference.abs().compareTo(MemberClock.STEP) <= 0;
   }
 
-  void follow(Directory directory, BooleanSupplier leadsNoJob) {
+  void follow(Directory directory, BooleanSupplier mayReturn) {
     Runnable align =
         () -> {
-          if (leadsNoJob.getAsBoolean()) {
+          if (mayReturn.getAsBoolean()) {
             clock.setOffset(Duration.ZERO);
           }
           var _ = directory.otherLeaderUrl().flatMap(url -> alignWith(url, _ -> {}));

@@ -7,8 +7,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * The machine's clock, but for two cases that would count against jobs' deadlines and their cost. A
- * step forward waits while this member runs jobs, and a member that takes over keeps its
+ * The clock that it is given, but for two cases that would count against jobs' deadlines and their
+ * cost. A step forward waits while this member runs jobs, and a member that takes over keeps its
  * predecessor's {@linkplain LeadersTime time}. Thread-safe.
  */
 final class MemberClock implements InstantSource {

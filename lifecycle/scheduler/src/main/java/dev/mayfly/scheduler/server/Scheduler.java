@@ -42,7 +42,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -79,12 +78,12 @@ final class Scheduler implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
   private Scheduler(
-      SchedulerOptions options, Map<String, String> environment, InstantSource machine) {
+      SchedulerOptions options, Map<String, String> environment, MajorityTime majorityTime) {
     this.options = options;
     clock =
         new MemberClock(
-            machine, System::nanoTime, () -> running.isDone() && running.join().runsJobs());
-    majorityTime = new MajorityTime(machine, System::nanoTime, options.members.size());
+            majorityTime, System::nanoTime, () -> running.isDone() && running.join().runsJobs());
+    this.majorityTime = majorityTime;
     settings = options.settings.toSettings();
     secret = environment.getOrDefault(SECRET, "");
     if (secret.isEmpty()) {
@@ -111,7 +110,7 @@ final class Scheduler implements AutoCloseable {
   static Scheduler start(
       SchedulerOptions options,
       Map<String, String> environment,
-      InstantSource machine,
+      MajorityTime majorityTime,
       ObjectStore store,
       Consumer<Throwable> fatal)
       throws IOException {
@@ -119,7 +118,7 @@ final class Scheduler implements AutoCloseable {
     if (store instanceof RemoteStore remote && !ClearText.isLoopback(options.bind)) {
       remote.settings().endpoints().forEach(url -> ClearText.refuseTo(url, environment));
     }
-    Scheduler scheduler = new Scheduler(options, environment, machine);
+    Scheduler scheduler = new Scheduler(options, environment, majorityTime);
     try {
       scheduler.startParts(
           new MeteredStore(store, scheduler.metrics), scheduler.watchNodes(store), fatal);
@@ -176,7 +175,7 @@ final class Scheduler implements AutoCloseable {
         WorkerPort.open(
             workerPort(), new WorkerPort.Services(driver, tickets, directory, clock, metrics)));
     if (!others.isEmpty()) {
-      own(time).follow(directory, driver::leadsNoJob);
+      own(time).follow(directory, () -> driver.leadsNoJob() && majorityTime.isChecked());
       own(majorityTime).watch(directory, peers);
     }
     var incidents = new IncidentBook(options.dir.resolve("incidents.json"));
@@ -231,7 +230,8 @@ final class Scheduler implements AutoCloseable {
         options.platformRegion,
         options.invocationType == SchedulerOptions.InvocationType.EVENT,
         platformKeys,
-        tls.serviceTrust());
+        tls.serviceTrust(),
+        majorityTime);
   }
 
   private LogSettings logSettings() throws IOException {

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server;
 
 import dev.mayfly.http.Carriers;
 import dev.mayfly.http.LogRotation;
+import dev.mayfly.scheduler.server.members.MajorityTime;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
@@ -35,9 +36,9 @@ public final class SchedulerMain {
         return;
       }
       Map<String, String> environment = System.getenv();
-      RemoteStore store = Stores.open(StorageSettings.fromEnvironment(environment));
-      Scheduler scheduler =
-          Scheduler.start(options, environment, InstantSource.system(), store, SchedulerMain::halt);
+      var time = new MajorityTime(InstantSource.system(), System::nanoTime, options.members.size());
+      RemoteStore store = Stores.open(StorageSettings.fromEnvironment(environment).withClock(time));
+      Scheduler scheduler = Scheduler.start(options, environment, time, store, SchedulerMain::halt);
       StuckWatch.start(scheduler.driver());
       System.out.println("ready " + scheduler.url());
     } catch (CommandLine.ParameterException | IllegalArgumentException e) {

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -221,7 +222,13 @@ class InvokerTest {
 
   private void start(Credentials keys, boolean asEvent) throws IOException {
     var settings =
-        new InvokerSettings(platform.uri(), "us-east-1", asEvent, keys, Tls.NONE.trustManagers());
+        new InvokerSettings(
+            platform.uri(),
+            "us-east-1",
+            asEvent,
+            keys,
+            Tls.NONE.trustManagers(),
+            InstantSource.system());
     invoker =
         new LambdaInvoker(settings, Settings.DEFAULTS, _ -> new Invocation("t", List.of("a:1")));
   }

@@ -7,6 +7,7 @@ import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Tickets;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.server.loop.Driver;
+import dev.mayfly.scheduler.server.members.MajorityTime;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
@@ -125,7 +126,10 @@ final class Rig implements AutoCloseable {
         Scheduler.start(
             parsed,
             environment,
-            () -> Instant.now().plus(clockErrors.getOrDefault(member, Duration.ZERO)),
+            new MajorityTime(
+                () -> Instant.now().plus(clockErrors.getOrDefault(member, Duration.ZERO)),
+                System::nanoTime,
+                parsed.members.size()),
             gatedStore(),
             fatal::add);
   }

@@ -9,7 +9,6 @@ import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,8 +99,6 @@ class SkewedClocksTest {
     others.forEach(rig.clockErrors::remove);
     finishOn(first);
     rig.clockErrors.put(first, AHEAD);
-    Rig.eventually(
-        "a fast leader", () -> rig.driver(first).now().isAfter(Instant.now().plusSeconds(60)));
     long pastMs = System.currentTimeMillis() + AHEAD.toMillis() / 2;
 
     Rig.eventually("a refusal", () -> statusAsOf(pastMs) == 400);

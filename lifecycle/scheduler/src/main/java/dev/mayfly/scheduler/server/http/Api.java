@@ -115,7 +115,8 @@ public final class Api implements RequestHandler, AutoCloseable {
     ResumeRoutes resumes = new ResumeRoutes(services.driver(), services.log(), services.limits());
     SpendingRoutes spending = new SpendingRoutes(services, users);
     IncidentRoutes incidents = new IncidentRoutes(services);
-    StatementRoutes statements = new StatementRoutes(services.driver(), services.log());
+    StatementRoutes statements =
+        new StatementRoutes(services.driver(), services.log(), services.time());
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log(), services.time());
     routes =

@@ -36,6 +36,7 @@ import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,6 +61,7 @@ final class JobRoutes {
   private static final int FULL_DISK_RETRY_SECONDS = 30;
 
   private final Driver driver;
+  private final InstantSource wall;
   private final Secrecy secrecy;
   private final Users users;
   private final ReplicatedLog log;
@@ -74,6 +76,7 @@ final class JobRoutes {
   JobRoutes(Api.Services services, Users users) {
     this.users = users;
     driver = services.driver();
+    wall = services.time();
     secrecy = new Secrecy(driver);
     log = services.log();
     outputs = services.outputs();
@@ -120,7 +123,7 @@ final class JobRoutes {
                           : own);
                   return found;
                 });
-    long machineMs = System.currentTimeMillis();
+    long machineMs = wall.millis();
     return await(
         driver.request(
             number ->

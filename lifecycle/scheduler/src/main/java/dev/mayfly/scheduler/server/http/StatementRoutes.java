@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.StatementLine;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -26,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /** The routes that take all of a statement's jobs as one. Each method blocks its caller. */
-record StatementRoutes(Driver driver, ReplicatedLog log) {
+record StatementRoutes(Driver driver, ReplicatedLog log, InstantSource wall) {
   /** Each further look means that a client has taken a step meanwhile. */
   private static final int MOST_LOOKS = 30;
 
@@ -135,7 +136,7 @@ record StatementRoutes(Driver driver, ReplicatedLog log) {
                 GatewayKeys.CLOSED + tryId)
             .tryId(tryId)
             .build();
-    long machineMs = System.currentTimeMillis();
+    long machineMs = wall.millis();
     unlessOvertaken(
         number ->
             new Event.Reserve(

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server.invoker;
 
 import dev.mayfly.storage.Credentials;
 import java.net.URI;
+import java.time.InstantSource;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -9,13 +10,15 @@ import javax.net.ssl.TrustManagerFactory;
  *
  * @param asEvent whether to invoke without waiting for the result, unless an invocation is watched
  * @param trust whom to trust at an {@code https} endpoint
+ * @param clock the time with which calls are signed
  */
 public record InvokerSettings(
     URI endpoint,
     String region,
     boolean asEvent,
     Credentials credentials,
-    TrustManagerFactory trust) {
+    TrustManagerFactory trust,
+    InstantSource clock) {
   public InvokerSettings {
     if (endpoint.getHost() == null || !String.valueOf(endpoint.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(

@@ -20,7 +20,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -159,7 +158,9 @@ public final class LambdaInvoker implements AutoCloseable {
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.POST, path, Unpooled.wrappedBuffer(body));
     signer()
-        .sign(new SigV4.Request("POST", path, "", covered, SigV4.sha256Hex(body)), Instant.now())
+        .sign(
+            new SigV4.Request("POST", path, "", covered, SigV4.sha256Hex(body)),
+            platform.clock().instant())
         .forEach(request.headers()::set);
     HttpUtil.setContentLength(request, body.length);
     // A call that lasts a worker's life can afford a connection of its own, which is never stale.

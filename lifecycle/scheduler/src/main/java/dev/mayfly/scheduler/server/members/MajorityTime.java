@@ -1,6 +1,10 @@
 package dev.mayfly.scheduler.server.members;
 
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
+
 import dev.mayfly.scheduler.core.CommitClock;
+import dev.mayfly.storage.signing.SigningClock;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -12,12 +16,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The time of tables' histories. It is that of this member's machine, unless the machines of most
- * members are all ahead of that or all behind it. Thread-safe.
+ * The time by which a member works and signs its requests. It is that of its machine, unless most
+ * clocks are ahead of that or most are behind it. Each member's machine has a vote, and so has the
+ * store. Thread-safe.
  */
-public final class MajorityTime implements CommitClock, AutoCloseable {
+public final class MajorityTime implements CommitClock, SigningClock, AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   /** A member that has just failed, as the last leader may have, still has its vote. */
@@ -29,13 +36,20 @@ public final class MajorityTime implements CommitClock, AutoCloseable {
   /** So the times of two leaders may differ by this much, though each is the majority's. */
   private static final long HANDOVER_MS = 3 * NOISE_MS;
 
-  private record Reading(long timeMs, long atNanos) {}
+  private record Reading(long timeMs, long atNanos) {
+    long msAt(long nanos) {
+      return timeMs + Duration.ofNanos(nanos - atNanos).toMillis();
+    }
+  }
 
   private final InstantSource machine;
   private final LongSupplier nanos;
   private final int members;
   private final Map<Integer, Reading> others = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer;
+
+  /** It is never forgotten, since only a leader with work hears the store. */
+  private volatile @Nullable Reading store;
 
   public MajorityTime(InstantSource machine, LongSupplier nanos, int members) {
     this.machine = machine;
@@ -73,6 +87,31 @@ public final class MajorityTime implements CommitClock, AutoCloseable {
     }
   }
 
+  @Override
+  public void storeShowed(String date) {
+    try {
+      // A date has whole seconds, so the last reading stays while it fits.
+      long timeMs = RFC_1123_DATE_TIME.parse(date, Instant::from).toEpochMilli() + NOISE_MS / 2;
+      long now = nanos.getAsLong();
+      Reading last = store;
+      if (last == null || Math.abs(last.msAt(now) - timeMs) > NOISE_MS) {
+        store = new Reading(timeMs, now);
+      }
+    } catch (DateTimeException none) {
+      // A store that states no time has no vote.
+    }
+  }
+
+  /** Whether it has heard enough clocks to tell if its own is wrong. */
+  public boolean isChecked() {
+    return withTheStores(timesBeside(machineMs())).size() > 2;
+  }
+
+  @Override
+  public Instant instant() {
+    return Instant.ofEpochMilli(nowMs());
+  }
+
   public long machineMs() {
     return machine.millis();
   }
@@ -100,8 +139,15 @@ public final class MajorityTime implements CommitClock, AutoCloseable {
     if (times.size() <= members / 2) {
       return own;
     }
-    long agreed = Math.clamp(own, times.reversed().get(members / 2), times.get(members / 2));
+    List<Long> votes = withTheStores(times);
+    // An even number has two medians, so a tie outvotes nobody.
+    long agreed = Math.clamp(own, votes.get((votes.size() - 1) / 2), votes.get(votes.size() / 2));
     return Math.abs(agreed - own) <= NOISE_MS ? own : agreed;
+  }
+
+  private List<Long> withTheStores(List<Long> times) {
+    Stream<Long> ofStore = Stream.ofNullable(store).map(last -> last.msAt(nanos.getAsLong()));
+    return Stream.concat(times.stream(), ofStore).sorted().toList();
   }
 
   /** What the machines' clocks show now, in order. */
@@ -110,8 +156,7 @@ public final class MajorityTime implements CommitClock, AutoCloseable {
     LongStream known =
         others.values().stream()
             .filter(reading -> now - reading.atNanos() <= REMEMBERED.toNanos())
-            .mapToLong(
-                reading -> reading.timeMs() + Duration.ofNanos(now - reading.atNanos()).toMillis());
+            .mapToLong(reading -> reading.msAt(now));
     return LongStream.concat(known, LongStream.of(own)).sorted().boxed().toList();
   }
 

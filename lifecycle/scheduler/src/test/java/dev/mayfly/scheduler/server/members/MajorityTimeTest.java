@@ -1,9 +1,13 @@
 package dev.mayfly.scheduler.server.members;
 
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
+import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +53,25 @@ class MajorityTimeTest {
 
       nanos += Duration.ofMinutes(1).toNanos();
       assertThat(time.nowMs()).isEqualTo(machine.toEpochMilli());
+    }
+  }
+
+  @ParameterizedTest(name = "{4}")
+  @CsvSource({
+    "3, 7200 0, 0, 0, the leader is fast and a member is down",
+    "3, 0 7200 7200, 0, 0, both followers are fast",
+    "3, 0 0 0, 7200, 0, the store is fast",
+    "1, 0, 7200, 0, the store alone outvotes nobody"
+  })
+  void theStoreHasOneVote(int members, String clocks, long store, long now, String situation) {
+    try (MajorityTime time = among(members, clocks.split(" "))) {
+      time.storeShowed(
+          RFC_1123_DATE_TIME.format(START.plusSeconds(store).atOffset(ZoneOffset.UTC)));
+      time.storeShowed("");
+
+      assertThat(time.instant())
+          .as(situation)
+          .isCloseTo(START.plusSeconds(now), within(1, SECONDS));
     }
   }
 
