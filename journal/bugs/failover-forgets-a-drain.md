@@ -1,11 +1,14 @@
-# A failover forgets a `drain`
+# A failover forgot a `drain`
 
 **Found by** a model that read the code.
 
-**How it shows.** `drain` says that a host gets no task for 30 s. A leader that takes over in that time gives it one.
+**How it showed.** `drain` says that a host gets no task for 30 s. A leader that took over in that time gave it one.
 
-**Cause.** A drain is not logged, and the command repeats it only until the host is empty.
+**Cause.** A drain was not logged, and the command repeats it only until the host is empty.
 
-**Fix.** None has been tried.
+**Fix.** The leader logs a `DrainHost` before it answers, and a new leader starts with the drains that have not ended. Telling the followers in place of the log would have
+worked at level 5 too, but a member that restarts would forget it.
 
-**Test.** `TwoReleasesTest.aDrainOutlastsAFailover`, marked as expected to fail.
+**Test.** `DrainTest` and `TwoReleasesTest.aDrainOutlastsAFailover`.
+
+**Cost.** A new record, written for each look of the command, and so only from level 6. During the upgrade from 0.5.0, a failover still forgets a drain.

@@ -5,13 +5,13 @@ import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.DrainHost;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +113,8 @@ class TwoReleasesTest {
   @Test
   void aDrainOutlastsAFailover() {
     rig.submit(ANA, stage(1));
+    rig.apply(
+        LogRecord.newBuilder().setDrainHost(DrainHost.newBuilder().setHost("a").setSeconds(30)));
     rig.handle(new Event.Drain("a", Duration.ofSeconds(30)));
     ScriptedWorker drained = rig.dial("a");
     rig.passSeconds(1);
@@ -122,10 +124,9 @@ class TwoReleasesTest {
     drained.dial(false);
     rig.passSeconds(1);
 
-    KnownBug.shows(
-        "failover-forgets-a-drain",
-        "the drained host has a task",
-        () -> assertThat(drained.working).as("the drained host has a task").isFalse());
+    assertThat(drained.working).as("the drained host has a task").isFalse();
+    rig.passSeconds(30);
+    assertThat(rig.dial("a").working || drained.working).as("the drain has ended").isTrue();
   }
 
   @Test

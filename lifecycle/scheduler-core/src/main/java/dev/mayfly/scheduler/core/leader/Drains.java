@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Moves the tasks off a host that is about to stop, so that they lose no work and use up none of
- * their tries. Nothing of it is logged, since the operator repeats it until no task is left.
+ * their tries. The operator repeats it until no task is left, so only its period is logged.
  */
 record Drains(Executors executors, Hosts hosts, Recalls recalls, Workforce workforce) {
   void drain(Event.Drain drain) {

@@ -288,6 +288,7 @@ public final class Leader {
           PLAN_MERGE,
           DROP_MERGE,
           DROP_WORK,
+          DRAIN_HOST,
           CHANGE_NOT_SET -> {}
     }
   }

@@ -43,6 +43,7 @@ public final class Snapshots {
           .setSpending(state.spending().save())
           .setCatalog(state.catalog.save())
           .addAllDeparted(state.departed().save())
+          .addAllDrains(state.drains().all())
           .addAllPuts(state.puts().save())
           .addAllResults(state.lineage.save())
           .addAllClosedTries(state.closedTries.all())
@@ -77,6 +78,7 @@ public final class Snapshots {
     state.spending().load(saved.getSpending());
     state.catalog = new Catalog(saved.getCatalog());
     state.departed().load(saved.getDepartedList());
+    saved.getDrainsList().forEach(state.drains()::add);
     state.puts().load(saved.getPutsList());
 
     state.lineage.load(saved.getResultsList());

@@ -48,6 +48,7 @@ public final class State {
 
   private final Puts puts = new Puts();
   private final Spending spending = new Spending();
+  private final DrainedHosts drains = new DrainedHosts();
 
   Catalog catalog = new Catalog(SavedCatalog.getDefaultInstance());
   private final DepartedEntries departed = new DepartedEntries();
@@ -203,6 +204,10 @@ public final class State {
 
   public Spending spending() {
     return spending;
+  }
+
+  public DrainedHosts drains() {
+    return drains;
   }
 
   public Puts puts() {

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.server.http;
 
+import dev.mayfly.proto.DrainHost;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.protocol.Release;
@@ -8,6 +9,7 @@ import dev.mayfly.scheduler.api.LevelStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.state.DrainedHosts;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Peers;
 import java.time.Duration;
@@ -34,8 +36,14 @@ record LevelRoutes(Api.Services services, Releases releases) {
     call.requireAdmin();
     Drain drain = call.json(Drain.class);
     Json.check(drain.seconds() >= 0 && drain.seconds() <= 3600, "seconds must be from 0 to 3600");
-    var event =
-        new Event.Drain(Json.text(drain.host(), "host", 255), Duration.ofSeconds(drain.seconds()));
+    String host = Json.text(drain.host(), "host", 255);
+    var logged = DrainHost.newBuilder().setHost(host).setSeconds(drain.seconds());
+    if (services.driver().level() >= DrainedHosts.LEVEL
+        && !services.append(
+            services.log().status().term(), LogRecord.newBuilder().setDrainHost(logged))) {
+      throw RefusedException.unavailable("the leader is changing");
+    }
+    var event = new Event.Drain(host, Duration.ofSeconds(drain.seconds()));
     return new Drain.Status(Call.await(services.driver().drain(event)));
   }
 

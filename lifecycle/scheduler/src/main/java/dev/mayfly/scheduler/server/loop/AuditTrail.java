@@ -158,6 +158,9 @@ public final class AuditTrail implements AutoCloseable {
                   record.getSetCap().hasDollars()
                       ? Double.valueOf(record.getSetCap().getDollars())
                       : null);
+      case DRAIN_HOST ->
+          line.put("host", record.getDrainHost().getHost())
+              .put("seconds", record.getDrainHost().getSeconds());
       case RAISE_LEVEL -> line.put("level", record.getRaiseLevel().getLevel());
       case RAISE_LIMITS ->
           line.put("job", record.getRaiseLimits().getJob())

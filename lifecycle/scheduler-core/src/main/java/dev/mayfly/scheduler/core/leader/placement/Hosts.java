@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.placement;
 
+import dev.mayfly.proto.SavedDrain;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
@@ -52,6 +53,11 @@ public final class Hosts {
 
   public Hosts(LeaderContext context) {
     this.context = context;
+    for (SavedDrain drain : context.state.drains().all()) {
+      if (drain.getUntilMs() > context.wallMs()) {
+        drain(drain.getHost(), Duration.ofMillis(drain.getUntilMs() - context.wallMs()));
+      }
+    }
   }
 
   public void seen(String host) {

@@ -1,0 +1,36 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.DrainHost;
+import dev.mayfly.proto.SavedDrain;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/** Until when each drained host is to get no task, for the next leader to know. */
+public final class DrainedHosts {
+  /** Drains are logged from this level. */
+  public static final int LEVEL = 6;
+
+  private static final int MOST = 10_000;
+
+  private final SequencedMap<String, SavedDrain> byHost = new LinkedHashMap<>();
+
+  Verdict drain(DrainHost drain, long at) {
+    long untilMs = at + drain.getSeconds() * 1000L;
+    add(SavedDrain.newBuilder().setHost(drain.getHost()).setUntilMs(untilMs).build());
+    byHost.values().removeIf(each -> each.getUntilMs() <= at);
+    if (byHost.size() > MOST) {
+      byHost.pollFirstEntry();
+    }
+    return Verdict.DONE;
+  }
+
+  void add(SavedDrain drain) {
+    byHost.putLast(drain.getHost(), drain);
+  }
+
+  /** Oldest first. Some may have ended. */
+  public List<SavedDrain> all() {
+    return List.copyOf(byHost.values());
+  }
+}
