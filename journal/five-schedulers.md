@@ -59,3 +59,13 @@ leaves out snapshots, reads, replacements, overrides, two histories and the lowe
 `ForgottenReplyTest` stages the trap on real members. With marks ignored, the leader committed and the candidate counted both votes.
 
 Random faults on five real members found [an older bug](bugs/overruled-entries-are-sent.md), in the snapshots that the model leaves out.
+
+Two later models of three members cover some of that. Neither design had an error, and each bug that had been found on real members fails as a variant.
+
+| Model | Covers | States |
+|---|---|---|
+| `snapshots.pml` | A deposed leader's tail beside a snapshot, with two bad disks in turn | 1.2 million |
+| `replacements.pml` | A replacement at the same address beside its old machine, reads and overrides | 277,000 |
+
+The first version of `snapshots.pml` had 30 million states, and yet missed the bug in votes, which needs a tail that is longer than a snapshot of two entries. A full log now stands for such a tail.
+No model has these among five members, two histories, or the lowering of a floor.

@@ -43,7 +43,7 @@ Refusing the sets in which two write quorums share less than a read quorum would
 Acknowledging a manifest only once every disk has it would stop publishing while one node is down.
 
 The earlier entry saw that an upload stops a late copy, but not a paused leader. `put` had already solved that: note the upload's id, and have the next writer abort it.
-`ExclusivePut` does the same. Of two writers at least one sees the other's note, so it ends that upload or finds its object. It rests on MinIO's abort, as `put` does, and has no Spin model.
+`ExclusivePut` does the same. Of two writers at least one sees the other's note, so it ends that upload or finds its object. It rests on MinIO's abort, as `put` does. `exclusive.pml` checks it with three writers in 538,000 states, and five looser readings fail.
 A worker's objects are exempt, since losing one is an error and never fewer rows. Those that may be published [later got uploads too](bugs/k11-minio-skips-a-condition.md).
 
 At first two racing writers aborted each other five times and failed, so each now stays away for a random multiple of its last attempt. I also used it for every key

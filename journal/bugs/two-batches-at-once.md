@@ -25,4 +25,4 @@ By reading, it can also be acknowledged after the member has voted for a candida
 against 10 to 28 ms without the lock. That could cost a round of a contested election. By reading, it found no deadlock and no other path through the gap.
 
 **Tests.** `PeerRequestsTest.aNewLeadersEntryWaitsForOneThatIsBeingStored` and `aVoteWaitsForAnEntryThatIsBeingStored` fail without the fix. They hold the batch a little later than the gap,
-and require the other call to wait. The trial that lost an entry reached into the request by reflection, and was not kept. The simulator has a Raft of its own, so it could not have found this.
+and require the other call to wait. `anEntryThatWasCheckedEarlierDoesNotReplaceAnAcknowledgedOne` holds it in the gap itself, by reflection. Without the lock, its log ends with the entry of term 1. The simulator has a Raft of its own, so it could not have found this.

@@ -111,6 +111,33 @@ class PeerRequestsTest {
     }
   }
 
+  /** The old leader's thread stands still just after Ratis has checked its batch. */
+  @Test
+  void anEntryThatWasCheckedEarlierDoesNotReplaceAnAcknowledgedOne() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c");
+        LogFolder folder = new LogFolder(members.settings("a"))) {
+      Receiver a = Receiver.start(members.settings("a"), folder, new Ledger());
+      try (LocalRaft raft = a.raft()) {
+        var old = AppendEntriesRequestProto.parseFrom(firstEntry("b", 1, a.group()));
+        var held = HeldEntries.of(old, raft.server().getDivision(a.group()));
+        var stored = new FutureTask<>(() -> raft.append(old));
+        Thread.ofPlatform().start(stored);
+        Members.await("the end of the check", held::isHeld);
+
+        var newer = AppendEntriesRequestProto.parseFrom(firstEntry("c", 2, a.group()));
+        var answer = new FutureTask<>(() -> raft.append(newer));
+        Thread.ofPlatform().start(answer);
+        Members.await(
+            "an answer or a wait", () -> answer.isDone() || waitingFor(raft, "append").isPresent());
+        held.release();
+        stored.get();
+
+        assertThat(answer.get().getServerReply().getSuccess()).isTrue();
+        assertThat(raft.last()).isEqualTo(new Position(2, 0));
+      }
+    }
+  }
+
   @Test
   void aVoteWaitsForAnEntryThatIsBeingStored() throws Exception {
     try (Members members = new Members(root, "a", "b", "c");
