@@ -34,5 +34,26 @@ nothing but constant columns. Comparing only their filters would have missed `co
 
 ## Retries under a key
 
-A new send of a failed key is checked against the failed job's notes, as a resume is. Two cases are left out. A send that arrives between two tries after a conflict would be refused while its
-statement commits. And a table that a later statement of the file names is a staging table to the next day too, so every late retry of such a file would need a new key.
+A new send of a failed key is checked against the notes of the first try that failed for good. A send that arrives between two tries after a conflict is not, since
+its statement is still open and would commit anyway.
+
+At first the client read those notes from its own last job of the same statement. That missed colleagues, mended statements and tries with no job, each of which
+would have needed a case of its own. Now every try leaves one word, in its source's heading or in a closing, and the leader merges the words of a key.
+
+| Where the baseline comes from | Why it lost or won |
+|---|---|
+| The failed job's recipe | A colleague may not read it, and it holds the parameters of the whole file |
+| The failed try's clock, against snapshots' times | Two machines' clocks, and a view or an empty table has no snapshot |
+| Ids and versions by the hash of each name, in the heading | Chosen. The leader gives a colleague only those of tables that both may change |
+
+| Newer rows that a retry may replace | Why it lost or won |
+|---|---|
+| None, as for a resume | It stops `CREATE OR REPLACE TABLE t AS SELECT … FROM t UNION ALL …`, which loses nothing |
+| All of a table that it reads | Day 4, computed from day 3, replaced day 4's newer rows |
+| Those that flow into its result, by lineage | An upsert by a full join and a day that is found by a join differ only in what the user meant |
+| The partitions that its scans surely cover | Chosen. `DELETE` and `UPDATE` may change what they read too |
+| All of a table that its file reads later | A summary with a check after it looks the same as a staging table |
+| Those that its file later deletes | Chosen. They would go anyway, so the file has declared them |
+
+None was timed. `mayfly wait` uses the same rule for a gateway's statement, once its client has had 30 s to ask. Such a client has been killed, and its task has
+often been run again. A detached statement is not checked, since its sender means to wait.

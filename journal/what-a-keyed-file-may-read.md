@@ -55,4 +55,16 @@ A rename is traced through the note in its job's source. A conditional `DELETE` 
 
 For a while, a file that inserted, read and then emptied its table was refused if other rows were there, since a stopped run might have left them. That was a guess at
 intent. It [refused sound files halfway](bugs/keyed-rebuild-is-refused-after-its-rename.md), and it missed leftovers that the file's own `DELETE` or `UPDATE` had rewritten.
-A file that has not emptied its table asks for the rows that are there, so [it gets them](bugs/keyed-file-loads-what-a-stopped-run-left.md).
+
+## Staged rows
+
+The reader can't tell leftovers from an inbox, but their writer can. A file that will remove what it adds says so in the snapshot's summary, under a hash of its key. While those data
+files are live, that file has not ended.
+
+| Option | Why it lost or won |
+|---|---|
+| Find the writer from each data file's folder, and read its job's source | A colleague may not read it, and the history forgets it |
+| Refuse the statement that reads the marked rows | Both days are then stuck: day 5 has added its rows, so day 4's retry is refused too |
+| Refuse the commit that would stage rows among them | Chosen. It can't race, and day 4 and then day 5 go on under their keys |
+
+None was timed. Such an insert commits by itself, not in a group. Rows from a statement that was sent alone are not marked, since that is how an inbox is filled.

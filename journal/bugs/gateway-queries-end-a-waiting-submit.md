@@ -11,9 +11,12 @@ start.
 **Fix.** A submit that is refused so after waiting has sent no plan, so it plans again with a new time. The leader also lets a
 next try through for as long as it has the try before.
 
-**Test.** `OneOutcomeTest.aSubmitGoesOnIfTheHistoryPassesItWhileItWaitsForRoom`, and
-`StatementLineTest.queriesThatLeaveTheHistoryNeitherBarATryNorReopenIt`.
+A statement that waits at a gateway keeps its time, since a copy of its request may be late, and so ended as `ABANDONED_QUERY`. The leader now
+remembers the hashes of the last 65,536 such keys that it has had forgotten, and lets any other through. A second start of the history, for writes alone, would have
+needed a field in the snapshot and left waiting queries out.
 
-**Cost.** It is planned at most 10 times. A statement that waits at a gateway keeps its time, since a copy of its request may be
-late, and so can still end as `ABANDONED_QUERY`. With a newer time it could run again once that copy's job was forgotten.
-`StatementLineTest.queriesThatLeaveTheHistoryDoNotBarAWriteThatWaitsAtAGateway` is marked as expected to fail.
+**Test.** `OneOutcomeTest.aSubmitGoesOnIfTheHistoryPassesItWhileItWaitsForRoom`, and in `StatementLineTest`,
+`queriesThatLeaveTheHistoryNeitherBarATryNorReopenIt` and `queriesThatLeaveTheHistoryDoNotBarAWriteThatWaitsAtAGateway`.
+
+**Cost.** A submit is planned at most 10 times. The hashes take up to 5 MB of the leader's heap. A new leader has none, so a statement that the history
+had passed before a failover still ends as `ABANDONED_QUERY`.

@@ -7,13 +7,15 @@ day to the staging name loaded the next day's table when it was retried.
 
 **Cause.** The check looked only at commits after the file's first write, and no commit says which table a rename moved.
 
-**Fix.** The renamed table is refused. The stopped run's rows are **open**: a refusal was built and
-[undone](../what-a-keyed-file-may-read.md#a-rule-that-was-undone), because it stopped sound files.
+**Fix.** The renamed table is refused. A first refusal of leftovers was
+[undone](../what-a-keyed-file-may-read.md#a-rule-that-was-undone), because it stopped sound files, and a tester, a model, showed that it missed a file that
+cleans its rows. Now the writer [marks them](../what-a-keyed-file-may-read.md#staged-rows).
 
-**Test.** `KeyedFilesTest.aRetryDoesNotLoadATableThatAnotherDayHasRenamedToItsName` was seen to fail without the fix.
-`aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft` is marked as expected to fail.
+A file's own expiry also hid another's overwrite. The check counted a version for a change of columns that had found nothing to do. It now counts
+only statements that always make one.
 
-**Still open.** A file's own expiry hides another's overwrite if one of its changes of columns had nothing to do, so day 4 loads
-day 5. `OpenKeyBugsTest.aFilesOwnExpiryDoesNotHideAnothersCommit` is marked as expected to fail.
+**Test.** In `KeyedFilesTest`, `aRetryDoesNotLoadATableThatAnotherDayHasRenamedToItsName`,
+`aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft` and `aFilesOwnExpiryDoesNotHideAnothersCommit`. Each was seen to fail without its fix.
 
-**Cost.** After a rename, a file goes on only for a user who can still read that job.
+**Cost.** After a rename, a file goes on only for a user who can still read that job. Days that stage in the same rows wait for a stopped one. The mark needs level 6, and is lost if
+someone compacts or rewrites those rows, or expires their snapshot.

@@ -8,13 +8,16 @@ events up to `now()` met a newer run, and put the older count back.
 **Cause.** Only a resume was checked against the failed job's notes, and a transaction with a `DELETE` counted as working on the
 rows that it finds.
 
-**Fix.** Both are refused. See [keeping newer work](../keeping-newer-work.md).
+**Fix.** Both are refused. The first fix missed a colleague's retry, a mended one, one after a conflict or a failed plan,
+a statement that read another partition of its table, and a file that read the table later. A tester of that fix, a
+model, found the fifth. [One rule](../keeping-newer-work.md#retries-under-a-key) now covers them all.
 
 **Test.** `NewerWorkTest.aRetryUnderAKeyKeepsNewerRows` and `anOvertakenDeleteAndInsertDoNotBringBackAnOlderTime`. Both were seen
 to fail without the fix.
 
-**Still open.** A colleague's retry replaces the newer rows, and so does that of a file which reads the table later.
-`OpenKeyBugsTest.aColleaguesRetryKeepsNewerRows` and `aRetriedFileThatReadsItsTableLaterKeepsNewerRows` are marked as expected to fail.
+So were `aRetryKeepsNewerRowsThatItDoesNotRead`, `aMendedOrAColleaguesRetryKeepsNewerRows` and
+`aRetryOfAStatementThatEndedAtAConflictKeepsNewerRows`.
 
-**Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. The check needs the sender's own failed
-job. It leaves out a table that a later statement of the file names.
+**Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. So does that of a file which leaves its staging table
+filled, once another day has run. The check lasts for as long as the failed try is in the history. A scan with no condition on the partitions
+counts as reading them all, even if a join then drops their rows.

@@ -30,7 +30,8 @@ record Claims(CatalogReader catalog, Table table) {
       switch ((Statement.Change) step.statement()) {
         case Statement.Delete delete when delete.where() != null -> {
           if (fills) {
-            deletedBy(queryOf(step)).forEach(rows -> claims.add(new OwnRows.Refilled(rows)));
+            deletedBy(queryOf(step, catalog))
+                .forEach(rows -> claims.add(new OwnRows.Refilled(rows)));
           }
         }
         case Statement.Insert insert when insert.overwrites() ->
@@ -50,7 +51,7 @@ record Claims(CatalogReader catalog, Table table) {
     List<OwnRows.Claim> claims = new ArrayList<>();
     for (Script step : steps) {
       if (step.statement() instanceof Statement.Delete delete && delete.where() != null) {
-        deletedBy(queryOf(step)).forEach(rows -> claims.add(new OwnRows.Cleared(rows)));
+        deletedBy(queryOf(step, catalog)).forEach(rows -> claims.add(new OwnRows.Cleared(rows)));
       } else if (empties((Statement.Change) step.statement())) {
         claims.add(new OwnRows.Whole());
       }
@@ -73,7 +74,7 @@ record Claims(CatalogReader catalog, Table table) {
   }
 
   /** It has none at present if it names what the file has dropped, or has yet to make. */
-  private Optional<Plan> queryOf(Script delete) throws IOException {
+  static Optional<Plan> queryOf(Script delete, CatalogReader catalog) throws IOException {
     try {
       return StatementText.plannerOf(delete, catalog).source().map(StatementPlanner.Source::rows);
     } catch (SqlException | BadInputException e) {

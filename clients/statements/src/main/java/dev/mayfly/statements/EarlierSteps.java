@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -259,19 +260,31 @@ final class EarlierSteps {
                     step.change() instanceof Statement.AlterTable alter
                         && alter.alteration() instanceof Alteration.Execute call
                         && call.procedure().name().equals("expire_snapshots"));
+    Predicate<Step> isUnnamed = step -> versionsIn(commitOf(step), entry).findAny().isEmpty();
     long unnamed =
         steps.stream()
-            .filter(
-                step ->
-                    step.change() instanceof Statement.Comment
-                        || (step.change() instanceof Statement.AlterTable alter
-                            && !(alter.alteration() instanceof Alteration.Execute)))
-            .filter(step -> versionsIn(commitOf(step), entry).findAny().isEmpty())
+            .dropWhile(step -> isUnnamed.test(step) && !OwnDrops.creates(step.change()))
+            .filter(step -> isUnnamed.test(step) && alwaysMakesAVersion(step.change()))
+            .map(Step::place)
+            .distinct()
             .count();
-    // Some of those may have had nothing to do.
     return hasUpkeep && entry.version() - versions.getFirst() < versions.size() + unnamed
         ? LongStream.rangeClosed(versions.getFirst(), entry.version()).boxed().toList()
         : versions;
+  }
+
+  /** A change of columns that may find nothing to do names its version if it has made one. */
+  private static boolean alwaysMakesAVersion(Statement.Change change) {
+    if (change instanceof Statement.AlterTable alter) {
+      return switch (alter.alteration()) {
+        case Alteration.AddColumn add -> !add.ifNotExists();
+        case Alteration.DropColumn drop -> !drop.ifExists();
+        case Alteration.RenameColumn rename -> !rename.ifExists();
+        case Alteration.Execute _ -> false;
+        default -> true;
+      };
+    }
+    return change instanceof Statement.Comment;
   }
 
   private static Stream<Long> versionsIn(CommitStatus commit, CatalogEntry entry) {

@@ -2,11 +2,11 @@ package dev.mayfly.statements;
 
 import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.catalog.KeyTry;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +39,9 @@ public record EarlierTry(Map<String, String> origin) {
     return SessionOrigin.in(origin).map(session -> session.clock().instant());
   }
 
-  /** The failed job whose key the statement was sent under again. */
-  Optional<String> retries() {
-    return Optional.ofNullable(origin.get(RETRIES));
+  /** Whether the statement had been given up, and has been taken up again without a resume. */
+  boolean isRetried() {
+    return origin.containsKey(RETRIES);
   }
 
   /** Whether it noted what it found under the names that it writes, as no job of 0.5.0 did. */
@@ -49,37 +49,38 @@ public record EarlierTry(Map<String, String> origin) {
     return origin.containsKey(RecipeInSource.TRY) && !isOnlyAClock();
   }
 
-  /** Whether all that is known of it is its clock, since it had no job or was a colleague's. */
+  /** Whether all that is known of it is its clock, as of an earlier statement of its file. */
   boolean isOnlyAClock() {
     return origin.containsKey(ONLY_CLOCK);
   }
 
-  /** The same, for a new send under the key of its job, which has failed for good. */
-  EarlierTry retriedAfter(String job) {
-    return hasNotes() ? with(Map.of(RETRIES, job)) : this;
+  /** The same, for a try that may replace nothing which has been written since. */
+  EarlierTry retried() {
+    return hasNotes() ? with(Map.of(RETRIES, "")) : this;
   }
 
   /**
-   * What a new send under its key takes from it. On a later day that includes the clock, or one
-   * day's key would be spent on the next day's rows.
+   * What a send with this origin takes from earlier ones under its key. On a later day that
+   * includes the clock, or one day's key would be spent on the next day's rows.
    *
-   * @param send that send's own origin
    * @param sentAt the clock of any earlier send of the statement or its file
+   * @param found as {@link KeyTry#found}, of those that have failed
    */
+  EarlierTry sentAgain(@Nullable Instant sentAt, Map<String, String> found) {
+    EarlierTry then = sentAt == null ? this : with(SessionOrigin.ofClock(sentAt));
+    boolean sameDay = then.day().equals(day());
+    if (found.isEmpty()) {
+      return sameDay ? NONE : then.with(Map.of(ONLY_CLOCK, ""));
+    }
+    Map<String, String> notes = new HashMap<>();
+    found.forEach((name, note) -> notes.put(KeyTry.FOUND + name, note));
+    return (sameDay ? this : then).with(notes).retried();
+  }
+
+  /** What a new send of an output's query takes from this try, which has failed: only a clock. */
   EarlierTry forRetry(EarlierTry send, @Nullable Instant sentAt) {
-    Map<String, String> kept = new HashMap<>(origin);
-    kept.remove(RESUMES);
-    var own = new EarlierTry(kept);
-    if (day().isPresent() && !day().equals(send.day())) {
-      return own;
-    }
-    Instant now = send.clock().orElseThrow();
-    Map<String, String> then = SessionOrigin.ofClock(Objects.requireNonNullElse(sentAt, now));
-    boolean sameDay = send.with(then).day().equals(send.day());
-    if (retries().isPresent()) {
-      return own.with(sameDay ? SessionOrigin.ofClock(now) : then);
-    }
-    return sameDay ? NONE : send.with(then).with(Map.of(ONLY_CLOCK, ""));
+    boolean isOfAnotherDay = day().isPresent() && !day().equals(send.day());
+    return send.sentAgain(isOfAnotherDay ? clock().orElseThrow() : sentAt, Map.of());
   }
 
   private EarlierTry with(Map<String, String> more) {
@@ -92,10 +93,15 @@ public record EarlierTry(Map<String, String> origin) {
     return SessionOrigin.in(origin).map(session -> session.dayAt(session.clock().instant()));
   }
 
-  /** Has a try tell the next that the statement has been resumed or retried, if it has. */
+  /** Has a try tell the next that the statement has been resumed or retried, and from what. */
   Submission passOn(Submission next) {
     Map<String, String> marks = new HashMap<>(origin);
-    marks.keySet().retainAll(Set.of(RESUMES, RETRIES));
+    marks
+        .keySet()
+        .removeIf(
+            name ->
+                !Set.of(RESUMES, RETRIES).contains(name)
+                    && !(isRetried() && name.startsWith(KeyTry.FOUND)));
     return next.madeFrom(marks);
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.input.StoreCatalog;
@@ -11,6 +12,7 @@ import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.KeyTry;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
@@ -18,6 +20,10 @@ import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.tables.RowSets;
+import dev.mayfly.tables.Table;
+import dev.mayfly.tables.commit.Commit;
+import dev.mayfly.tables.scan.RowSet;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,8 +44,6 @@ import java.util.stream.Collectors;
  * it found under the names that it writes.
  */
 record NewerWork(EarlierTry earlier, StatementText text, Session session) {
-  private static final String FOUND = "found ";
-
   /** What a name meant. The id is empty if it was free. */
   private record Found(String id, long version) {
     static Found by(Write write) {
@@ -47,12 +51,12 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
     }
 
     static Found parse(String text) {
-      int space = text.indexOf(' ');
-      return new Found(text.substring(0, space), Long.parseLong(text.substring(space + 1)));
+      int at = text.indexOf('@');
+      return new Found(text.substring(0, at), Long.parseLong(text.substring(at + 1)));
     }
 
     String text() {
-      return id + " " + version;
+      return id + "@" + version;
     }
   }
 
@@ -69,90 +73,141 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
       throws IOException {
     // Only the leader checks the resume of a job with no notes.
     if (earlier.hasNotes() && earlier.resumes().isPresent()) {
-      return checked(planning.run(storage, sparing(step, Set.of())), Set.of());
+      return checked(planning.run(storage, sparing(step, Map.of())), Set.of());
     }
     PlannedTransaction plain = planning.run(storage, step);
-    boolean isLate =
-        earlier.retries().isPresent()
-            || ((earlier.hasNotes() || earlier.isOnlyAClock())
-                && isOutdated(storage.clockReadings()));
-    if (!isLate) {
+    boolean isOutdated =
+        (earlier.hasNotes() || earlier.isOnlyAClock()) && isOutdated(storage.clockReadings());
+    if (!earlier.isRetried() && !isOutdated) {
       return plain.noting(notes(plain, Found::by));
     }
-    Set<EntryName> free = planning.run(storage.aside(), catalog -> freeToReplace(plain, catalog));
-    NewerWork late = planning.run(storage.aside(), catalog -> withNotesOn(plain, catalog));
+    Map<EntryName, RowSet> free =
+        planning.run(storage.aside(), catalog -> freeToReplace(plain, catalog));
+    Set<EntryName> wholly =
+        free.entrySet().stream()
+            .filter(rows -> rows.getValue().isAll())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    NewerWork late =
+        planning.run(storage.aside(), catalog -> withNotesOn(plain, free, isOutdated, catalog));
     return late.checked(
-        free.containsAll(refilled()) ? plain : planning.run(storage, late.sparing(step, free)),
-        free);
+        wholly.containsAll(refilled()) ? plain : planning.run(storage, late.sparing(step, free)),
+        wholly);
   }
 
   /** The id that a name had when a try was planned. */
   static Optional<String> idFound(EarlierTry earlier, EntryName name) {
-    return Optional.ofNullable(earlier.origin().get(FOUND + name)).map(Found::parse).map(Found::id);
+    return Optional.ofNullable(earlier.origin().get(noteOf(name))).map(Found::parse).map(Found::id);
   }
 
-  /** The tables whose newer rows a try may replace, unless it is resumed. */
-  private Set<EntryName> freeToReplace(PlannedTransaction plain, CatalogReader catalog)
+  /** The notes of a try that could not be planned. */
+  static Map<String, String> notesOn(List<EntryName> names, MayflyClient client)
       throws IOException {
-    // A statement that reads its table works on the rows that it finds.
-    Set<String> read =
-        plain.transaction().reads().stream().map(Read::id).collect(Collectors.toSet());
-    Set<EntryName> free = new HashSet<>();
-    firstWrites(plain).stream()
-        .filter(write -> read.contains(write.id()))
-        .forEach(write -> free.add(write.name()));
-    // But the INSERT that follows a DELETE has not seen them.
+    Map<String, String> notes = new HashMap<>();
+    names.forEach(name -> notes.put(noteOf(name), new Found("", 0).text()));
+    for (CatalogEntry entry : client.api().catalog().read(CatalogRequest.named(names)).entries()) {
+      notes.replace(noteOf(entry.name()), new Found(entry.id(), entry.version()).text());
+    }
+    return notes;
+  }
+
+  private static String noteOf(EntryName name) {
+    return KeyTry.FOUND + KeyTry.tagOf(name);
+  }
+
+  /** The newer rows of each table that a try may replace, unless it is resumed. */
+  private Map<EntryName, RowSet> freeToReplace(PlannedTransaction plain, CatalogReader catalog)
+      throws IOException {
+    // The INSERT that follows a DELETE has not seen the rows.
     Set<EntryName> deleted = refilled();
     deleted.retainAll(
         text.changes().stream()
             .filter(Statement.Delete.class::isInstance)
             .map(NewerWork::nameOf)
             .toList());
-    boolean isRetry = earlier.retries().isPresent();
-    if (!deleted.isEmpty()
-        && (isRetry
-            || !text.onlyStamps(catalog, session.clock().instant(), session.sql().timeZone()))) {
-      free.removeAll(deleted);
-    }
-    if (isRetry || earlier.isOnlyAClock()) {
-      // A file stages its rows there, and any other run of it notices that they have been replaced.
-      free.addAll(text.readLater(catalog));
+    boolean onlyStamps =
+        !deleted.isEmpty()
+            && !earlier.isRetried()
+            && text.onlyStamps(catalog, session.clock().instant(), session.sql().timeZone());
+    Set<String> read =
+        plain.transaction().reads().stream().map(Read::id).collect(Collectors.toSet());
+    Map<EntryName, RowSet> free = new HashMap<>();
+    for (Write write : firstWrites(plain)) {
+      if (!replaces(write) && !refilled().contains(write.name())) {
+        continue;
+      }
+      RowSet rows = RowSet.NONE;
+      if (deleted.contains(write.name())) {
+        rows = onlyStamps ? RowSet.ALL : rows;
+      } else if (read.contains(write.id())) {
+        // A statement works on the rows that it finds.
+        List<Plan> queries = text.queries(catalog);
+        rows =
+            tableOf(write, catalog)
+                .map(table -> RowSets.partitionsReadBy(queries, table))
+                .orElse(RowSet.ALL);
+      }
+      if (earlier.isRetried() || earlier.isOnlyAClock()) {
+        // Any other run of a file that stages its rows there notices that they have been replaced.
+        rows = rows.plus(text.removedLater(write.name(), catalog));
+      }
+      free.put(write.name(), rows);
     }
     return free;
   }
 
   /** Adds what the earlier try would have found under the names that it has no fitting note of. */
-  private NewerWork withNotesOn(PlannedTransaction plain, CatalogReader catalog)
+  private NewerWork withNotesOn(
+      PlannedTransaction plain,
+      Map<EntryName, RowSet> free,
+      boolean isOutdated,
+      CatalogReader catalog)
       throws IOException {
     Map<String, String> origin = new HashMap<>(earlier.origin());
     for (Write write : firstWrites(plain)) {
       Found now = Found.by(write);
-      if (earlier.isOnlyAClock()) {
-        origin.put(FOUND + write.name(), new Found(now.id(), versionThen(write, catalog)).text());
-      } else if (earlier.retries().isPresent()
-          && refilled().contains(write.name())
-          && !idFound(earlier, write.name()).equals(Optional.of(now.id()))) {
+      Found then = before(write.name()).orElse(null);
+      if (then == null && (earlier.isOnlyAClock() || isNewlyWritten(write.name()))) {
+        then = isOutdated ? new Found(now.id(), versionThen(write, catalog)) : now;
+      } else if (then != null && earlier.isRetried() && !then.id().equals(now.id())) {
         // The table may have been made again to mend the failure. All its rows are newer.
-        origin.put(FOUND + write.name(), new Found(now.id(), 0).text());
-      } else if (earlier.retries().isPresent()
-          && replaces(write)
-          && hasTheRowsFound(write, catalog)) {
-        origin.put(FOUND + write.name(), now.text());
+        then = refilled().contains(write.name()) ? new Found(now.id(), 0) : then;
+      }
+      if (then != null) {
+        RowSet rows = free.getOrDefault(write.name(), RowSet.NONE);
+        boolean losesNothing = replaces(write) && hasTheRowsFound(then, write, rows, catalog);
+        origin.put(noteOf(write.name()), (losesNothing ? now : then).text());
       }
     }
     return new NewerWork(new EarlierTry(origin), text, session);
   }
 
+  /**
+   * Whether a retry that has no note of a name must have been mended to write it. A DROP leaves no
+   * note of what was not there.
+   */
+  private boolean isNewlyWritten(EntryName name) {
+    return earlier.isRetried()
+        && text.changes().stream()
+            .noneMatch(
+                change -> change instanceof Statement.Drop && OwnDrops.concerns(change, name));
+  }
+
   /** Comments and upkeep raise a table's version too. */
-  private boolean hasTheRowsFound(Write write, CatalogReader catalog) throws IOException {
-    Found then = before(write.name()).orElse(null);
-    if (then == null || !then.id().equals(write.id()) || then.version() >= write.version()) {
-      return false;
-    }
+  private static boolean hasTheRowsFound(
+      Found then, Write write, RowSet butFor, CatalogReader catalog) throws IOException {
+    return then.id().equals(write.id())
+        && then.version() < write.version()
+        && tableOf(write, catalog)
+            .filter(table -> table.hasTheRowsOf(then.version(), butFor))
+            .isPresent();
+  }
+
+  private static Optional<Table> tableOf(Write write, CatalogReader catalog) throws IOException {
     CatalogEntry entry = entryOf(write, catalog).orElse(null);
-    return entry != null
-        && entry.kind() == EntryKind.TABLE
-        && catalog.table(entry).hasTheRowsOf(then.version());
+    return entry != null && entry.kind() == EntryKind.TABLE
+        ? Optional.of(catalog.table(entry))
+        : Optional.empty();
   }
 
   private static Optional<CatalogEntry> entryOf(Write write, CatalogReader catalog)
@@ -176,13 +231,14 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
   }
 
   private Planning.Step<CatalogReader, PlannedTransaction> sparing(
-      Planning.Step<CatalogReader, PlannedTransaction> step, Set<EntryName> free) {
+      Planning.Step<CatalogReader, PlannedTransaction> step, Map<EntryName, RowSet> free) {
     return catalog -> {
-      for (EntryName table : refilled()) {
-        before(table)
-            .filter(_ -> !free.contains(table))
-            .ifPresent(
-                found -> catalog.spare(found.id(), found.version(), refusal(table, "written")));
+      for (EntryName name : refilled()) {
+        RowSet rows = free.getOrDefault(name, RowSet.NONE);
+        before(name)
+            .filter(_ -> !rows.isAll())
+            .map(found -> new Commit.Spared(found.version(), rows, refusal(name, "written")))
+            .ifPresent(spared -> catalog.guard(name, table -> table.sparing(spared)));
       }
       return step.with(catalog);
     };
@@ -296,14 +352,14 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
   }
 
   private Optional<Found> before(EntryName name) {
-    return Optional.ofNullable(earlier.origin().get(FOUND + name)).map(Found::parse);
+    return Optional.ofNullable(earlier.origin().get(noteOf(name))).map(Found::parse);
   }
 
   private static Map<String, String> notes(
       PlannedTransaction planned, Function<Write, Found> found) {
     Map<String, String> notes = new HashMap<>();
     firstWrites(planned)
-        .forEach(write -> notes.put(FOUND + write.name(), found.apply(write).text()));
+        .forEach(write -> notes.put(noteOf(write.name()), found.apply(write).text()));
     return notes;
   }
 
@@ -326,9 +382,12 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
   }
 
   private String refusal(EntryName name, String how) {
-    if (earlier.resumes().isEmpty() && earlier.retries().isPresent()) {
-      return "%s has been %s since an earlier try of this key failed, so a retry could undo newer work. If it is still wanted, send it under a new key"
-          .formatted(name, how);
+    if (earlier.resumes().isEmpty() && earlier.isRetried()) {
+      return session.key() == null
+          ? "%s has been %s since its client has gone, so another try could undo newer work. If it is still wanted, send it again"
+              .formatted(name, how)
+          : "%s has been %s since an earlier try of this key failed, so a retry could undo newer work. If it is still wanted, send it%s under a new key"
+              .formatted(name, how, text.later().isEmpty() ? "" : " and the rest of its file");
     }
     return earlier
         .resumes()

@@ -13,10 +13,14 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.KeyTry;
 import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -108,7 +112,7 @@ public final class PreparedChange implements TryPlanner {
         // Another send may have committed meanwhile, and taken the name that this one wants.
         earlier = earlierSend(_ -> {}).orElse(null);
         if (earlier == null) {
-          keepClock(sent, e);
+          leaveNotes(sent, e);
           throw e;
         }
       }
@@ -120,51 +124,43 @@ public final class PreparedChange implements TryPlanner {
   private Submission retry(
       CommitKeyStatus known, EarlierTry before, UnaryOperator<Submission> options)
       throws IOException {
-    EarlierTry earlier = before;
-    if (before.equals(EarlierTry.NONE)) {
-      String job = known.lastTry();
-      EarlierTry last = job == null ? before : Replanning.earlierTry(client, job);
-      if (job != null && hasFailedForGood(client.api().status(job))) {
-        last = last.retriedAfter(job);
-      }
-      earlier =
-          last.forRetry(
-              new EarlierTry(submissions.apply(before).resumption().origin()), sentAt.get());
-    }
+    EarlierTry earlier =
+        before.equals(EarlierTry.NONE)
+            ? new EarlierTry(submissions.apply(before).resumption().origin())
+                .sentAgain(sentAt.get(), known.found())
+            : before;
     return options
         .apply(earlier.passOn(submissions.apply(earlier)))
         .resumingIfKept(known.resumable());
   }
 
-  /**
-   * After a conflict a statement may still be going on, and a send is as good as its next try. A
-   * job whose commit was lost had succeeded, and what it saw belongs to another history.
-   */
-  private static boolean hasFailedForGood(JobStatus job) {
-    JobStatus.Failure error = job.failure();
-    return !job.needsANewPlan()
-        && (error == null || !error.message().equals(JobStatus.Failure.RESULT_LOST));
+  /** Leaves what a retry needs to know of a try that has failed with no job. */
+  private void leaveNotes(Submission failed, Exception failure) {
+    if (key == null) {
+      return;
+    }
+    Map<String, String> origin = failed.resumption().origin();
+    long timeMs = new EarlierTry(origin).clock().orElseThrow().toEpochMilli();
+    try {
+      Map<String, String> notes = new HashMap<>(NewerWork.notesOn(targets(), client));
+      notes.putAll(origin);
+      String text = KeyTry.of(key, timeMs, notes).text(Closing.MOST_DETAIL);
+      var _ =
+          client
+              .api()
+              .catalog()
+              .close(
+                  new CloseRequest(
+                      JobSource.clockKeyOf(key),
+                      System.currentTimeMillis(),
+                      Closing.refused(text)));
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+    }
   }
 
-  /** Leaves the clock of a try that has failed with no job, for a retry on a later day. */
-  private void keepClock(Submission failed, Exception failure) {
-    if (key != null) {
-      long timeMs =
-          new EarlierTry(failed.resumption().origin()).clock().orElseThrow().toEpochMilli();
-      try {
-        var _ =
-            client
-                .api()
-                .catalog()
-                .close(
-                    new CloseRequest(
-                        JobSource.clockKeyOf(key),
-                        System.currentTimeMillis(),
-                        Closing.refused(String.valueOf(timeMs))));
-      } catch (IOException e) {
-        failure.addSuppressed(e);
-      }
-    }
+  private List<EntryName> targets() {
+    return drops == null ? List.of() : drops.targets();
   }
 
   /** A try that has spent the key is no repeat of itself. */
@@ -183,7 +179,7 @@ public final class PreparedChange implements TryPlanner {
     }
     CommitKeyStatus known;
     try {
-      known = client.api().catalog().key(key, drops == null ? List.of() : drops.targets());
+      known = client.api().catalog().key(key, targets());
     } catch (RefusedException e) {
       if (drops != null && drops.explain(e, client.api())) {
         return Optional.of(new Outcome.Finished(type, null, null, true));

@@ -133,8 +133,9 @@ public final class PreparedSql {
     Planning.Step<CatalogReader, PlannedTransaction> step =
         checked(planner -> planner.change(change, key, !earlier.equals(EarlierTry.NONE)));
     if (!(change instanceof Statement.RefreshMaterializedView) || earlier.resumes().isPresent()) {
+      Planning planning = planningAt(earlier.clock().orElse(file.received));
       return new NewerWork(earlier, StatementText.at(file, place), session)
-          .plan(planningAt(earlier.clock().orElse(file.received)), storage, step);
+          .plan(planning, storage, new Staging(planning, file, place).guarding(storage, step));
     }
     // A refresh reads the clock after its view's head, so no earlier refresh had a later time.
     var read = new AtomicReference<>(file.received);

@@ -124,13 +124,23 @@ public record StatementDriver(MayflyClient client, PreparedChange.Follower follo
   private @Nullable TryPlanner keptPlanner(StatementStatus due) throws IOException {
     try {
       Recipe recipe = Replanning.recipeOf(client, due.job().id()).orElseThrow(Replanning::tooLong);
-      return Replanning.of(client, due.job(), recipe, null);
+      TryPlanner planner = Replanning.of(client, due.job(), recipe, null);
+      if (Objects.requireNonNull(due.next()).key().startsWith(StatementStatus.NextTry.AFTER)) {
+        return planner;
+      }
+      // A gateway's client that has gone never waits for its statement, and may have sent it again.
+      return isMadeByItsSender(due) ? null : asRetry(planner);
     } catch (BadInputException notHere) {
       if (isMadeByItsSender(due)) {
         return null;
       }
       throw notHere;
     }
+  }
+
+  private static TryPlanner asRetry(TryPlanner planner) {
+    return (earlier, options, reserved) ->
+        planner.with(earlier.retried()::passOn).start(earlier.retried(), options, reserved);
   }
 
   /** Whether a failure is the cluster's for now, or this client's, and not the statement's. */

@@ -9,13 +9,14 @@ import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.plan.StatementPlanner;
+import dev.mayfly.tables.RowSets;
+import dev.mayfly.tables.scan.RowSet;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,17 +47,60 @@ record StatementText(List<Script> steps, List<Script> later) {
     return steps.stream().map(step -> (Statement.Change) step.statement()).toList();
   }
 
-  /** The entries that the queries of later statements name. */
-  Set<EntryName> readLater(CatalogReader catalog) {
-    Set<EntryName> names = new HashSet<>();
-    for (Script script : later) {
-      try {
-        names.addAll(plannerOf(script, catalog).sourceNames());
-      } catch (SqlException mistake) {
-        // That statement fails in its own turn.
+  /** The queries from which its changes take rows. */
+  List<Plan> queries(CatalogReader catalog) throws IOException {
+    List<Plan> plans = new ArrayList<>();
+    for (Script step : steps) {
+      plannerOf(step, catalog).source().ifPresent(source -> plans.add(source.rows()));
+    }
+    return plans;
+  }
+
+  /**
+   * The rows under a name that the rest of its file is sure to remove, whatever they are. That is
+   * how a file declares its staging table.
+   */
+  RowSet removedLater(EntryName name, CatalogReader catalog) throws IOException {
+    RowSet rows = RowSet.NONE;
+    for (Script script : laterChangesOf(name)) {
+      switch (script.statement()) {
+        case Statement.Rename _ -> {
+          return rows;
+        }
+        case Statement.Delete delete when delete.where() != null -> {
+          Optional<Plan> query = Claims.queryOf(script, catalog);
+          if (query.isPresent()) {
+            rows = rows.plus(RowSets.surelyDeletedBy(query.get()));
+          }
+        }
+        case Statement.Delete _, Statement.Truncate _, Statement.Drop _ -> {
+          return RowSet.ALL;
+        }
+        case Statement.Change change when OwnDrops.creates(change) -> {
+          return reads(script, name, catalog) ? rows : RowSet.ALL;
+        }
+        default -> {}
       }
     }
-    return names;
+    return rows;
+  }
+
+  List<Script> laterChangesOf(EntryName name) {
+    return later.stream()
+        .filter(
+            script ->
+                script.statement() instanceof Statement.Change change
+                    && OwnDrops.concerns(change, name))
+        .toList();
+  }
+
+  private static boolean reads(Script script, EntryName name, CatalogReader catalog) {
+    try {
+      return plannerOf(script, catalog).sourceNames().contains(name);
+    } catch (SqlException mistake) {
+      // That statement fails in its own turn.
+      return true;
+    }
   }
 
   /** Whether it would write the same rows at another time, but for columns that have one value. */
@@ -66,14 +110,9 @@ record StatementText(List<Script> steps, List<Script> later) {
   }
 
   private List<Plan> unstamped(CatalogReader catalog) throws IOException {
-    List<Plan> plans = new ArrayList<>();
-    for (Script step : steps) {
-      plannerOf(step, catalog)
-          .source()
-          .flatMap(source -> Planner.withoutConstants(source.rows()))
-          .ifPresent(plans::add);
-    }
-    return plans;
+    return queries(catalog).stream()
+        .flatMap(query -> Planner.withoutConstants(query).stream())
+        .toList();
   }
 
   static StatementPlanner plannerOf(Script script, CatalogReader catalog) {

@@ -20,6 +20,7 @@ import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
+import dev.mayfly.tables.scan.RowSet;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Snapshots;
 import dev.mayfly.tables.scan.Wanted;
@@ -58,19 +59,15 @@ public final class Table implements Snapshots {
   /** Whether a plan may depend on all its files, without a scan that says so. */
   volatile boolean isDescribedInAPlan;
 
-  final Commit.@Nullable Spared spared;
+  final Commit.Guards guards;
 
   private Table(String name, String bucket, TableMetadata metadata, FileIO storage) {
-    this(name, bucket, metadata, storage, null);
+    this(name, bucket, metadata, storage, Commit.Guards.NONE);
   }
 
   private Table(
-      String name,
-      String bucket,
-      TableMetadata metadata,
-      FileIO storage,
-      Commit.@Nullable Spared spared) {
-    this.spared = spared;
+      String name, String bucket, TableMetadata metadata, FileIO storage, Commit.Guards guards) {
+    this.guards = guards;
     this.name = name;
     this.bucket = bucket;
     this.metadata = metadata;
@@ -108,12 +105,14 @@ public final class Table implements Snapshots {
     return new Table(name, bucket, History.whole(metadata, storage), storage);
   }
 
-  /**
-   * The same table, for a write that must fail, with this message, if rows that it removes have
-   * changed since a version in the catalog.
-   */
-  public Table sparing(long version, String refusal) {
-    return new Table(name, bucket, metadata, storage, new Commit.Spared(version, refusal));
+  /** The same table, for a write that must not remove newer rows. */
+  public Table sparing(Commit.Spared rows) {
+    return new Table(name, bucket, metadata, storage, new Commit.Guards(rows, guards.staged()));
+  }
+
+  /** The same table, for a write whose file removes its rows again. */
+  public Table staging(Commit.Staged rows) {
+    return new Table(name, bucket, metadata, storage, new Commit.Guards(guards.spared(), rows));
   }
 
   /**
@@ -133,9 +132,13 @@ public final class Table implements Snapshots {
             .orElse(0));
   }
 
-  /** Whether its history shows that no row has changed since a version in the catalog. */
-  public boolean hasTheRowsOf(long version) {
-    return SameRows.since(version, History.whole(metadata, storage));
+  /**
+   * Whether its history shows that no rows but some have changed since a version in the catalog.
+   */
+  public boolean hasTheRowsOf(long version, RowSet butFor) {
+    return SameRows.since(version, History.whole(metadata, storage))
+        || (!butFor.parts().isEmpty()
+            && SameRows.in(holding(RowSet.ALL.parts()).butFor(butFor), version));
   }
 
   /** Whether a roll-back since some time has gone to a snapshot from before it. */

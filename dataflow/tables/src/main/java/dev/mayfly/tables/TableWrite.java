@@ -162,7 +162,7 @@ public final class TableWrite {
             now.currentSchemaId(),
             now.defaultSpecId(),
             snapshot == null ? null : snapshot.snapshotId(),
-            table.spared),
+            table.guards),
         now.metadataFileLocation() == null ? TableMetadataParser.toJson(now) : null,
         reads,
         removal);

@@ -3,6 +3,7 @@ package dev.mayfly.client.submit;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.KeyTry;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ public final class RecipeInSource {
   /** How much of the end of the source is that text, which is so kept only once. */
   private static final String SQL_CHARACTERS = "sql characters";
 
+  /** How much of a source its heading may take. */
+  private static final int ROOM = Limits.JOB_SOURCE * 3 / 4;
+
   private RecipeInSource() {}
 
   /** The source of a job, before it is cut to the limit. */
@@ -39,11 +43,16 @@ public final class RecipeInSource {
       return text;
     }
     String encoded = recipe.isEmpty() ? "" : encode(recipe.get(), text);
-    boolean fits = encoded.length() <= Limits.JOB_SOURCE * 3 / 4;
+    int tryNumber = Integer.parseInt(number);
+    if (key == null) {
+      return JobSource.heading(tryNumber, encoded.length() <= ROOM ? encoded : "") + text;
+    }
     long clockMs =
         TimeUnit.NANOSECONDS.toMillis(
             Long.parseLong(submission.resumption().origin().getOrDefault(CLOCK, "0")));
-    return JobSource.heading(Integer.parseInt(number), key, clockMs, fits ? encoded : "") + text;
+    String notes = KeyTry.of(key, clockMs, recipe.map(Recipe::origin).orElse(Map.of())).text(ROOM);
+    boolean fits = notes.length() + encoded.length() <= ROOM;
+    return JobSource.heading(tryNumber, key, notes, fits ? encoded : "") + text;
   }
 
   private static String encode(Recipe recipe, String text) throws IOException {

@@ -60,8 +60,8 @@ public final class CatalogReader {
   /** A write finds its conflicts from the reads of the very same object. */
   private final Map<Read, Table> tables = new ConcurrentHashMap<>();
 
-  /** What is done to a table as it is opened, by its entry's id. */
-  private final Map<String, UnaryOperator<Table>> guards = new ConcurrentHashMap<>();
+  /** What is done to a table as it is opened, by its name. */
+  private final Map<EntryName, UnaryOperator<Table>> guards = new ConcurrentHashMap<>();
 
   /** Every use of one in a statement reads the same version. */
   private final Map<List<?>, OutsideTable> outsideTables = new ConcurrentHashMap<>();
@@ -133,7 +133,7 @@ public final class CatalogReader {
     Table opened = open(entry);
     return tables.computeIfAbsent(
         Read.of(entry),
-        _ -> guards.getOrDefault(entry.id(), UnaryOperator.identity()).apply(opened));
+        _ -> guards.getOrDefault(entry.name(), UnaryOperator.identity()).apply(opened));
   }
 
   private Table open(CatalogEntry entry) throws IOException {
@@ -145,9 +145,9 @@ public final class CatalogReader {
         storage);
   }
 
-  /** Applies {@link Table#sparing} to a table that has yet to be opened. */
-  public void spare(String id, long version, String refusal) {
-    guards.put(id, table -> table.sparing(version, refusal));
+  /** Adds a condition to the writes of a table that has yet to be opened. */
+  public void guard(EntryName name, UnaryOperator<Table> guard) {
+    guards.merge(name, guard, (first, second) -> table -> second.apply(first.apply(table)));
   }
 
   /** An entry that this planning has read. */

@@ -1,14 +1,12 @@
 package dev.mayfly.scheduler.api;
 
 import dev.mayfly.scheduler.api.catalog.CommitKey;
-import java.nio.charset.StandardCharsets;
+import dev.mayfly.scheduler.api.catalog.KeyTry;
 import java.util.Optional;
-import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a job's client has said of it.
@@ -23,52 +21,46 @@ public record JobSource(String text, boolean cut, String recipe) {
 
   /** The first line of a stored source. No SQL starts so. */
   private static final Pattern HEADING =
-      Pattern.compile(
-          "try (\\d{1,9})(?: of (\\w+)(?: at (?<clock>\\d{1,15}))?)?: (?<recipe>\\S*)\\n");
+      Pattern.compile("try (\\d{1,9})(?: of (\\w+) (?<notes>[^\\s:]+))?: (?<recipe>\\S*)\\n");
 
   /** That of a statement which 0.5.0 detached. It stays in the text, where that release looks. */
   private static final Pattern DETACHED = Pattern.compile("detached: \\{.*?\"tries\":(\\d{1,9})");
 
-  /**
-   * How the stored source starts if its client makes another try after a conflict.
-   *
-   * @param key the change's, which the log does not keep once its job has failed
-   * @param clockMs what that change took for the present
-   */
-  public static String heading(
-      int tryNumber, @Nullable CommitKey key, long clockMs, String recipe) {
-    return "try "
-        + tryNumber
-        + (key == null ? "" : " of " + tagOf(key) + " at " + Math.max(0, clockMs))
-        + ": "
-        + recipe
-        + "\n";
+  /** How the stored source starts if its client makes another try after a conflict. */
+  public static String heading(int tryNumber, String recipe) {
+    return "try " + tryNumber + ": " + recipe + "\n";
   }
 
-  /** Tests whether a stored source is that of a try of a keyed change. */
-  public static Predicate<String> isTryOf(CommitKey key) {
+  /**
+   * The same for a keyed change, whose key the log does not keep once its job has failed.
+   *
+   * @param notes a {@link KeyTry#text}
+   */
+  public static String heading(int tryNumber, CommitKey key, String notes, String recipe) {
+    return "try " + tryNumber + " of " + tagOf(key) + " " + notes + ": " + recipe + "\n";
+  }
+
+  /** Reads a stored source, if it is that of a try of any statement under a key. */
+  public static Function<String, Optional<KeyTry>> tryOf(CommitKey key) {
     String tag = tagOf(key);
     return stored -> {
       Matcher heading = HEADING.matcher(stored);
-      return stored.contains(tag) && heading.lookingAt() && tag.equals(heading.group(2));
+      return stored.contains(tag) && heading.lookingAt() && tag.equals(heading.group(2))
+          ? KeyTry.parse(heading.group("notes"))
+          : Optional.empty();
     };
   }
 
-  /** What such a try took for the present, in milliseconds. */
-  public static Optional<Long> clockIn(String stored) {
-    Matcher heading = HEADING.matcher(stored);
-    return Optional.ofNullable(heading.lookingAt() ? heading.group("clock") : null)
-        .map(Long::valueOf);
-  }
-
-  /** The submit key that a keyed change closes if it fails with no job. The detail is its clock. */
+  /**
+   * The submit key that a keyed change closes if it fails with no job. The detail is a {@link
+   * KeyTry#text}.
+   */
   public static String clockKeyOf(CommitKey key) {
     return CLOCK_KEYS + tagOf(key);
   }
 
   private static String tagOf(CommitKey key) {
-    byte[] both = (key.statementHash() + " " + key.key()).getBytes(StandardCharsets.UTF_8);
-    return UUID.nameUUIDFromBytes(both).toString().replace("-", "");
+    return KeyTry.tagOf(key.key());
   }
 
   /** Parts a stored source from its heading. */

@@ -279,10 +279,6 @@ public record JobStatus(
      * damaged.
      */
     public static final String DAMAGED_PART = "DAMAGED_PART";
-
-    /** The message of a job that had succeeded until a loss was accepted. Snapshots hold it. */
-    public static final String RESULT_LOST =
-        "storage lost what this job had published; submit it again";
   }
 
   /**

@@ -57,7 +57,8 @@ record Append(Commit.Planned planned, List<File> files) {
     if (in.readByte() != FORMAT) {
       return Optional.empty();
     }
-    var planned = new Commit.Planned(in.readUTF(), in.readInt(), in.readInt(), null, null);
+    var planned =
+        new Commit.Planned(in.readUTF(), in.readInt(), in.readInt(), null, Commit.Guards.NONE);
     List<File> files = new ArrayList<>();
     while (in.available() > 0) {
       var object = new StoredObject(in.readUTF(), in.readLong(), in.readInt(), in.readLong());

@@ -2,6 +2,7 @@ package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.TableChange;
+import dev.mayfly.tables.scan.RowSet;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
 import java.io.Serializable;
@@ -28,11 +29,23 @@ public record Commit(
 
   /** The table as the statement saw it. */
   public record Planned(
-      String uuid, int schema, int partitioning, @Nullable Long snapshot, @Nullable Spared spared)
+      String uuid, int schema, int partitioning, @Nullable Long snapshot, Guards guards)
       implements Serializable {}
 
+  /** What the other sends of a statement, and the rest of its file, ask of its commit. */
+  public record Guards(@Nullable Spared spared, @Nullable Staged staged) implements Serializable {
+    public static final Guards NONE = new Guards(null, null);
+  }
+
+  /**
+   * Says that a write is part of a keyed file which later removes these rows of the table.
+   *
+   * @param file a tag of the file's key
+   */
+  public record Staged(String file, RowSet removed) implements Serializable {}
+
   /** Has a commit fail if rows that it removes have changed since a {@link #VERSION}. */
-  public record Spared(long version, String refusal) implements Serializable {}
+  public record Spared(long version, RowSet butFor, String refusal) implements Serializable {}
 
   /** The files that go without being read. Files that a tally names go too. */
   public sealed interface Removal extends Serializable {}
@@ -55,7 +68,7 @@ public record Commit(
   /** This needs no metadata, and so does not load the library. */
   @Override
   public Offer offer(TaskContext context) throws IOException {
-    return removal instanceof Nothing && reads.isEmpty()
+    return removal instanceof Nothing && reads.isEmpty() && planned.guards().staged() == null
         ? Append.offer(planned, context)
         : Offer.NONE;
   }

@@ -92,15 +92,27 @@ final class Committer {
     SortedMap<Integer, List<DataFile>> taken = takeOffers();
     List<Change> group = new ArrayList<>(List.of(new Change(removed, added)));
     taken.values().forEach(files -> group.add(new Change(List.of(), files)));
-    for (int at = 0; at < group.size(); at++) {
-      next.change(
-          group.get(at),
-          at == group.size() - 1 ? Map.of() : KeptCommits.ofEarlierInGroup(group.get(at).added()));
-    }
+    addSnapshots(group);
     return new TableCommit.NewHeads(
         List.of(next.store(added, timeMs)),
         count(own, unread) + NextHead.rowsOf(appended),
         List.copyOf(taken.keySet()));
+  }
+
+  /** The first change is the statement's own. */
+  private void addSnapshots(List<Change> group) {
+    Commit.Staged staged = commit.planned().guards().staged();
+    for (int at = 0; at < group.size(); at++) {
+      Change change = group.get(at);
+      Map<String, String> summary = new TreeMap<>();
+      if (at < group.size() - 1) {
+        summary.putAll(KeptCommits.ofEarlierInGroup(change.added()));
+      }
+      if (at == 0 && staged != null) {
+        summary.putAll(new StagedRows(next, commit.table()).summaryOf(change, staged));
+      }
+      next.change(change, summary);
+    }
   }
 
   /** An offer that no longer suits the table is left to its own job, which reports the conflict. */
@@ -118,7 +130,7 @@ final class Committer {
   }
 
   private void requireSpared(List<Wanted> reads, List<DataFile> added) {
-    Commit.Spared spared = commit.planned().spared();
+    Commit.Spared spared = commit.planned().guards().spared();
     if (spared == null || spared.version() == baseVersion) {
       return;
     }
@@ -126,10 +138,7 @@ final class Committer {
         commit.removal() instanceof Commit.Nothing || commit.removal() instanceof Commit.Deleted
             ? next.holding(reads)
             : removals().reach(added);
-    if (Conflicts.wentBackFrom(spared.version(), next.table(), next.storage())
-        || Conflicts.afterVersion(spared.version(), next.table(), next.storage())
-            .map(since -> since.touch(removed))
-            .orElse(true)) {
+    if (!SameRows.in(removed.butFor(spared.butFor()), spared.version())) {
       throw new BadInputException(spared.refusal());
     }
   }

@@ -1,5 +1,6 @@
 package dev.mayfly.tables.commit;
 
+import dev.mayfly.tables.scan.FileChoice;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -21,6 +22,14 @@ public final class SameRows {
       snapshot = whole.snapshot(snapshot.parentId());
     }
     return snapshot != null && !wasRolledBackTo(snapshot, whole);
+  }
+
+  /** Whether the history shows that no rows of some files have changed since a version. */
+  public static boolean in(FileChoice files, long version) {
+    return !Conflicts.wentBackFrom(version, files.table(), files.storage())
+        && Conflicts.afterVersion(version, files.table(), files.storage())
+            .filter(since -> !since.touch(files))
+            .isPresent();
   }
 
   /** A roll-back records no version, so any may be the newer work. */

@@ -200,7 +200,7 @@ class CommitsTest {
 
     assertThat(rig.request(number -> new Event.AskKey(number, BO, wrong)))
         .extracting("status")
-        .isEqualTo(new CommitKeyStatus(null, null, null, null));
+        .isEqualTo(new CommitKeyStatus(null, null, null));
     assertThat(refusalOf(rig.request(number -> new Event.AskKey(number, ANA, wrong))).message())
         .contains("another statement");
   }

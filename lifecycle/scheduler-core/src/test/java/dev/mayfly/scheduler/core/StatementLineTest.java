@@ -9,11 +9,11 @@ import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.JobSource;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.core.state.StatementLine;
-import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 /** Which try follows a conflict. The keys are spelled as 0.5.0 spells them. */
 class StatementLineTest {
   private static final String GATEWAYS = "statement-0123456789abcdef0123456789abcdef#";
+
+  private static final Duration DEADLINE = Duration.ofHours(6);
 
   private final TableRig tables = new TableRig();
   private final Rig rig = tables.rig;
@@ -43,7 +45,13 @@ class StatementLineTest {
     String job = idOf(reserve(key, lastEnd(), ""));
     var transaction = TransactionSpec.newBuilder().addWrites(TableRig.creation("t"));
     rig.plan(
-        ANA, job, JobSpec.newBuilder().setSource(source).setTransaction(transaction), stage(0));
+        ANA,
+        job,
+        JobSpec.newBuilder()
+            .setSource(source)
+            .setTransaction(transaction)
+            .setDeadlineMs(DEADLINE.toMillis()),
+        stage(0));
     assertThat(rig.status(job).needsANewPlan()).isTrue();
     return job;
   }
@@ -75,7 +83,7 @@ class StatementLineTest {
 
   @Test
   void queriesThatLeaveTheHistoryNeitherBarATryNorReopenIt() {
-    String job = conflicted("a", JobSource.heading(1, null, 0, ""));
+    String job = conflicted("a", JobSource.heading(1, ""));
     String key = nextAfter(job).key();
     long endedAt = lastEnd();
     passManyQueries();
@@ -91,25 +99,47 @@ class StatementLineTest {
     long receivedAt = lastEnd();
     passManyQueries();
 
-    Effect answer = reserve(GATEWAYS + 1, receivedAt, "");
+    assertThat(rig.core.state().forgottenUntilMs()).isGreaterThanOrEqualTo(receivedAt);
 
-    KnownBug.shows(
-        "gateway-queries-end-a-waiting-submit",
-        "start of the job history",
-        () -> assertThat(answer).isInstanceOf(Effect.Answer.class));
+    assertThat(reserve(GATEWAYS + 1, receivedAt, "")).isInstanceOf(Effect.Answer.class);
   }
 
   @Test
-  void aStatementThatNobodyPlansAgainEnds() {
-    String job = conflicted(GATEWAYS + 1, "");
+  void aGatewaysStatementThatHasLeftTheHistoryIsStillBarred() {
+    long receivedAt = lastEnd();
+    cancel(idOf(reserve(GATEWAYS + 1, receivedAt, GatewayKeys.CLOSED + 1)));
+    passManyQueries();
 
-    rig.now = rig.now.plus(Duration.ofDays(3));
+    assertThat(reserve(GATEWAYS + 1, receivedAt, "")).isInstanceOf(Effect.Refuse.class);
+    rig.failOver();
+    assertThat(reserve(GATEWAYS + 1, receivedAt, "")).isInstanceOf(Effect.Refuse.class);
+  }
+
+  @Test
+  void aStatementThatNobodyPlansAgainEndsAtItsDeadline() {
+    String job = conflicted(GATEWAYS + 1, "");
+    rig.passSeconds(5);
+    assertThat(nextAfter(job)).isNotNull();
+
+    rig.now = rig.now.plus(DEADLINE);
     rig.passSeconds(5);
 
-    KnownBug.shows(
-        "statement-with-no-client-stays-queued",
-        "the try that is due",
-        () -> assertThat(nextAfter(job)).as("the try that is due").isNull());
+    assertThat(nextAfter(job)).isNull();
+    assertThat(StatementLine.from(rig.core.state(), job).orElseThrow().closing().detail())
+        .contains("deadline");
+    assertThat(reserve(GATEWAYS + 2, lastEnd(), "")).isInstanceOf(Effect.Refuse.class);
+  }
+
+  @Test
+  void theDeadlineLeavesATryThatHasBeenReserved() {
+    String job = conflicted(GATEWAYS + 1, "");
+    rig.now = rig.now.plus(DEADLINE).minusSeconds(2);
+    String next = idOf(reserve(GATEWAYS + 2, lastEnd(), ""));
+
+    rig.passSeconds(10);
+
+    assertThat(rig.status(next).state()).isEqualTo(JobState.RESERVED);
+    assertThat(nextAfter(job)).isNotNull();
   }
 
   private void passManyQueries() {

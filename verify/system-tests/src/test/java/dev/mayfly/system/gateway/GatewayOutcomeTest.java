@@ -4,6 +4,8 @@ import static dev.mayfly.system.gateway.RawClient.errorOf;
 import static dev.mayfly.system.gateway.RawClient.nextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import java.nio.file.Path;
@@ -81,6 +83,30 @@ class GatewayOutcomeTest {
     }
     assertThat(errorOf(raw.finish(running, 1))).isEqualTo("USER_CANCELED");
     assertThat(ana.query("SELECT n FROM " + table)).containsExactly("1");
+  }
+
+  @Test
+  void aWaitForAWriteWhoseClientHasGoneKeepsNewerRows() throws Exception {
+    ana.run("CREATE TABLE s.orphan (n integer)");
+    RawClient admin = raw.as(cluster.nodes().profile().token());
+    String overwrite = "CREATE OR REPLACE TABLE s.orphan AS SELECT 1 AS n";
+    String job =
+        withoutWorkers(
+            () -> {
+              JsonNode response = admin.post(1, overwrite);
+              while (!response.get("infoUri").asString().contains("#job=")) {
+                response = admin.next(1, response);
+              }
+              ana.run("CREATE OR REPLACE TABLE s.orphan (n integer)");
+              return jobOf(response);
+            });
+    assertThat(cluster.client().await(job).needsANewPlan()).isTrue();
+    ana.run("INSERT INTO s.orphan VALUES 2");
+
+    JobStatus ended = new StatementDriver(cluster.client()).finish(job);
+
+    assertThat(ana.query("SELECT n FROM s.orphan")).containsExactly("2");
+    assertThat(ended.failure().message()).contains("its client has gone");
   }
 
   @Test

@@ -101,16 +101,21 @@ class CatalogTest {
 
   @Test
   void aReplacementThatAnOldBucketLosesRunsAgainUnderItsKey() throws IOException {
-    String replace = "CREATE OR REPLACE TABLE redone AS SELECT CAST(7 AS BIGINT) AS n";
+    String first = "INSERT OVERWRITE redone VALUES 6";
+    String second = "INSERT OVERWRITE redone VALUES 7";
     statements.execute("CREATE TABLE redone (n BIGINT)", SESSION);
     Folders.copy(kill(STORAGE), folder.resolve("earlier"));
     cluster.nodes().start(STORAGE);
-    statements.execute(replace, SESSION.withKey("redone"));
+    statements.execute("CREATE OR REPLACE TABLE redone (n BIGINT)", SESSION.withKey("remade"));
+    statements.execute(first, SESSION.withKey("redone/1"));
+    statements.execute(second, SESSION.withKey("redone/2"));
 
     Folders.copy(folder.resolve("earlier"), kill(STORAGE));
     acceptLossAfterStarting(STORAGE, "bucket is older");
 
-    assertThat(statements.execute(replace, SESSION.withKey("redone")).repeat()).isFalse();
+    statements.execute("CREATE OR REPLACE TABLE redone (n BIGINT)", SESSION.withKey("remade"));
+    statements.execute(first, SESSION.withKey("redone/1"));
+    assertThat(statements.execute(second, SESSION.withKey("redone/2")).repeat()).isFalse();
     assertThat(sum("redone")).isEqualTo(7L);
   }
 

@@ -100,6 +100,23 @@ class ClockTest {
     assertThat(sql.rows("SELECT * FROM days")).containsExactly("2027-01-04");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"days SELECT current_date FROM gate WHERE 1 % n = 0", "dayz VALUES 1"})
+  void aMendedStatementsRetryAfterMidnightLoadsTheDayOfItsKey(String mistake) throws IOException {
+    String name = "mended" + mistake.length();
+    Analyst sql = Analyst.inNewSchema(cluster, name);
+    sql.run("CREATE TABLE days (day DATE); CREATE TABLE gate AS SELECT 0 AS n");
+    at(sql, MONDAY, "UTC")
+        .withKey(name)
+        .assertRefused("INSERT INTO " + mistake, mistake.startsWith("dayz") ? "dayz" : "zero");
+
+    at(sql, MONDAY.plusSeconds(3600), "UTC")
+        .withKey(name)
+        .run("INSERT INTO days SELECT current_date FROM gate");
+
+    assertThat(sql.rows("SELECT * FROM days")).containsExactly("2027-01-04");
+  }
+
   @Test
   void theDayOfASendThatHadNoJobReplacesNoNewerRows() throws IOException {
     Analyst sql = Analyst.inNewSchema(cluster, "newer");

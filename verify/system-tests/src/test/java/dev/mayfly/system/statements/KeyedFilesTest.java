@@ -14,7 +14,6 @@ import dev.mayfly.statements.Statements;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -110,8 +109,7 @@ class KeyedFilesTest {
   @ValueSource(
       strings = {
         "TRUNCATE TABLE stage; INSERT INTO stage DAY; LOAD",
-        "DELETE FROM stage WHERE day > 0; INSERT INTO stage DAY; LOAD",
-        "STAGE; INSERT INTO stage DAY; LOAD; TRUNCATE TABLE stage"
+        "DELETE FROM stage WHERE day > 0; INSERT INTO stage DAY; LOAD"
       })
   void twoDaysThatOverlapDoNotLoadEachOthersRows(String outline) throws IOException {
     Analyst sql = withATotal();
@@ -126,8 +124,7 @@ class KeyedFilesTest {
       }
     }
 
-    // A file that does not empty the table first asks for whatever was there before it.
-    for (List<PreparedSql> day : outline.startsWith("STAGE") ? days.subList(0, 1) : days) {
+    for (List<PreparedSql> day : days) {
       assertThatThrownBy(day.get(2).asChange()::commit).hasMessageContaining("another run's rows");
     }
     assertThat(sql.rows("SELECT * FROM total")).isEmpty();
@@ -183,21 +180,63 @@ class KeyedFilesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"TRUNCATE TABLE stage", "DELETE FROM stage WHERE day > 0", "DROP TABLE stage"})
-  void aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft(String emptying)
+      strings = {
+        "LOAD; TRUNCATE TABLE stage",
+        "LOAD; DELETE FROM stage WHERE day > 0",
+        "LOAD; DROP TABLE stage",
+        "UPDATE stage SET day = abs(day); LOAD; CREATE OR REPLACE TABLE stage (day INT)"
+      })
+  void aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft(String rest)
       throws IOException {
     Analyst sql = withATotal();
-    String file = file("STAGE; INSERT INTO stage DAY; LOAD; " + emptying);
+    String file = file("STAGE; INSERT INTO stage DAY; " + rest);
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 5).assertRefused(file, "another run's rows", "send it again under its key");
+    assertThat(sql.rows("SELECT * FROM total")).isEmpty();
+
+    on(sql, 4).run(file);
+    sql.run(file("STAGE"));
+    on(sql, 5).run(file);
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day = CAST($day AS INT)",
+        "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day < CAST($day AS INT) - 1"
+      })
+  void aStoppedRunDoesNotStopAFileThatLeavesItsRows(String rest) throws IOException {
+    Analyst sql = withATotal();
+    String file = file("STAGE; INSERT INTO stage DAY; " + rest);
     on(sql, 4).assertRefused(file, "gate");
     sql.run(OPEN);
 
     on(sql, 5).run(file);
 
-    List<String> days = sql.rows("SELECT * FROM total");
-    KnownBug.shows(
-        "keyed-file-loads-what-a-stopped-run-left",
-        "loaded days",
-        () -> assertThat(days).as("loaded days").doesNotContain("4"));
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
+  }
+
+  @Test
+  void aFilesOwnExpiryDoesNotHideAnothersCommit() throws IOException {
+    Analyst sql = withATotal();
+    String file =
+        file(
+            """
+            STAGE; INSERT OVERWRITE stage DAY;
+            ALTER TABLE stage ADD COLUMN IF NOT EXISTS day INT;
+            COMMENT ON TABLE gate IS 'passed';
+            ALTER TABLE stage EXECUTE expire_snapshots(retention_threshold => '0s');
+            LOAD
+            """);
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN + "; INSERT OVERWRITE stage VALUES 5");
+
+    on(sql, 4).assertRefused(file, "another run's rows");
+
+    assertThat(sql.rows("SELECT * FROM total")).isEmpty();
   }
 
   @ParameterizedTest

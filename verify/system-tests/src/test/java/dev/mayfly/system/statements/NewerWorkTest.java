@@ -7,8 +7,11 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.statements.EarlierTry;
+import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedResume;
 import dev.mayfly.statements.StatementFailedException;
+import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
@@ -41,6 +44,7 @@ class NewerWorkTest {
   private static final String ROWS =
       "SELECT 4 AS day, (SELECT sum(v + 1) FROM uses) * CAST(rate AS BIGINT) AS n FROM rates";
 
+  private static final String MEND = "UPDATE rates SET rate = '3'; ";
   private static final String NEWER = "INSERT INTO t VALUES (4, 777)";
   private static final AtomicInteger SCHEMAS = new AtomicInteger();
 
@@ -251,6 +255,97 @@ class NewerWorkTest {
 
     keyed.assertRefused(statement.replace("ROWS", ROWS), ".t has been written since", "new key");
     keyed.assertRefused(statement.replace("ROWS", ROWS), ".t has been written since", "new key");
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE t SELECT 4, r.n + t.n FROM (ROWS) r, t WHERE t.day = 3",
+        "INSERT OVERWRITE t SELECT 4, r.n + t.n FROM (ROWS) r, t WHERE t.day % 2 = 1",
+        "INSERT OVERWRITE t SELECT 4, r.n + t.n FROM (ROWS) r, t FOR VERSION AS OF FIRST t",
+        "CREATE OR REPLACE TABLE t AS SELECT 4 AS day, r.n FROM (ROWS) r, t WHERE t.day = 3",
+        "INSERT OVERWRITE t ROWS; CREATE TABLE copied AS SELECT * FROM t",
+        "CREATE OR REPLACE TABLE t AS ROWS; CREATE OR REPLACE TABLE t AS SELECT * FROM t"
+      })
+  void aRetryKeepsNewerRowsThatItDoesNotRead(String outline) throws IOException {
+    Analyst sql = withTables();
+    String first = sql.rows("SELECT snapshot_id FROM \"t$snapshots\"").getFirst();
+    String text = outline.replace("ROWS", ROWS).replace("FIRST", first);
+    sql.run("INSERT INTO t VALUES (3, 30)");
+    sql.withKey(outline).assertRefused(text, "n/a");
+    sql.run(MEND + NEWER);
+
+    sql.withKey(outline).assertRefused(text, ".t has been written since", "new key");
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "30", "777");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT OVERWRITE t SELECT t.day, r.n + t.n FROM (ROWS) r, t WHERE t.day = 4 AND abs(t.n) <"
+            + " 800 | t | 789",
+        "CREATE OR REPLACE TABLE t AS SELECT r.n + t.n AS n FROM (ROWS) r, t WHERE t.day > 2 | t |"
+            + " 789",
+        "CREATE OR REPLACE TABLE t AS ROWS; CREATE TABLE u AS SELECT * FROM t; DROP TABLE t | u |"
+            + " 6",
+        "INSERT OVERWRITE t ROWS; CREATE TABLE u AS SELECT * FROM t; DELETE FROM t WHERE day = 4 |"
+            + " u | 6"
+      })
+  void aRetryReplacesNewerRowsThatItReadsOrThatItsFileRemoves(
+      String outline, String table, String sum) throws IOException {
+    Analyst sql = withTables();
+    String text = outline.replace("ROWS", ROWS);
+    sql.withKey(outline).assertRefused(text, "n/a");
+    sql.run(MEND + NEWER);
+
+    sql.withKey(outline).run(text);
+
+    assertThat(sql.rows("SELECT sum(n) FROM " + table)).containsExactly(sum);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ROWS, "SELECT * FROM missing"})
+  void aMendedOrAColleaguesRetryKeepsNewerRows(String failing) throws IOException {
+    Analyst sql = withTables();
+    String schema = sql.session().sql().schema();
+    String token = cluster.nodes().addUser("bo_" + schema, false);
+    sql.run("GRANT ALL PRIVILEGES ON SCHEMA %s TO bo_%1$s".formatted(schema));
+    Analyst keyed = sql.withKey(schema);
+    keyed.assertRefused("INSERT OVERWRITE t " + failing, failing.equals(ROWS) ? "n/a" : "missing");
+    sql.run(MEND + NEWER);
+
+    try (MayflyClient bo = MayflyClient.connect(cluster.nodes().profile().withToken(token))) {
+      Analyst colleague = new Analyst(new Statements(bo), keyed.session());
+      colleague.assertRefused("INSERT OVERWRITE t " + ROWS, ".t has been written since");
+      keyed.assertRefused("INSERT OVERWRITE t VALUES (4, 5)", ".t has been written since");
+      colleague.run("INSERT OVERWRITE t VALUES (5, 5)");
+    }
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777", "5");
+  }
+
+  @Test
+  void aRetryOfAStatementThatEndedAtAConflictKeepsNewerRows() throws IOException {
+    Analyst sql = withTables();
+    Analyst keyed = sql.withKey("conflict");
+    String overwrite = "INSERT OVERWRITE t VALUES (4, 5)";
+    try (Proxied slow = Proxied.to(cluster).overtakenBy(sql, NEWER)) {
+      var first =
+          (Outcome.Change)
+              slow.as(keyed)
+                  .statements()
+                  .prepare(overwrite, keyed.session())
+                  .asChange()
+                  .start(EarlierTry.NONE, plain -> plain, _ -> {});
+      assertThat(cluster.client().await(first.job().id()).needsANewPlan()).isTrue();
+      cluster.client().api().cancel(first.job().id());
+    }
+
+    keyed.assertRefused(overwrite, ".t has been written since");
 
     assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
   }

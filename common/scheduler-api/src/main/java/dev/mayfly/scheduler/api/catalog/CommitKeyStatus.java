@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.api.catalog;
 
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,25 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param repeat the commit that the same statement has made under the key
  * @param running the caller's own job that is running the same statement under the key
  * @param resumable the caller's own job that has failed under the key, if its work is kept
- * @param lastTry the caller's own last job of the same statement under the key
- * @param clockMs what the last such try, by the caller or a colleague, took for the present
+ * @param clockMs what the key's last try, by the caller or a colleague, took for the present
+ * @param found as {@link KeyTry#found}, from the first such tries that have failed for good
  */
 public record CommitKeyStatus(
     @Nullable CommitStatus repeat,
     @Nullable String running,
     @Nullable String resumable,
-    @Nullable String lastTry,
-    @Nullable Long clockMs) {
-  public CommitKeyStatus(
-      @Nullable CommitStatus repeat,
-      @Nullable String running,
-      @Nullable String resumable,
-      @Nullable String lastTry) {
-    this(repeat, running, resumable, lastTry, null);
+    @Nullable Long clockMs,
+    Map<String, String> found) {
+  /** A scheduler of 0.5.0 keeps no notes. */
+  public CommitKeyStatus {
+    found = Objects.requireNonNullElse(found, Map.of());
   }
 
-  public CommitKeyStatus triedAt(long timeMs) {
-    return new CommitKeyStatus(repeat, running, resumable, lastTry, timeMs);
+  public CommitKeyStatus(
+      @Nullable CommitStatus repeat, @Nullable String running, @Nullable String resumable) {
+    this(repeat, running, resumable, null, Map.of());
+  }
+
+  public CommitKeyStatus triedAt(long timeMs, Map<String, String> notes) {
+    return new CommitKeyStatus(repeat, running, resumable, timeMs, notes);
   }
 
   /** A new key for a whole file or transaction would write the rest of it twice. */

@@ -32,7 +32,8 @@ import java.util.function.Function;
 
 /**
  * Deletes dead objects: now and then while a job runs, when it ends, and once more after its last
- * possible zombie. Also ends reservations that were never used, and forgets old jobs.
+ * possible zombie. Also ends reservations that were never used and statements that nobody plans
+ * again, and forgets old jobs.
  */
 final class Janitor {
   private static final long ROUND_MS = 1000;
@@ -76,6 +77,9 @@ final class Janitor {
     if (context.since(roundAtMs) >= ROUND_MS) {
       roundAtMs = context.nowMs();
       expireReservations();
+      if (vouching.trusted()) {
+        new OverdueTries(context).review();
+      }
     } else if (!behind) {
       return;
     }

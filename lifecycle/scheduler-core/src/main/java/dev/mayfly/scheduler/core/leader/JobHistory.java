@@ -2,7 +2,7 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.KeyClock;
+import dev.mayfly.scheduler.core.state.KeySend;
 import dev.mayfly.scheduler.core.state.Tally;
 import java.util.Collection;
 import java.util.HashSet;
@@ -18,7 +18,7 @@ final class JobHistory {
   /** The reservation with which a gateway closes a statement that it did not run counts as one. */
   static boolean isSmallQuery(Job job) {
     return job.output().startsWith(GatewayKeys.RESULTS)
-        && !KeyClock.isKeptBy(job)
+        && !KeySend.isKeptBy(job)
         && job.tally(Tally.WORKER_MILLIS) < SMALL_WORKER_MS;
   }
 

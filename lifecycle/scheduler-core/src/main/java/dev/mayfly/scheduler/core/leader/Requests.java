@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns clients' requests into records, and the log's verdicts on them into answers. */
 final class Requests {
-  private static final int JOB_ID_BYTES = 10;
+  static final int JOB_ID_BYTES = 10;
 
   /** After so many decisions that were overtaken, the client is asked to come back. */
   private static final int MOST_DECISIONS = 8;
@@ -141,7 +141,8 @@ final class Requests {
         .ifPresent(reservation::setListingHash);
     ReserveJob decided =
         KeyPolicy.decide(context.state, reservation.build(), body, request.marks());
-    if (StatementLine.before(context.state, decided.getAnalyst(), decided.getKey()).isPresent()) {
+    if (StatementLine.before(context.state, decided.getAnalyst(), decided.getKey()).isPresent()
+        || context.forgotten.hasOnlyWaited(decided)) {
       // No try is forgotten before the one that it follows, however far the history has moved.
       decided = decided.toBuilder().setFirstTriedAtMs(context.wallMs()).build();
     }

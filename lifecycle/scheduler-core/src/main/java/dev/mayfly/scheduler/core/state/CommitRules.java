@@ -49,6 +49,11 @@ final class CommitRules {
                   + " or drop it")
           .build();
 
+  /** Whether an accepted loss has ended a job, or undone its success. */
+  static boolean wasGivenUp(Job job) {
+    return LOST.equals(job.failure) || DAMAGED.equals(job.failure);
+  }
+
   private final State state;
   private final Consumer<Change> changes;
   private final Endings endings;

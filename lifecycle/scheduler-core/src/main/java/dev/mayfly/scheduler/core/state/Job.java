@@ -106,6 +106,10 @@ public final class Job {
     return reservation.getAnalyst();
   }
 
+  public String submitKey() {
+    return reservation.getKey();
+  }
+
   public String output() {
     return reservation.getOutput();
   }

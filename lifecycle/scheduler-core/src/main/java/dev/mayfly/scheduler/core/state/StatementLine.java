@@ -75,6 +75,27 @@ public record StatementLine(
                         .formatted(job.id()));
   }
 
+  /** Whether a job met a conflict that has not been the end of its statement. */
+  static boolean goesOnAfterAConflict(State state, Job job) {
+    StatementLine step = step(state, job);
+    return needsANewPlan(job)
+        && (!step.last.equals(job)
+            || step.next != null
+            || (step.closing != null && step.closing.cause() == Closing.Cause.JOINED));
+  }
+
+  /** The submit key of the try that is due straight after a job, unless that only printed rows. */
+  public static Optional<String> keyDueAfter(State state, Job job) {
+    return needsANewPlan(job) && !job.output().startsWith(Layout.PRINTED)
+        ? Optional.ofNullable(step(state, job).next).map(StatementStatus.NextTry::key)
+        : Optional.empty();
+  }
+
+  /** Whether a gateway has named a try with this submit key. */
+  public static boolean isAGateways(String key) {
+    return ROUND.matcher(key).matches();
+  }
+
   /** The job whose next try has this submit key. */
   public static Optional<Job> before(State state, String analyst, String key) {
     Matcher round = ROUND.matcher(key);

@@ -10,14 +10,15 @@ import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.api.JobStatus;
 import java.util.List;
 import java.util.Set;
 
 /** The records about markers, and those that bring the log back into line with the bucket. */
 final class VouchingRules {
   static final JobFailure LOST =
-      JobFailure.newBuilder().setMessage(JobStatus.Failure.RESULT_LOST).build();
+      JobFailure.newBuilder()
+          .setMessage("storage lost what this job had published; submit it again")
+          .build();
 
   private final State state;
   private final Endings endings;

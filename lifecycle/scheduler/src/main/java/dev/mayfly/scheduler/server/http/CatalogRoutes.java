@@ -10,21 +10,27 @@ import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.KeyQuestion;
+import dev.mayfly.scheduler.api.catalog.KeyTry;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.catalog.OpenCommits;
-import dev.mayfly.scheduler.core.state.KeyClock;
+import dev.mayfly.scheduler.core.state.KeySend;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.MajorityTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** What the leader answers about the catalog of tables. Each method blocks its caller. */
 record CatalogRoutes(Driver driver, ReplicatedLog log, MajorityTime time) {
@@ -107,16 +113,27 @@ record CatalogRoutes(Driver driver, ReplicatedLog log, MajorityTime time) {
     Call.confirmLead(log);
     boolean colleague = call.access().trusted() || mayChange(call.caller(), targets);
     CommitKeyStatus status = Call.await(driver.askKey(call.caller(), key, colleague));
-    for (KeyClock clock :
-        Call.await(driver.query(core -> KeyClock.of(core.state(), key))).reversed()) {
-
-      // A stranger's try must not choose the day of this one.
-      if (clock.analyst().equals(call.caller().analyst())
-          || (colleague && mayChange(new Event.Caller(clock.analyst(), clock.admin()), targets))) {
-        return status.triedAt(clock.timeMs());
-      }
+    Set<String> names = targets.stream().map(KeyTry::tagOf).collect(Collectors.toSet());
+    String statement = KeyTry.tagOf(key.statementHash());
+    // A stranger's try must neither choose the day of this one, nor stop it.
+    List<KeySend> sends =
+        Call.await(driver.query(core -> KeySend.of(core.state(), key))).stream()
+            .filter(
+                send ->
+                    send.analyst().equals(call.caller().analyst())
+                        || (colleague
+                            && (send.notes().statement().equals(statement)
+                                || !Collections.disjoint(send.notes().found().keySet(), names))
+                            && mayChange(new Event.Caller(send.analyst(), send.admin()), targets)))
+            .toList();
+    if (sends.isEmpty()) {
+      return status;
     }
-    return status;
+    Map<String, String> found = new HashMap<>(KeySend.firstFound(sends));
+    if (!sends.stream().allMatch(send -> send.analyst().equals(call.caller().analyst()))) {
+      found.keySet().retainAll(names);
+    }
+    return status.triedAt(sends.getLast().notes().clockMs(), found);
   }
 
   private boolean mayChange(Event.Caller user, List<EntryName> names) {

@@ -27,6 +27,7 @@ public final class LeaderContext {
   private static final long LONGEST_TICK_MS = 250;
 
   public final State state;
+  public final ForgottenStatements forgotten;
   public final Settings settings;
   public final WorkerClasses classes;
   public final RandomGenerator random;
@@ -51,6 +52,7 @@ public final class LeaderContext {
     this.setAside = setAside;
     this.commitClock = commitClock;
     this.state = state;
+    forgotten = new ForgottenStatements(state.forgottenUntilMs());
     this.settings = settings;
     classes = new WorkerClasses(settings.functionSpecs(), release);
     this.random = random;
@@ -98,6 +100,9 @@ public final class LeaderContext {
   }
 
   public void propose(LogRecord.Builder record) {
+    if (record.hasForget()) {
+      forgotten.add(state.job(record.getForget().getJob()), wallMs);
+    }
     effects.accept(new Effect.Propose(record.setAtMs(wallMs).build()));
   }
 

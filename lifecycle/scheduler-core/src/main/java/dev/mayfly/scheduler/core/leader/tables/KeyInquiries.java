@@ -1,8 +1,6 @@
 package dev.mayfly.scheduler.core.leader.tables;
 
 import dev.mayfly.proto.CommitSummary;
-import dev.mayfly.scheduler.api.JobSource;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
@@ -20,7 +18,6 @@ import dev.mayfly.scheduler.core.state.Job;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +29,7 @@ public final class KeyInquiries {
   /** Clients repeat their requests for as long as storage is away. */
   private static final int MOST_WAITING = 1000;
 
-  private static final CommitKeyStatus NOT_KNOWN = new CommitKeyStatus(null, null, null, null);
+  private static final CommitKeyStatus NOT_KNOWN = new CommitKeyStatus(null, null, null);
 
   private final LeaderContext context;
   private final Vouching vouching;
@@ -54,8 +51,7 @@ public final class KeyInquiries {
               && job.transaction().getStatementHash().equals(request.key().statementHash());
       context.emit(
           new Effect.KeyAnswer(
-              request.request(),
-              joins ? new CommitKeyStatus(null, job.id(), null, null) : NOT_KNOWN));
+              request.request(), joins ? new CommitKeyStatus(null, job.id(), null) : NOT_KNOWN));
       return;
     }
     if (waiting == MOST_WAITING) {
@@ -104,27 +100,13 @@ public final class KeyInquiries {
               new Effect.KeyAnswer(
                   number,
                   new CommitKeyStatus(
-                      ApiForms.of(commit, CommitStatus.Outcome.REPEAT), null, null, null));
+                      ApiForms.of(commit, CommitStatus.Outcome.REPEAT), null, null));
           case SpentKeys.Refused(String reason, String analyst)
               when analyst.isEmpty() || request.colleague() || maySee(request.caller(), analyst) ->
               new Effect.Refuse(number, new Refusal(Refusal.Reason.CONFLICT, reason));
           case SpentKeys.Standing _ ->
-              new Effect.KeyAnswer(
-                  number, new CommitKeyStatus(null, null, resumable(request), lastTry(request)));
+              new Effect.KeyAnswer(number, new CommitKeyStatus(null, null, resumable(request)));
         });
-  }
-
-  private @Nullable String lastTry(Event.AskKey request) {
-    Predicate<String> isItsTry = JobSource.isTryOf(request.key());
-    return context.state.jobs().stream()
-        .filter(
-            job ->
-                job.state() != JobState.SUCCEEDED
-                    && job.analyst().equals(request.caller().analyst()))
-        .filter(job -> isItsTry.test(job.spec().getSource()))
-        .reduce((_, later) -> later)
-        .map(Job::id)
-        .orElse(null);
   }
 
   private @Nullable String resumable(Event.AskKey request) {

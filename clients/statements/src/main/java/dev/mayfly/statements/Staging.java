@@ -1,0 +1,61 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.client.input.StoreCatalog;
+import dev.mayfly.client.submit.PlannedTransaction;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.KeyTry;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.tables.commit.Commit.Staged;
+import dev.mayfly.tables.scan.RowSet;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Finds the tables in which a statement of a keyed file puts rows that the file later removes. */
+record Staging(Planning planning, SqlFile file, int place) {
+  /** The level from which a snapshot may say that its rows are {@link Staged}. */
+  private static final int LEVEL = 6;
+
+  /** The same step, whose commit marks such rows, and fails if another file's are there. */
+  Planning.Step<CatalogReader, PlannedTransaction> guarding(
+      StoreCatalog storage, Planning.Step<CatalogReader, PlannedTransaction> step)
+      throws IOException {
+    StatementText text = StatementText.at(file, place);
+    List<EntryName> names =
+        file.targetsAt(place).stream()
+            .filter(name -> isFilled(name) && !text.laterChangesOf(name).isEmpty())
+            .toList();
+    if (file.sessionAt(place).key() == null
+        || names.isEmpty()
+        || planning.client().api().level().level() < LEVEL) {
+      return step;
+    }
+    String tag = KeyTry.tagOf(Objects.requireNonNull(file.sessionAt(0).key()));
+    Map<EntryName, Staged> staged = new HashMap<>();
+    for (EntryName name : names) {
+      RowSet removed = planning.run(storage.aside(), catalog -> text.removedLater(name, catalog));
+      if (!removed.parts().isEmpty()) {
+        staged.put(name, new Staged(tag, removed));
+      }
+    }
+    return catalog -> {
+      staged.forEach((name, rows) -> catalog.guard(name, table -> table.staging(rows)));
+      return step.with(catalog);
+    };
+  }
+
+  /** Whether the file has added rows by the end of the statement. */
+  private boolean isFilled(EntryName name) {
+    return IntStream.rangeClosed(0, place)
+        .boxed()
+        .flatMap(at -> file.changesAt(at).stream())
+        .anyMatch(
+            change ->
+                (change instanceof Statement.Insert || change instanceof Statement.Merge)
+                    && OwnDrops.concerns(change, name));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.mayfly.scheduler.api.catalog;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What a try of a keyed change leaves for later sends of its key, whoever makes them. The log keeps
+ * its {@link #text} in the heading of its job's source, or in a closing if it had no job.
+ *
+ * @param statement the {@link #tagOf tag} of its statement's hash
+ * @param clockMs what it took for the present
+ * @param found by the tag of each name that it writes, what that name meant
+ */
+public record KeyTry(String statement, long clockMs, Map<String, String> found) {
+  /** In an origin, how the key of each entry of {@link #found} starts. */
+  public static final String FOUND = "found ";
+
+  private static final Pattern START = Pattern.compile("(\\w+),(\\d{1,15})");
+  private static final Pattern NOTE = Pattern.compile(",(\\w+)=([\\w-]*@\\d{1,18})");
+
+  /** That of a try with this origin. */
+  public static KeyTry of(CommitKey key, long clockMs, Map<String, String> origin) {
+    Map<String, String> found = new TreeMap<>();
+    origin.forEach(
+        (name, note) -> {
+          if (name.startsWith(FOUND)) {
+            found.put(name.substring(FOUND.length()), note);
+          }
+        });
+    return new KeyTry(tagOf(key.statementHash()), Math.max(0, clockMs), found);
+  }
+
+  /** A short word that stands for a name. */
+  public static String tagOf(EntryName name) {
+    return tagOf(name.schema().length() + " " + name);
+  }
+
+  /** The same for any text. */
+  public static String tagOf(String text) {
+    UUID hash = UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8));
+    return Long.toHexString(hash.getMostSignificantBits() ^ hash.getLeastSignificantBits());
+  }
+
+  /** One word, with as many notes as fit. */
+  public String text(int mostCharacters) {
+    StringBuilder text = new StringBuilder(statement + "," + clockMs);
+    found.forEach(
+        (name, note) -> {
+          String more = "," + name + "=" + note;
+          if (text.length() + more.length() <= mostCharacters) {
+            text.append(more);
+          }
+        });
+    return text.toString();
+  }
+
+  /** Reads a {@link #text}, which any user may have made up. */
+  public static Optional<KeyTry> parse(String text) {
+    Matcher start = START.matcher(text);
+    if (!start.lookingAt()) {
+      return Optional.empty();
+    }
+    Map<String, String> found = new TreeMap<>();
+    NOTE.matcher(text).results().forEach(note -> found.put(note.group(1), note.group(2)));
+    return Optional.of(new KeyTry(start.group(1), Long.parseLong(start.group(2)), found));
+  }
+}

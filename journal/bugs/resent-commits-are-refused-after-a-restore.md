@@ -1,0 +1,15 @@
+# After a restore, lost commits that replace anything were refused under their keys
+
+**Found by.** A tester of restores, a model that wrote none of the code.
+
+**How it showed.** After `accept-loss`, a `CREATE OR REPLACE`, a `DROP` or a second overwrite was sent again, as the manual says. It was refused, since its
+table had "been written since an earlier try of this key failed".
+
+**Cause.** `accept-loss` fails the jobs whose commits were lost. The new send was checked against their notes, whose ids and versions are of the lost history.
+
+**Fix.** The leader leaves out the notes of a try that a loss has ended, and of all before it. A first fix compared the job's message in the client, but with that of a lost
+output. It changed nothing, and its test passed without it, since the restored table was the one that the lost statement had found.
+
+**Test.** `CatalogTest.aReplacementThatAnOldBucketLosesRunsAgainUnderItsKey` now sends three statements that build on each other. It was seen to fail without the fix.
+
+**Cost.** None. A try that had simply failed in the lost history keeps its notes, so its retry can need a new key.

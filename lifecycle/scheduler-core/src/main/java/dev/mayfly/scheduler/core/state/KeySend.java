@@ -1,0 +1,74 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.scheduler.api.Closing;
+import dev.mayfly.scheduler.api.JobSource;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.KeyTry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** One try of a keyed change, and what became of it. No record's effect depends on it. */
+public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
+  /** How a try has ended. */
+  public enum End {
+    /** It has not, or its statement has gone on after a conflict or still may. */
+    OPEN,
+    /** Its statement has failed or was cancelled. */
+    FAILED,
+    /** It has succeeded, or belongs to a history that was lost. */
+    SETTLED
+  }
+
+  /** Those in the history, oldest first. */
+  public static List<KeySend> of(State state, CommitKey key) {
+    Function<String, Optional<KeyTry>> inSource = JobSource.tryOf(key);
+    String closed = JobSource.clockKeyOf(key);
+    List<KeySend> sends = new ArrayList<>();
+    for (Job job : state.jobs()) {
+      Optional<KeyTry> notes =
+          job.reservation.getKey().equals(closed)
+              ? Closing.parse(job.requestHash()).map(Closing::detail).flatMap(KeyTry::parse)
+              : inSource.apply(job.spec().getSource());
+      notes.ifPresent(
+          its ->
+              sends.add(
+                  new KeySend(job.analyst(), job.reservation.getAdmin(), its, endOf(state, job))));
+    }
+    return sends;
+  }
+
+  private static End endOf(State state, Job job) {
+    if (job.state == JobState.SUCCEEDED || CommitRules.wasGivenUp(job)) {
+      return End.SETTLED;
+    }
+    return job.state.ended() && !StatementLine.goesOnAfterAConflict(state, job)
+        ? End.FAILED
+        : End.OPEN;
+  }
+
+  /**
+   * What each name meant to the first of some tries that failed. What a lost history had under a
+   * name says nothing of this one.
+   */
+  public static Map<String, String> firstFound(List<KeySend> oldestFirst) {
+    Map<String, String> found = new HashMap<>();
+    for (KeySend send : oldestFirst) {
+      switch (send.end) {
+        case OPEN -> {}
+        case FAILED -> send.notes.found().forEach(found::putIfAbsent);
+        case SETTLED -> found.clear();
+      }
+    }
+    return found;
+  }
+
+  /** Whether a reservation keeps the notes of a try which had no job. */
+  public static boolean isKeptBy(Job job) {
+    return job.reservation.getKey().startsWith(JobSource.CLOCK_KEYS);
+  }
+}
