@@ -1,15 +1,23 @@
 package dev.mayfly.system.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.client.UnavailableException;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.statements.StatementDriver;
+import dev.mayfly.statements.TryPlanner;
+import dev.mayfly.storage.StorageDownException;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.Shouting;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,6 +102,24 @@ class OneOutcomeTest {
 
     mayfly("wait", job).assertFailedWith("does not exist");
     assertThat(sql.rows("SELECT n FROM t")).containsExactly("7");
+  }
+
+  @Test
+  void aClientThatCannotReachStorageLeavesTheStatementOpen() throws Exception {
+    Analyst sql = withARow("cut_off");
+    String job = conflicted(sql, ADD, WIDEN);
+    JobStatus ended = cluster.client().await(job);
+    TryPlanner cutOff =
+        (_, _, _) -> {
+          throw new UncheckedIOException(
+              new StorageDownException("storage failed", new ConnectException()));
+        };
+
+    assertThatThrownBy(() -> new StatementDriver(cluster.client()).finish(ended, cutOff))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContainingAll("storage failed", "mayfly wait " + job);
+    mayfly("wait", job).assertSucceeded();
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("2");
   }
 
   @Test
