@@ -5,14 +5,18 @@ import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.Rider;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -120,6 +124,29 @@ class GroupsTest {
         .containsExactly("first", "carrier", "ana's");
     assertThat(keysThatStandAfterSparing(carrier, bos)).containsExactly("first", "carrier");
     assertThat(keysThatStandAfterSparing()).containsExactly("first");
+  }
+
+  @Test
+  void aRollBackSparesAResumedJobByItsFolderAndOneThatAddedNothing() {
+    CatalogRecord.Builder table = CatalogRecord.newBuilder();
+    Spans.undo(table, 2, List.of(anas), 4);
+    CommitSummary.Builder rider = CommitSummary.newBuilder().setRows(1);
+
+    assertThat(
+            Stream.of(
+                rider.setRider(Layout.heirOf(anas, 7)).build(),
+                rider.setRider(Layout.heirOf(bos, 7)).build(),
+                rider.setRows(0).build()))
+        .map(commit -> Spans.isUndone(table.build(), 3, commit))
+        .containsExactly(false, true, false);
+  }
+
+  @Test
+  void theRefusalOfARidersKeyNamesItsOwnJob() {
+    tables.commit(carrier, 1, List.of());
+    assertThat(keysThatStandAfterSparing()).containsExactly("first");
+
+    assertThat(rig.status(append(BO, "bo's")).failure().message()).contains("by job " + bos);
   }
 
   private List<String> keysThatStandAfterSparing(String... jobs) {

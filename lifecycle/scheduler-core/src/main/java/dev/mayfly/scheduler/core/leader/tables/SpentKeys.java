@@ -204,7 +204,7 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
   }
 
   private Standing judge(CommitKey key, CommitSummary commit) {
-    String spent = "the key '%s' was spent by job %s".formatted(key.key(), commit.getId().getJob());
+    String spent = "the key '%s' was spent by job %s".formatted(key.key(), Spans.jobOf(commit));
     if (!commit.getStatementHash().equals(key.statementHash())) {
       return new Refused(
           spent + " on another statement" + CommitKeyStatus.ADVICE, commit.getAnalyst());

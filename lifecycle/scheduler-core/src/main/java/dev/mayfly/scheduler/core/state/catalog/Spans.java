@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.state.catalog;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.Span;
+import dev.mayfly.protocol.Layout;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,10 +26,21 @@ public final class Spans {
     return entry.getUndoneList().stream().anyMatch(span -> holds(span, version));
   }
 
-  /** The same for one job's rows, since a roll-back can part a group. */
+  /**
+   * The same for one job's rows, since a roll-back can part a group. It names the jobs that it
+   * spares by the folders of their files, so it can't name one that has added none.
+   */
   public static boolean isUndone(CatalogRecord entry, long version, CommitSummary commit) {
-    String job = commit.getRider().isEmpty() ? commit.getId().getJob() : commit.getRider();
-    return isUndone(entry, version) && !sparedIn(entry, version).contains(job);
+    List<String> spared = sparedIn(entry, version);
+    boolean isOfAGroup = !commit.getRider().isEmpty() || !spared.isEmpty();
+    return isUndone(entry, version)
+        && !spared.contains(Layout.founderOf(jobOf(commit)))
+        && !(isOfAGroup && commit.hasRows() && commit.getRows() == 0);
+  }
+
+  /** The job whose statement a commit is, which another may have taken along. */
+  public static String jobOf(CommitSummary commit) {
+    return commit.getRider().isEmpty() ? commit.getId().getJob() : commit.getRider();
   }
 
   /** Whether none of a version's rows are known to stay. */
