@@ -15,7 +15,6 @@ import dev.mayfly.operators.planner.StoredRoundings;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -255,13 +254,49 @@ class AssignmentsTest {
       })
   void aRoundedElementThatIsRemovedFailsNoWrite(String array) throws IOException {
     String query = "SELECT v FROM t, UNNEST(" + array + ") AS u (v) WHERE n > 0";
-    assertThat(stored(query, "9007199254740992", "BIGINT", Dialect.MAYFLY)).containsExactly("1");
+    for (String n : List.of("9007199254740992", "9007199254740993")) {
+      assertThat(stored(query, n, "BIGINT", Dialect.MAYFLY)).containsExactly("1");
+    }
+  }
 
-    KnownBug.shows(
-        "insert-of-an-unnest-gains-rows",
-        "would be rounded",
-        () ->
-            assertThat(stored(query, "9007199254740993", "BIGINT", Dialect.MAYFLY))
-                .containsExactly("1"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "array_remove(ARRAY[n, 1e0], 1e0)[1]",
+        "array_except(ARRAY[1e0, n], ARRAY[1e0])[1]",
+        "element_at(array_intersect(ARRAY[n, 1e0], ARRAY[9007199254740992e0]), 1)",
+        "element_at(array_intersect(ARRAY[9007199254740992e0], ARRAY[n, 1e0]), 1)",
+        "array_distinct(ARRAY[9007199254740992e0, n])[1]",
+        "array_remove(ARRAY[ARRAY[n, 0e0], ARRAY[1e0]], ARRAY[1e0])[1][1]"
+      })
+  void oneThatStaysStillDoes(String value) {
+    String query = "SELECT " + value + " FROM t";
+    assertThatThrownBy(() -> stored(query, "9007199254740993", "BIGINT", Dialect.MAYFLY))
+        .hasMessageContaining("would be rounded");
+  }
+
+  /** The integer is one nearer to zero than the DOUBLE beside it, and rounds to that. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT least(n, 9007199254740996e0) FROM t",
+        "SELECT greatest(-9007199254740996e0, -n) FROM t",
+        "SELECT array_min(ARRAY[9007199254740996e0, n]) FROM t",
+        "SELECT array_sort(ARRAY[9007199254740996e0, n])[1] FROM t",
+        "SELECT min(coalesce(n, 9007199254740996e0)) FROM t",
+        "SELECT min(coalesce(n, 9007199254740996e0), 1)[1] FROM t",
+        "SELECT min(coalesce(n, 9007199254740996e0)) OVER () FROM t",
+        "SELECT max(x) FROM (SELECT -n AS x FROM t UNION ALL SELECT -9007199254740996e0)"
+      })
+  void aRoundedExtremeDoesNotHideBehindADoubleThatItTiesWith(String query) throws IOException {
+    for (Dialect dialect : Dialect.values()) {
+      for (String type : List.of("BIGINT", "DECIMAL(38,0)", "DOUBLE")) {
+        assertThatThrownBy(() -> stored(query, "9007199254740995", type, dialect))
+            .hasMessageContaining("would be rounded");
+      }
+      // This one rounds to the same DOUBLE, but lies beyond it.
+      assertThat(stored(query, "9007199254740997", "BIGINT", dialect))
+          .anyMatch(row -> row.endsWith("9007199254740996"));
+    }
   }
 }

@@ -16,9 +16,9 @@ import java.math.MathContext;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -32,7 +32,7 @@ public final class Assignments {
   /** The function of {@link #witness}. */
   public static final String WITNESS = "witness of rounding";
 
-  /** The function that fails for a rounded value. It also takes the column's name. */
+  /** The function of {@link #unlessRounded}. */
   public static final String ROUNDED = "refuse rounded";
 
   private static final Pattern SEVENTH_DIGIT = Pattern.compile("[.,]\\d{6}0*+[1-9]");
@@ -53,8 +53,9 @@ public final class Assignments {
     }
   }
 
-  /** Tells whether a conversion has kept a number, and otherwise takes the vector of results. */
-  private record NumberCheck(BiPredicate<Object, Object> isKept, Consumer<Vector> otherwise) {}
+  /** Tells whether a conversion has kept a number, and otherwise takes it and the results. */
+  private record NumberCheck(
+      BiPredicate<Object, Object> isKept, BiConsumer<Object, Vector> otherwise) {}
 
   private Assignments() {}
 
@@ -130,28 +131,29 @@ public final class Assignments {
   }
 
   /**
-   * Converts a value that is on its way to a column. Where that changes a number, it gives the next
-   * one from zero instead, and where it changes a time, it fails.
+   * Converts a value that is on its way to a column. Where that changes a number, it gives a
+   * neighbour instead, and where it changes a time, it fails.
    *
    * @param toExact whether the column holds exact numbers, so that the digits must come back
+   * @param inward whether to give the next number towards zero, and only for one that was rounded
+   *     away from zero. Otherwise it gives the next one from zero.
    */
-  public static Expr witness(Expr value, Type type, boolean toExact, Expr zone) {
-    return new Expr.Call(WITNESS, List.of(value, Exprs.literal(toExact), zone), type);
+  public static Expr witness(Expr value, Type type, boolean toExact, boolean inward, Expr zone) {
+    return new Expr.Call(
+        WITNESS, List.of(value, Exprs.literal(toExact), Exprs.literal(inward), zone), type);
   }
 
   /** A value for a column, which fails where it differs from its {@link #witness}. */
   public static Expr unlessRounded(Expr value, Expr witness, Expr column) {
-    return new Expr.Case(
-        new Expr.Compare(Expr.Comparison.NOT_DISTINCT, value, witness),
-        value,
-        new Expr.Call(ROUNDED, List.of(value, column), value.type()));
+    return new Expr.Call(ROUNDED, List.of(value, witness, column), value.type());
   }
 
   /** Whether this constant is one of the {@link Roundings}, and changes its operand. */
   public static boolean roundsUnasked(Expr constant) {
     if (constant instanceof Expr.Call call && call.name().equals(Roundings.UNASKED)) {
       Expr witness =
-          witness(call.arguments().getFirst(), call.type(), true, call.arguments().getLast());
+          witness(
+              call.arguments().getFirst(), call.type(), true, false, call.arguments().getLast());
       try {
         return Evaluator.of(new Expr.Compare(Expr.Comparison.NOT_DISTINCT, call, witness))
                 .evaluate(new Batch(new Vector[0], 1))
@@ -168,7 +170,7 @@ public final class Assignments {
   public static ScalarFunction bind(Expr.Call call) {
     return checked(
         call,
-        new NumberCheck(Assignments::isSameNumber, _ -> require(false)),
+        new NumberCheck(Assignments::isSameNumber, (_, _) -> require(false)),
         (column, value) ->
             Reason.INVALID_CAST_ARGUMENT.because(
                 "The column %s is %s, which can't hold %s exactly"
@@ -178,11 +180,12 @@ public final class Assignments {
   /** The code for a call of {@link #WITNESS}. No {@code try} may turn its failure into null. */
   public static ScalarFunction bindWitness(Expr.Call call) {
     boolean toExact = call.arguments().get(1).equals(Exprs.TRUE);
+    boolean inward = call.arguments().get(2).equals(Exprs.TRUE);
     return checked(
         call,
         new NumberCheck(
             toExact ? Assignments::comesBack : Assignments::isSameNumber,
-            Assignments::stepFromZero),
+            (given, met) -> step(given, met, inward)),
         (_, value) ->
             new UnsupportedValueException(
                 "%s would be rounded on its way into the table, where it becomes a %s; if that is meant, write a CAST of it"
@@ -190,13 +193,22 @@ public final class Assignments {
   }
 
   /** The code for a call of {@link #ROUNDED}. */
-  public static ScalarFunction bindRounded() {
-    return ScalarFunction.strict(
-        (in, row, out) -> {
+  public static ScalarFunction bindRounded(Type type) {
+    Evaluator agree =
+        Evaluator.of(
+            new Expr.Compare(
+                Expr.Comparison.NOT_DISTINCT, new Expr.Column(0, type), new Expr.Column(1, type)));
+    return (in, rows, out) -> {
+      Vector same = agree.evaluate(new Batch(in, rows));
+      for (int row = 0; row < rows; row++) {
+        if (same.getLong(row) == 0 && !in[0].isNull(row)) {
           throw new UnsupportedValueException(
               "A value for the column %s would be rounded to %s on its way into the table, where it becomes a %s; if that is meant, write a CAST of it"
-                  .formatted(in[1].getString(row), textOf(in, row), out.type()));
-        });
+                  .formatted(in[2].getString(row), textOf(in, row), type));
+        }
+      }
+      out.appendRange(in[0], 0, rows);
+    };
   }
 
   private static String textOf(Vector[] in, int row) {
@@ -206,12 +218,19 @@ public final class Assignments {
   }
 
   /** Moves the last value. All steps go one way, so that no two can cancel out in an extreme. */
-  private static void stepFromZero(Vector numbers) {
+  private static void step(Object given, Vector numbers, boolean inward) {
     int last = numbers.size() - 1;
     require(numbers.type().isFloating() && Double.isFinite(numbers.getDouble(last)));
     double value = numbers.getDouble(last);
-    double step = numbers.type().equals(Type.REAL) ? Math.ulp((float) value) : Math.ulp(value);
-    numbers.longs()[last] = Double.doubleToLongBits(value + Math.copySign(step, value));
+    if (inward && valueOf(given).abs().compareTo(new BigDecimal(Math.abs(value))) >= 0) {
+      return;
+    }
+    double towards = inward ? 0 : Math.copySign(Double.POSITIVE_INFINITY, value);
+    numbers.longs()[last] =
+        Double.doubleToLongBits(
+            numbers.type().equals(Type.REAL)
+                ? Math.nextAfter((float) value, towards)
+                : Math.nextAfter(value, towards));
   }
 
   /** The failure is given the call's second operand, and the text of the value. */
@@ -268,12 +287,9 @@ public final class Assignments {
     } else if (to.isNumeric() && !from.equals(to)) {
       return (in, row, out) -> {
         cast.apply(in, row, out);
-        if (!check
-            .isKept()
-            .test(
-                Objects.requireNonNull(in[0].get(row)),
-                Objects.requireNonNull(out.get(out.size() - 1)))) {
-          check.otherwise().accept(out);
+        Object given = Objects.requireNonNull(in[0].get(row));
+        if (!check.isKept().test(given, Objects.requireNonNull(out.get(out.size() - 1)))) {
+          check.otherwise().accept(given, out);
         }
       };
     }

@@ -53,7 +53,7 @@ public final class GenericFunctions {
       case Attempts.RESULT -> Attempts::takeResults;
       case Assignments.NAME -> Assignments.bind(call);
       case Assignments.WITNESS -> Assignments.bindWitness(call);
-      case Assignments.ROUNDED -> Assignments.bindRounded();
+      case Assignments.ROUNDED -> Assignments.bindRounded(call.type());
       case Formats.FORMAT -> Formats::format;
       case JsonCasts.TO_JSON -> ScalarFunction.strict(JsonCasts::toJson);
       case JsonCasts.MEMBERS -> ScalarFunction.strict(JsonCasts.members(call.type()));

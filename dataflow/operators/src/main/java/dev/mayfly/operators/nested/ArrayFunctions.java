@@ -5,8 +5,10 @@ import dev.mayfly.api.data.NestedBuilder;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -56,6 +58,33 @@ final class ArrayFunctions {
       Object element = members.identity(member);
       if (second.contains(element) == shared && seen.add(element)) {
         built.add(members, member);
+      }
+    }
+    built.appendTo(out);
+  }
+
+  /**
+   * Of an element's several replacements, it takes one that differs. One that is missing is null.
+   */
+  void translate(Vector[] in, int row, Vector out) {
+    Map<Object, Integer> places = new HashMap<>();
+    Members replacements = new Members();
+    replacements.open(in[2], row);
+    for (int at = others.open(in[1], row) - 1; at >= 0; at--) {
+      if (at >= replacements.size() || others.compare(at, replacements, at) != 0) {
+        places.put(others.identity(at), at);
+      }
+    }
+    members.open(in[0], row);
+    built.clear();
+    for (int member = 0; member < members.size(); member++) {
+      Integer at = places.get(members.identity(member));
+      if (at == null) {
+        built.add(members, member);
+      } else if (at < replacements.size()) {
+        built.add(replacements, at);
+      } else {
+        built.addNull();
       }
     }
     built.appendTo(out);

@@ -34,6 +34,8 @@ public enum NestedFunction {
   INTERSECT(false),
   EXCEPT(false),
   REMOVE(false),
+  /** Replaces each element that a second array has with the one at its place in a third. */
+  TRANSLATE(false),
   SORT(false),
   REVERSE(false),
   SLICE(true),
@@ -137,6 +139,7 @@ public enum NestedFunction {
       case DISTINCT, EXCEPT, INTERSECT ->
           choosing(call, (in, row, out) -> arrays.distinct(in, row, out, this == INTERSECT));
       case REMOVE -> choosing(call, lookups::remove);
+      case TRANSLATE -> strict(arrays::translate);
       case SORT -> choosing(call, arrays::sort);
       case REVERSE -> strict(arrays::reverse);
       case SLICE -> strict(arrays::slice);

@@ -44,13 +44,19 @@ public final class StoredRoundings {
   private final Witnesses none;
   private final IdentityHashMap<Plan, Rows> done = new IdentityHashMap<>();
 
-  private StoredRoundings(boolean forExactColumns) {
-    none = new Witnesses(Map.of(), forExactColumns);
+  private StoredRoundings(Witnesses.Kind kind) {
+    none = new Witnesses(Map.of(), kind);
   }
 
   /** Takes rows that have their table's types. */
   public static Plan refuse(Plan rows) {
-    return new StoredRoundings(false).apply(new StoredRoundings(true).apply(rows));
+    Plan checked = rows;
+    for (boolean forExactColumns : List.of(true, false)) {
+      for (boolean inward : List.of(false, true)) {
+        checked = new StoredRoundings(new Witnesses.Kind(forExactColumns, inward)).apply(checked);
+      }
+    }
+    return checked;
   }
 
   private Plan apply(Plan plan) {
@@ -101,7 +107,7 @@ public final class StoredRoundings {
         !(step instanceof Plan.Project) && all.equals(Plans.identity(source.schema().types()));
     return new Rows(
         inPlace ? source : new Plan.Project(source, all, names(step, all.size())),
-        new Witnesses(places, none.forExactColumns()));
+        new Witnesses(places, none.kind()));
   }
 
   private static List<String> names(Plan step, int width) {
@@ -250,6 +256,6 @@ public final class StoredRoundings {
     Map<Integer, Expr> places = new HashMap<>();
     reached.forEach(
         at -> places.put(at, new Expr.Column(schema.size() + places.size(), schema.type(at))));
-    return new Rows(new Plan.UnionAll(parts), new Witnesses(places, none.forExactColumns()));
+    return new Rows(new Plan.UnionAll(parts), new Witnesses(places, none.kind()));
   }
 }

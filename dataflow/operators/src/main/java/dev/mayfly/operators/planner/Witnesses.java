@@ -22,14 +22,21 @@ import java.util.stream.IntStream;
 
 /**
  * A value's witness is computed as the value is, except that a number which one of the {@link
- * Roundings} changes lies one step further from zero. So the two differ where such a number has
- * only been chosen or moved. A rounding that feeds a condition, a sum or other arithmetic leaves no
- * trace, since nobody takes that result for the original.
+ * Roundings} changes is moved by one step. So the two differ where such a number has only been
+ * chosen or moved. A rounding that feeds a condition, a sum or other arithmetic leaves no trace,
+ * since nobody takes that result for the original.
  *
  * @param ofColumns the witnesses of the input's columns, except those that are their own
- * @param forExactColumns whether the table's column holds exact numbers
  */
-record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
+record Witnesses(Map<Integer, Expr> ofColumns, Witnesses.Kind kind) {
+  /**
+   * An extreme hides a step that leads away from it if another number ties, so it takes both ways.
+   *
+   * @param forExactColumns whether the table's column holds exact numbers
+   * @param inward whether the steps go towards zero
+   */
+  record Kind(boolean forExactColumns, boolean inward) {}
+
   /** The functions of flat values that yield one of their operands. */
   private static final Set<String> CHOICES =
       Set.of(
@@ -45,6 +52,14 @@ record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
           Attempts.OR_NULL,
           Attempts.RESULT);
 
+  /** The functions that keep some of an array's elements, by comparing them. */
+  private static final Set<NestedFunction> SUBSETS =
+      Set.of(
+          NestedFunction.REMOVE,
+          NestedFunction.EXCEPT,
+          NestedFunction.INTERSECT,
+          NestedFunction.DISTINCT);
+
   /** The witness, which is the value itself if no rounding reaches that. */
   Expr of(Expr value) {
     return switch (value) {
@@ -52,18 +67,21 @@ record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
       case Expr.Case choice ->
           new Expr.Case(choice.condition(), of(choice.then()), of(choice.otherwise()));
       case Expr.Lambda lambda ->
-          new Expr.Lambda(
-              lambda.parameters(), new Witnesses(Map.of(), forExactColumns).of(lambda.body()));
+          new Expr.Lambda(lambda.parameters(), new Witnesses(Map.of(), kind).of(lambda.body()));
       case Expr.Call call when call.name().equals(Roundings.UNASKED) ->
           Assignments.witness(
               of(call.arguments().getFirst()),
               call.type(),
-              forExactColumns,
+              kind.forExactColumns(),
+              kind.inward(),
               call.arguments().getLast());
       case Expr.Call call
           when call.name().equals(LambdaCall.PREFIX + LambdaCall.Use.FILTER)
               && call.type().kind() == Type.Kind.ARRAY ->
           ofFiltered(call);
+      case Expr.Call call when call.name().equals(Assignments.ROUNDED) -> ofChecked(call);
+      case Expr.Call call when SUBSETS.stream().anyMatch(each -> each.isCalledBy(call)) ->
+          ofSubset(call);
       case Expr.Call call when passesOn(call) -> ofOperands(call);
       default -> keepsDigits(value) ? Exprs.mapChildren(value, this::of) : value;
     };
@@ -77,7 +95,8 @@ record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
   /** A value for a table's column, which fails where its witness differs. */
   Expr checked(Expr value, Type columnType, Expr columnName) {
     Expr witness = of(value);
-    return witness.equals(value) || Canonical.holds(columnType, Type::isExact) != forExactColumns
+    return witness.equals(value)
+            || Canonical.holds(columnType, Type::isExact) != kind.forExactColumns()
         ? value
         : Assignments.unlessRounded(value, witness, columnName);
   }
@@ -135,6 +154,26 @@ record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
         filter.type());
   }
 
+  /** A value that has passed one kind of check is still followed for the next. */
+  private Expr ofChecked(Expr.Call check) {
+    Expr value = check.arguments().getFirst();
+    Expr witness = of(value);
+    return witness.equals(value) ? check : witness;
+  }
+
+  /** The elements themselves are compared, and those that stay are then replaced. */
+  private Expr ofSubset(Expr.Call subset) {
+    Expr given =
+        NestedFunction.INTERSECT.isCalledBy(subset)
+            ? NestedFunction.CONCAT.call(subset.type(), subset.arguments())
+            : subset.arguments().getFirst();
+    Expr witness = of(given);
+    return witness.equals(given)
+        ? subset
+        : NestedFunction.TRANSLATE.call(
+            subset.type(), Canonical.of(subset), Canonical.of(given), Canonical.of(witness));
+  }
+
   private Expr ofOperands(Expr.Call call) {
     List<Expr> operands = new ArrayList<>(call.arguments());
     for (int at = 0; at < operands.size(); at++) {
@@ -150,7 +189,7 @@ record Witnesses(Map<Integer, Expr> ofColumns, boolean forExactColumns) {
   }
 
   private static boolean passesOn(Expr.Call call) {
-    if (call.name().equals(Assignments.NAME) || call.name().equals(Assignments.ROUNDED)) {
+    if (call.name().equals(Assignments.NAME)) {
       return false;
     }
     return CHOICES.contains(call.name())
