@@ -15,7 +15,6 @@ import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,7 @@ final class TrinoLibrary {
           "parse_data_size" ->
           Rule.ofEngine("trino " + name);
       case "regexp_count", "regexp_position", "regexp_extract_all", "regexp_split" ->
-          Objects.requireNonNull(Rule.ofEngine("trino " + name)).triedOn(Exprs.literal(""));
+          TrinoTexts.ofPattern(name);
       case "bitwise_left_shift" -> Rule.binary((value, by) -> shift("left", value, by));
       case "bitwise_right_shift" -> Rule.binary((value, by) -> shift("right", value, by));
       case "bitwise_right_shift_arithmetic" ->

@@ -81,8 +81,7 @@ final class TrinoTexts {
                       in.get(0),
                       in.get(1),
                       atLeast(1, in.get(2), "The index", in)));
-      case "regexp_like", "regexp_extract", "regexp_replace" ->
-          Objects.requireNonNull(Rule.ofEngine("trino " + name)).triedOn(EMPTY);
+      case "regexp_like", "regexp_extract", "regexp_replace" -> ofPattern(name);
       case "strpos" ->
           new Rule(2, 3, in -> Rule.call(in.size() == 2 ? name : "trino strpos of instance", in));
       case "array_join" -> new Rule(2, 3, TrinoTexts::join);
@@ -147,5 +146,18 @@ final class TrinoTexts {
         orAnyNull(Scalars.apply(">=", count, Exprs.literal(least)), operands),
         what + " must be at least " + least,
         Coercion.numeric(count));
+  }
+
+  /** Only a bad pattern is refused at once. Any other bad operand may meet nothing but nulls. */
+  static Rule ofPattern(String name) {
+    Rule rule = Objects.requireNonNull(Rule.ofEngine("trino " + name));
+    Rule search = Objects.requireNonNull(Rule.ofEngine("trino regexp_like")).triedOn(EMPTY);
+    return new Rule(
+        rule.fewest(),
+        rule.most(),
+        in -> {
+          var _ = search.build().apply(in.subList(0, 2));
+          return rule.build().apply(in);
+        });
   }
 }

@@ -11,7 +11,9 @@ import dev.mayfly.api.plan.SessionZone;
 import dev.mayfly.operators.function.TimeSequence;
 import dev.mayfly.operators.function.TimeUnits;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of dates and times in Trino's dialect. */
@@ -33,13 +35,11 @@ final class TrinoTimes {
           Rule.unary(time -> Rule.call("milli of second", ZonedRules.local(time)));
       case "extract" -> Rule.binary(TrinoTimes::extract);
       case "date_trunc" ->
-          Rule.binary((unit, time) -> inTypeOf(time, unit, Scalars.apply(name, unit, time)));
+          withUnit(2, in -> inTypeOf(in.get(1), in.get(0), Scalars.apply(name, in)));
       case "+ interval" -> new Rule(3, 3, TrinoTimes::shift);
-      case "date_add" ->
-          new Rule(3, 3, in -> inTypeOf(in.get(2), in.get(0), Scalars.apply(name, in)));
+      case "date_add" -> withUnit(3, in -> inTypeOf(in.get(2), in.get(0), Scalars.apply(name, in)));
       case "date_diff" ->
-          new Rule(
-              3,
+          withUnit(
               3,
               in ->
                   Rule.call(
@@ -78,6 +78,27 @@ final class TrinoTimes {
   static Expr text(String style, Expr time) {
     Expr typed = time.type().kind().hasSeconds() ? time : Rule.typed(time, TIMESTAMP);
     return Rule.call(style + " " + typed.type().kind() + " zoned", typed);
+  }
+
+  /** A call whose first operand is a unit. A bad unit fails only the rows that have no null. */
+  private static Rule withUnit(int operands, Function<List<Expr>, Expr> build) {
+    return new Rule(
+        operands,
+        operands,
+        in -> {
+          var _ = Rule.word(in.getFirst());
+          try {
+            return build.apply(in);
+          } catch (IllegalArgumentException bad) {
+            // If a sound unit is refused too, the fault lies elsewhere, and that refusal stands.
+            List<Expr> sound = new ArrayList<>(in);
+            sound.set(
+                0, Exprs.literal(in.getLast().type().kind() == Type.Kind.TIME ? "hour" : "day"));
+            Expr result = build.apply(sound);
+            return TrinoRules.requiring(
+                new Expr.IsNull(result), String.valueOf(bad.getMessage()), result);
+          }
+        });
   }
 
   private static TimeUnits unit(Expr name) {
