@@ -39,7 +39,7 @@ public record Aggregation(Function function, Expr argument, Type type, @Nullable
      * dense.
      */
     COUNT_LOW_BITS,
-    /** The sum of doubles as text with all its digits, or NaN if it is not finite. */
+    /** The sum as text with all its digits, or NaN if it is not finite. */
     UNROUNDED_SUM,
     BITWISE_OR,
     /** An array of the greatest values, greatest first. */
@@ -81,7 +81,8 @@ public record Aggregation(Function function, Expr argument, Type type, @Nullable
               detail instanceof Fraction fraction
                   && hasPercentiles(input)
                   && type.equals(fraction.continuous() ? Type.DOUBLE : input);
-          case UNROUNDED_SUM -> input.equals(Type.DOUBLE) && type.equals(Type.VARCHAR);
+          case UNROUNDED_SUM ->
+              (input.isExact() || input.equals(Type.DOUBLE)) && type.equals(Type.VARCHAR);
           case BITWISE_OR -> input.isIntegral() && type.equals(Type.BIGINT);
           case SUM, AVG ->
               input.isExact() ? type.isNumeric() : input.equals(Type.DOUBLE) && type.equals(input);

@@ -341,6 +341,36 @@ final class GuardsTest {
     assertThatThrownBy(() -> engines.lines(query.replace("#", "0"))).hasMessageContaining("BIGINT");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT max(s) FROM (SELECT sum(v) AS s FROM big) | BIGINT",
+        "SELECT count(*) FROM (SELECT k FROM big GROUP BY k HAVING sum(v) > n) | BIGINT",
+        "SELECT sum(v) FROM big GROUP BY k ORDER BY 1 LIMIT 1 | BIGINT",
+        "SELECT max(s) FROM (SELECT sum(v) OVER () AS s FROM big) | BIGINT",
+        "SELECT sum(DISTINCT v) FROM big | BIGINT",
+        "SELECT sum(d) FROM big | DECIMAL(38,0)",
+        "SELECT sum(d) FROM big WHERE k > n - 5 | DECIMAL(38,0)",
+        "SELECT max(s) FROM (SELECT sum(d) OVER (ORDER BY v ROWS 1 PRECEDING) AS s FROM big) |"
+            + " DECIMAL(38,0)"
+      })
+  void caseGuardsTheOverflowOfADeeperOrWiderSum(String subquery, String type) throws Exception {
+    String query =
+        "WITH big (k, v, d) AS (VALUES (1, %1$s, %2$s), (1, 5, %2$s)) SELECT CASE WHEN n = 0 THEN"
+            + " (%3$s) ELSE n END FROM UNNEST(ARRAY[%4$d]) AS t (n)";
+    String most = "9".repeat(38);
+
+    assertThat(engines.lines(query.formatted(Long.MAX_VALUE, most, subquery, 1)))
+        .containsExactly("1");
+    assertThatThrownBy(() -> engines.lines(query.formatted(Long.MAX_VALUE, most, subquery, 0)))
+        .hasMessageContaining(type);
+    assertThat(
+            engines.lines(
+                query.formatted("CAST(1 AS BIGINT)", "CAST(3 AS DECIMAL(38,0))", subquery, 0)))
+        .containsExactly(subquery.startsWith("SELECT count") ? "1" : "6");
+  }
+
   @Test
   void norDoesSuchAKeyMatchANull() throws Exception {
     String query =

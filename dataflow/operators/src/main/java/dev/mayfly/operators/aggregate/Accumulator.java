@@ -56,13 +56,12 @@ interface Accumulator {
     Type input = aggregation.argument().type();
     return switch (aggregation.function()) {
       case COUNT -> new Count();
-      case SUM -> sum(input);
+      case SUM, UNROUNDED_SUM -> sum(input);
       case AVG -> new Average(sum(input));
       case VAR_POP -> new Variance(input, 0);
       case VAR_SAMP -> new Variance(input, 1);
       case APPROX_COUNT_DISTINCT -> new DistinctSketch();
       case COUNT_LOW_BITS -> new LowBitsCount();
-      case UNROUNDED_SUM -> new DoubleSum();
       case BITWISE_OR -> new BitwiseOr();
       case GREATEST_FEW -> FewExtremes.of(aggregation, 1);
       case LEAST_FEW -> FewExtremes.of(aggregation, -1);

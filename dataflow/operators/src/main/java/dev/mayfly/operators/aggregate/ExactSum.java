@@ -1,6 +1,7 @@
 package dev.mayfly.operators.aggregate;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.expression.Numbers;
@@ -168,6 +169,8 @@ final class ExactSum extends Sum {
     Type type = result.type();
     if (!hasValue(group)) {
       result.appendNull();
+    } else if (result.isText()) {
+      result.appendString(exact(group).toPlainString());
     } else if (type.isExact()
         && type.scale() == scale
         && !hasRest(group)
@@ -175,6 +178,40 @@ final class ExactSum extends Sum {
       result.appendLong(sums[group]);
     } else {
       Numbers.append(result, exact(group));
+    }
+  }
+
+  /**
+   * Adds to each row's own group a product: that of a state, whose two columns come first, and of
+   * the columns after those.
+   *
+   * @param stateScale the scale of the numbers that the state has summed
+   */
+  void addProducts(Batch rows, int first, int stateScale, int factors) {
+    Vector words = rows.column(first);
+    Vector rests = rows.column(first + 1);
+    for (int row = 0; row < rows.size(); row++) {
+      BigDecimal product =
+          words.isNull(row) ? null : BigDecimal.valueOf(words.getLong(row), stateScale);
+      if (product != null && rests.offsets()[row] < rests.offsets()[row + 1]) {
+        product = product.add(new BigDecimal(rests.getString(row)));
+      }
+      for (int at = first + 2; at < first + 2 + factors && product != null; at++) {
+        Vector factor = rows.column(at);
+        product = factor.isNull(row) ? null : product.multiply(factor.getDecimal(row));
+      }
+      if (product != null) {
+        add(row, product.setScale(scale));
+      }
+    }
+  }
+
+  private void add(int group, BigDecimal value) {
+    seen[group] = true;
+    if (sums[group] == 0 && value.precision() <= Decimals.LONG_DIGITS) {
+      sums[group] = value.movePointRight(scale).longValueExact();
+    } else {
+      addRest(group, value);
     }
   }
 }

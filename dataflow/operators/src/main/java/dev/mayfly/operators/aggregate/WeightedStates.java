@@ -20,11 +20,26 @@ public final class WeightedStates implements Operator {
   /**
    * Something that a row adds to an aggregate.
    *
-   * @param column holds a value, or starts a partial state
+   * @param column the first of the columns that hold it
    * @param times the BIGINT column that says how often it is added, or {@link #ONCE}
    */
-  public record Term(int column, boolean isState, int times) implements Serializable {
+  public record Term(int column, Form form, int times) implements Serializable {
     public static final int ONCE = -1;
+  }
+
+  /** What the columns of a term hold. */
+  public sealed interface Form extends Serializable {
+    /** One value. */
+    record Value() implements Form {}
+
+    /** A partial state. */
+    record State() implements Form {}
+
+    /**
+     * The state of an exact sum, and then some exact numbers to multiply it by. No type need hold
+     * that product, since others may cancel it.
+     */
+    record Multiple(int stateScale, int factors) implements Form {}
   }
 
   /** Rows start with their keys. It yields those, and a state from the terms of each aggregate. */
@@ -60,7 +75,7 @@ public final class WeightedStates implements Operator {
       Accumulator total = Accumulator.of(aggregation);
       int width = total.stateTypes().size();
       if (terms.size() == 1
-          && terms.getFirst().isState()
+          && terms.getFirst().form() instanceof Form.State
           && terms.getFirst().times() == Term.ONCE) {
         take(batch, terms.getFirst().column(), width, columns);
         continue;
@@ -85,7 +100,10 @@ public final class WeightedStates implements Operator {
   }
 
   private void add(Term term, Batch batch, Accumulator target) {
-    if (term.isState()) {
+    if (term.form() instanceof Form.Multiple multiple) {
+      ((ExactSum) target)
+          .addProducts(batch, term.column(), multiple.stateScale(), multiple.factors());
+    } else if (term.form() instanceof Form.State) {
       target.merge(all.rows(), all.size(), batch, term.column());
     } else {
       target.add(all.rows(), all.size(), batch.column(term.column()));

@@ -84,7 +84,10 @@ record PercentileStages(Exchanges exchanges, Costs costs) {
         grouping,
         range(keys, keys + grouping.aggregations().size()).stream()
             .map(
-                column -> List.of(new WeightedStates.Term(column, false, WeightedStates.Term.ONCE)))
+                column ->
+                    List.of(
+                        new WeightedStates.Term(
+                            column, new WeightedStates.Form.Value(), WeightedStates.Term.ONCE)))
             .toList());
   }
 

@@ -52,19 +52,9 @@ final class InnerGrouping {
         .toList();
   }
 
-  /** The sum of exact numbers, with all the digits that a decimal can have. */
-  Expr sum(Expr argument) {
-
-    Type widest = Type.decimal(Type.MAX_PRECISION, argument.type().scale());
-    return result(new Aggregation(Aggregation.Function.SUM, argument, widest));
-  }
-
   Expr extreme(Aggregation.Function function, Expr argument) {
-    return result(Aggregation.of(function, argument));
-  }
-
-  private Expr result(Aggregation aggregation) {
-    var _ = state(aggregation.function(), aggregation.argument());
+    Aggregation aggregation = Aggregation.of(function, argument);
+    var _ = state(aggregation);
     int index = indexOrAdd(results, aggregation);
     return column(() -> startOfState(aggregations.size()) + index, aggregation.type());
   }
@@ -112,7 +102,7 @@ final class InnerGrouping {
   Plan withResults(Plan states) {
     Plan plan = states;
     for (Aggregation result : results) {
-      int state = aggregations.indexOf(Aggregation.of(result.function(), result.argument()));
+      int state = aggregations.indexOf(result);
       plan =
           Steps.addColumn(plan, new StateResult.Spec(result, startOfState(state)), result.type());
     }

@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.WeightedStates;
+import dev.mayfly.operators.aggregate.WeightedStates.Form;
 import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.nested.Forms;
 import dev.mayfly.operators.planner.PartStep;
@@ -31,7 +32,7 @@ final class SplitAggregate {
   private static final Expr NEVER = Exprs.literal(0L);
 
   /** What a joined row adds to an aggregate, and how often. */
-  private record Term(List<Expr> columns, boolean isState, Expr times) {}
+  private record Term(List<Expr> columns, Form form, Expr times) {}
 
   private final Plan.Aggregate whole;
   private final JoinPath path;
@@ -147,12 +148,12 @@ final class SplitAggregate {
     } else if (function == Aggregation.Function.PERCENTILE) {
       // A stored state must be one row of a bounded size, so each value is a key, with its count.
       Expr value = isOwn(argument) ? key(argument) : lift(argument);
-      return List.of(new Term(List.of(value), false, rows()));
+      return List.of(new Term(List.of(value), new Form.Value(), rows()));
     } else if (isOwn(argument)) {
       Expr own = guarded(argument);
       List<Expr> state =
           of.detail() == null ? inner.state(function, own) : inner.state(of.withArgument(own));
-      return List.of(new Term(state, true, failingWith(argument, ONCE)));
+      return List.of(new Term(state, new Form.State(), failingWith(argument, ONCE)));
     } else if (argument instanceof Expr.Case(Expr condition, Expr then, Expr otherwise)) {
       Expr test = lift(condition);
       return Stream.concat(
@@ -162,16 +163,15 @@ final class SplitAggregate {
                   .map(term -> only(term, (own, none) -> new Expr.Case(test, none, own))))
           .toList();
     } else if (function == Aggregation.Function.SUM && isMultipleOfOwn(argument)) {
-      Expr sum =
-          multiple(argument, inner::sum, type -> Type.decimal(Type.MAX_PRECISION, type.scale()));
-      return List.of(new Term(List.of(ifEachFits(argument, sum)), false, ONCE));
+      return List.of(sumOfMultiples(argument));
     }
     boolean countsRepeats =
         switch (function) {
           case MIN, MAX, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS -> false;
           default -> true;
         };
-    return List.of(new Term(List.of(lift(argument)), false, countsRepeats ? rows() : ONCE));
+    return List.of(
+        new Term(List.of(lift(argument)), new Form.Value(), countsRepeats ? rows() : ONCE));
   }
 
   private Expr rows() {
@@ -180,12 +180,28 @@ final class SplitAggregate {
 
   /** A term that adds nothing, and can't fail, where the choice falls on its second operand. */
   private static Term only(Term term, BinaryOperator<Expr> choice) {
-    if (term.isState()) {
-      return new Term(term.columns(), true, choice.apply(term.times(), NEVER));
+    if (term.form() instanceof Form.State) {
+      return new Term(term.columns(), term.form(), choice.apply(term.times(), NEVER));
     }
-    Expr value = term.columns().getFirst();
     return new Term(
-        List.of(choice.apply(value, new Expr.Literal(null, value.type()))), false, term.times());
+        term.columns().stream()
+            .map(value -> choice.apply(value, new Expr.Literal(null, value.type())))
+            .toList(),
+        term.form(),
+        term.times());
+  }
+
+  private Term sumOfMultiples(Expr product) {
+    List<Expr> factors = new ArrayList<>();
+    Expr own = product;
+    while (!isOwn(own) && own instanceof Expr.Arithmetic(_, Expr left, Expr right, _)) {
+      factors.add(readsNothingOwn(right) ? right : left);
+      own = readsNothingOwn(right) ? left : right;
+    }
+    List<Expr> columns = new ArrayList<>(inner.state(Aggregation.Function.SUM, guarded(own)));
+    columns.set(0, ifEachFits(product, failingWith(own, columns.getFirst())));
+    columns.addAll(factors);
+    return new Term(columns, new Form.Multiple(own.type().scale(), factors.size()), ONCE);
   }
 
   /** Whether it is a value of the table's, times others that are not, and is never rounded. */
@@ -207,28 +223,19 @@ final class SplitAggregate {
     if (Plans.cannotFail(product)) {
       return sum;
     }
-    Expr least =
-        multiple(product, own -> inner.extreme(Aggregation.Function.MIN, own), type -> type);
-    Expr greatest =
-        multiple(product, own -> inner.extreme(Aggregation.Function.MAX, own), type -> type);
+    Expr least = atExtreme(product, Aggregation.Function.MIN);
+    Expr greatest = atExtreme(product, Aggregation.Function.MAX);
     return new Expr.Case(
         new Expr.IsNull(new Expr.Compare(Expr.Comparison.EQUAL, least, greatest)),
         new Expr.Literal(null, sum.type()),
         sum);
   }
 
-  /** A product with an aggregate in the place of the table's value. */
-  private Expr multiple(Expr expr, UnaryOperator<Expr> aggregate, UnaryOperator<Type> typeOf) {
-    if (isOwn(expr)) {
-      return failingWith(expr, aggregate.apply(guarded(expr)));
-    }
-    Expr.Arithmetic product = (Expr.Arithmetic) expr;
-    boolean ownOnTheLeft = readsNothingOwn(product.right());
-    return new Expr.Arithmetic(
-        Expr.Operator.MULTIPLY,
-        multiple(ownOnTheLeft ? product.left() : product.right(), aggregate, typeOf),
-        ownOnTheLeft ? product.right() : product.left(),
-        typeOf.apply(product.type()));
+  /** A product with an extreme in the place of the table's value. */
+  private Expr atExtreme(Expr expr, Aggregation.Function extreme) {
+    return isOwn(expr)
+        ? failingWith(expr, inner.extreme(extreme, guarded(expr)))
+        : Exprs.mapChildren(expr, each -> readsNothingOwn(each) ? each : atExtreme(each, extreme));
   }
 
   /** The keys by which to bucket the states, so that they need not change tasks again. */
@@ -286,9 +293,9 @@ final class SplitAggregate {
     int first = columns.size();
     columns.addAll(term.columns());
     if (term.times().equals(ONCE)) {
-      return new WeightedStates.Term(first, term.isState(), WeightedStates.Term.ONCE);
+      return new WeightedStates.Term(first, term.form(), WeightedStates.Term.ONCE);
     }
     columns.add(term.times());
-    return new WeightedStates.Term(first, term.isState(), columns.size() - 1);
+    return new WeightedStates.Term(first, term.form(), columns.size() - 1);
   }
 }

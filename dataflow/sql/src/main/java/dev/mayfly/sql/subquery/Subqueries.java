@@ -2,7 +2,6 @@ package dev.mayfly.sql.subquery;
 
 import static dev.mayfly.sql.subquery.Relations.columns;
 
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -10,7 +9,6 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.operators.scalar.Scalars;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -233,48 +231,33 @@ public final class Subqueries {
   }
 
   /** Joins a subquery that has exactly one row, and returns that row. */
-  private List<Expr> attach(Plan given) {
-    Plan subquery =
-        !needed.equals(Exprs.TRUE) && given instanceof Plan.Aggregate sums
-            ? withWideSums(sums)
-            : given;
+  private List<Expr> attach(Plan subquery) {
+    return needed.equals(Exprs.TRUE)
+        ? attach(subquery, false)
+        : attach(WideSums.in(subquery), !outer.mayFail(subquery));
+  }
+
+  /** A subquery in which only a sum can fail is common, and hardly ever worth a guard's stages. */
+  private List<Expr> attach(Plan subquery, boolean onlySumsMayFail) {
     if (!needed.equals(Exprs.TRUE) && subquery instanceof Plan.Project last) {
       // Computed in the CASE's own branch, these need no other guard.
-      List<Expr> row = attach(last.input());
+      List<Expr> row = attach(last.input(), onlySumsMayFail);
       if (Exprs.inlinesCheaply(last.exprs(), row)) {
         return over(row, last.exprs());
       }
     }
     boolean exposed = !needed.equals(Exprs.TRUE) && outer.mayFail(subquery);
     Optional<Deferred.Rows> deferred = exposed ? Deferred.of(subquery, outer) : Optional.empty();
-    if (deferred.isPresent() && allowance.isScarce() && allowance.takeRewrite()) {
-      return over(attach(deferred.get().plan()), deferred.get().values());
+    if (deferred.isPresent()
+        && (onlySumsMayFail || allowance.isScarce())
+        && allowance.takeRewrite()) {
+      return over(attach(deferred.get().plan(), false), deferred.get().values());
     }
     Decorrelation.Lifted lifted =
         exposed && allowance.takeGuard()
             ? new Guard(needed, outer, deferred.isEmpty()).lift(outerRows(kept, subquery), subquery)
             : decorrelation(subquery).lift(subquery);
     return join(lifted, Plan.JoinKind.LEFT);
-  }
-
-  /** Leaves the overflow of each sum of integers to a projection, which a CASE can guard. */
-  private static Plan withWideSums(Plan.Aggregate groups) {
-    List<Aggregation> calls = new ArrayList<>(groups.aggregations());
-    calls.replaceAll(
-        call ->
-            call.function() == Aggregation.Function.SUM && call.type().isIntegral()
-                ? new Aggregation(
-                    call.function(), call.argument(), Type.decimal(Type.MAX_PRECISION, 0))
-                : call);
-    if (calls.equals(groups.aggregations())) {
-      return groups;
-    }
-    Plan wide = new Plan.Aggregate(groups.input(), groups.keys(), calls, groups.names());
-    return Relations.project(
-        wide,
-        IntStream.range(0, groups.names().size())
-            .mapToObj(at -> Exprs.cast(columns(wide).get(at), groups.schema().type(at)))
-            .toList());
   }
 
   /** Reads expressions over a subquery's row from the columns that hold it after its join. */

@@ -321,6 +321,22 @@ class RefreshTest {
     assertThatThrownBy(() -> view.run(view.plan())).hasMessageContaining("BIGINT");
   }
 
+  /** Each key's sum, or its product, passes 38 digits, and the other key's cancels it. */
+  @ParameterizedTest
+  @CsvSource({"38, 1", "37, 10"})
+  void aPartialSumMayPassTheDigitsOfTheTotal(int digits, int factor) throws IOException {
+    views.declare("wide", "id BIGINT, n DECIMAL(38,0), day INTEGER");
+    views.declare("signs", "id BIGINT, sign INTEGER");
+    views.put("signs/a.csv", "id,sign\n1,%d\n2,-%<d\n3,\n".formatted(factor));
+    String rows = "id,n\n" + "1,%s\n2,%<s\n3,%<s\n".formatted("9".repeat(digits)).repeat(3);
+    views.put("wide/day=1/a.csv", rows);
+    ViewLake.View view = views.view("SELECT sum(n * sign) FROM wide JOIN signs USING (id)");
+    view.refresh();
+    views.put("wide/day=2/a.csv", rows + "1,7\n");
+
+    assertThat(view.refresh().uses().getFirst().reused()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
