@@ -6,6 +6,7 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +24,12 @@ final class LongValuesTest {
         "count_if(array_position(a, x) = i AND NOT contains(a, -1 - x)) FROM t, UNNEST(a) WITH"
             + " ORDINALITY u (x, i)",
         "count_if(contains(r[1], x) AND contains(r[1], -1 - x) IS NULL) FROM t, UNNEST(a) u (x)",
+        "count_if(x BETWEEN array_min(a) AND array_max(a)) FROM t, UNNEST(a) u (x)",
+        "count_if(array_sort(map_keys(m))[i] = x) FROM t, UNNEST(a) WITH ORDINALITY u (x, i)",
+        "count_if(x <= reduce(a, 0, (s, y) -> s + y, s -> s)) FROM t, UNNEST(a) u (x)",
+        "count_if(x < 0 OR length(array_join(a, ',')) > i) FROM t, UNNEST(a) WITH ORDINALITY u (x,"
+            + " i)",
+        "sum(cardinality(filter(a, x -> x <= array_max(a)))) FROM t",
         "sum(cardinality(filter(a, x -> a[x % cardinality(a) + 1] = x))) FROM t",
         "sum(reduce(a, 0, (s, x) -> s + if(m[x] = -x, 1, 0), s -> s)) FROM t"
       })
@@ -45,5 +52,16 @@ final class LongValuesTest {
     long start = clock.getCurrentThreadCpuTime();
     assertThat(new JobTester().run(output).sortedLines()).containsExactly("" + ELEMENTS);
     return clock.getCurrentThreadCpuTime() - start;
+  }
+
+  @Test
+  void aBatchMayMakeMoreTextThanFitsAtOnce() throws IOException {
+    String query =
+        """
+        SELECT length(min(s)), length(max(s)), count(s), sum(n)
+        FROM (SELECT n, rpad('' || n, 4000000 + n, repeat('x', 100000)) AS s FROM UNNEST(sequence(1, 80)) AS t (n))
+        """;
+    assertThat(new JobTester().run(new Output(Sql.compile(query), "csv")).sortedLines())
+        .containsExactly("4000010,4000009,80,3240");
   }
 }

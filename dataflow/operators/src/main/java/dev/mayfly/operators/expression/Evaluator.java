@@ -27,6 +27,8 @@ public interface Evaluator {
   /**
    * Evaluates, and turns a failure into one that names the place of the row that caused it. Rows
    * whose texts are too long only together are taken one by one.
+   *
+   * @throws ArithmeticException if their results are long too, so that fewer rows must be given
    */
   default Vector evaluate(Batch input, IntFunction<String> place) {
     try {
@@ -45,7 +47,7 @@ public interface Evaluator {
           String where = e instanceof Attempts.NotedFailure ? "" : ", at " + place.apply(row);
           throw new BadInputException(e.getMessage() + where, e);
         }
-        if (results.usedBytes() > MOST_BYTES) {
+        if (input.size() > 1 && results.usedBytes() > Batch.BYTES) {
           throw whole;
         }
       }
@@ -67,6 +69,10 @@ public interface Evaluator {
    * @throws IllegalArgumentException if the engine lacks a function or a cast that it needs
    */
   static Evaluator of(Expr expr) {
+    return OncePerValue.around(expr, forEachRow(expr));
+  }
+
+  private static Evaluator forEachRow(Expr expr) {
     // Not a pattern switch: linking one would cost every cold worker tens of milliseconds.
     if (expr instanceof Expr.Column column) {
       return input -> input.column(column.index());

@@ -274,7 +274,9 @@ final class Flow {
             .map(column -> exprs.indexOf(new Expr.Column(column, types.get(column))))
             .toList();
     partitionedBy = moved.contains(-1) ? List.of() : moved;
-    return then(new Project.Spec(List.copyOf(exprs)), exprs.stream().map(Expr::type).toList());
+    return then(
+        new Project.Spec(List.copyOf(types), List.copyOf(exprs)),
+        exprs.stream().map(Expr::type).toList());
   }
 
   /** Appends those of the expressions that are not columns yet, and returns where each one is. */
