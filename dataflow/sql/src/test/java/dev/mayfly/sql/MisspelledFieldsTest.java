@@ -37,6 +37,12 @@ final class MisspelledFieldsTest {
         "SELECT place.# FROM t LIMIT 1",
         "SELECT max(place).# FROM t",
         "SELECT stops[1].# FROM t",
+        "SELECT transform(stops, s -> s.#)[1] FROM t",
+        "SELECT transform(stops, s -> place)[1].# FROM t",
+        "SELECT filter(stops, s -> s IS NOT NULL)[1].# FROM t",
+        "SELECT transform_values(named, (k, v) -> v.home)['a'].# FROM t",
+        "SELECT reduce(stops, CAST(NULL AS VARCHAR), (c, s) -> s.#, c -> c) FROM t",
+        "SELECT h.# FROM (SELECT named['a'].home AS h FROM t ORDER BY place.zip LIMIT 5)",
         "SELECT named['a'].home.# FROM t"
       })
   void aFieldThatNoObjectHasIsRefused(String query) throws IOException {
@@ -71,6 +77,16 @@ final class MisspelledFieldsTest {
         "SELECT count(place) FROM t",
         "SELECT count(*) FROM t WHERE stops IS NOT NULL",
         "SELECT cardinality(stops) FROM t",
+        "SELECT cardinality(filter(stops, s -> s IS NOT NULL)) FROM t",
+        "SELECT transform(stops, s -> place.zip)[1] FROM t",
+        "SELECT cardinality(map_filter(named, (k, v) -> k = 'a' AND v.home IS NOT NULL)) FROM t",
+        "SELECT reduce(reverse(slice(stops, 1, 5)), 0, (n, s) -> n + 1, n -> n) FROM t",
+        "SELECT coalesce(if(place.zip > 0, place, NULL), place).zip FROM t",
+        "SELECT count(h) FROM (SELECT named['a'].home AS h FROM t ORDER BY place.zip LIMIT 5)",
+        "SELECT count(s) FROM (SELECT s FROM t, UNNEST(ARRAY[1]) u (n), UNNEST(map_values(named)) w"
+            + " (s) ORDER BY n LIMIT 5)",
+        "SELECT cardinality(filter(stops, s -> n > 0)) FROM (SELECT *, count(*) OVER () AS n FROM"
+            + " t)",
         "SELECT place.zip FROM (SELECT * FROM t LIMIT 5)",
         "SELECT place.zip FROM (SELECT * FROM t ORDER BY place.zip LIMIT 5)",
         "SELECT place.zip FROM (SELECT *, row_number() OVER (ORDER BY place.zip) AS n FROM t) WHERE"

@@ -20,19 +20,23 @@ public final class UsedFields {
       Type type = format.declared().type(column);
       List<JsonPath> paths = format.jsonPaths().get(name);
       if (paths == null) {
-        add(name, type, WHOLE, used);
+        add(name, type, WHOLE, false, used);
       } else {
         // The path $ says that the value is only counted or carried along, as through a sort.
         paths.stream()
             .filter(path -> !path.steps().isEmpty())
-            .forEach(path -> add(name, type, path, used));
+            .forEach(path -> add(name, type, path, path.carried(), used));
       }
     }
     return used;
   }
 
-  private static void add(String name, Type type, JsonPath path, Set<String> used) {
+  private static void add(
+      String name, Type type, JsonPath path, boolean carried, Set<String> used) {
     boolean whole = path.steps().isEmpty();
+    if (whole && carried) {
+      return;
+    }
     boolean isRow = type.kind() == Type.Kind.ROW;
     for (int at = 0; at < type.fields().size(); at++) {
       if (whole || !isRow || type.storedName(at).equalsIgnoreCase(path.steps().getFirst().key())) {
@@ -40,7 +44,7 @@ public final class UsedFields {
         if (isRow) {
           used.add(member);
         }
-        add(member, type.field(at), whole ? path : path.rest(), used);
+        add(member, type.field(at), whole ? path : path.rest(), carried, used);
       }
     }
   }

@@ -9,13 +9,31 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The way to one value inside JSON, such as {@code $.items[0]."unit price"}. */
-public record JsonPath(List<Step> steps) implements Serializable {
+/**
+ * The way to one value inside JSON, such as {@code $.items[0]."unit price"}.
+ *
+ * @param carried whether the job only counts that value or passes it along, and uses no field of it
+ */
+public record JsonPath(List<Step> steps, boolean carried) implements Serializable {
+  /** Stands for {@code $} in a scan's path to such a value. */
+  public static final String CARRIED = "$ unopened";
+
   private static final Pattern STEP =
       Pattern.compile("\\.\"([^\"]*)\"|\\.([^.\\[\"*][^.\\[]*)|\\[(\\d{1,9})]");
 
   /** A key of an object, or if that is null, an index in an array. */
   public record Step(@Nullable String key, int index) implements Serializable {}
+
+  public JsonPath(List<Step> steps) {
+    this(steps, false);
+  }
+
+  /** Reads one of a scan's paths. */
+  public static JsonPath ofScan(String text) {
+    return text.startsWith(CARRIED)
+        ? new JsonPath(parse("$" + text.substring(CARRIED.length())).steps(), true)
+        : parse(text);
+  }
 
   /**
    * Reads a path. Text that does not start with {@code $} is one key.
@@ -43,7 +61,7 @@ public record JsonPath(List<Step> steps) implements Serializable {
     return new JsonPath(List.copyOf(steps));
   }
 
-  /** The path from where the first step leads. */
+  /** The steps from where the first one leads. */
   public JsonPath rest() {
     return new JsonPath(List.copyOf(steps.subList(1, steps.size())));
   }

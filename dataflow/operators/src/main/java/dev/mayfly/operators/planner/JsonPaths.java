@@ -6,10 +6,15 @@ import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.formats.json.JsonPath;
+import dev.mayfly.operators.function.GenericFunctions;
 import dev.mayfly.operators.function.JsonFunctions;
+import dev.mayfly.operators.nested.LambdaCall;
 import dev.mayfly.operators.nested.NestedFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,11 +29,21 @@ import java.util.TreeSet;
 final class JsonPaths {
   private static final String WHOLE = "$";
 
-  /** The use of a value that is needed whole, but that no JSON function can look into. */
-  private static final String UNOPENED = "$ unopened";
+  /**
+   * The use of a value that is needed whole, but that no JSON function can look into. It goes on
+   * with a path's steps if that value is a member of another.
+   */
+  private static final String UNOPENED = JsonPath.CARRIED;
 
   /** A reader takes any index for all elements of a list, or all values of a map. */
   private static final String ANY_ELEMENT = "[0]";
+
+  private static final Set<NestedFunction> REARRANGING =
+      Set.of(
+          NestedFunction.SLICE,
+          NestedFunction.REVERSE,
+          NestedFunction.CONCAT,
+          NestedFunction.VALUES);
 
   /** The paths that are read, for each column of a plan. */
   private final List<Set<String>> uses = new ArrayList<>();
@@ -36,9 +51,18 @@ final class JsonPaths {
   /** What all readers of each shared step use of it. */
   private final Map<Plan, JsonPaths> shared;
 
+  /** One operand can get several uses, and a chain of such calls would repeat them at each link. */
+  private final IdentityHashMap<Expr, Set<String>> noted = new IdentityHashMap<>();
+
   private JsonPaths(Plan plan, Map<Plan, JsonPaths> shared) {
+    this(plan.schema().size(), shared);
+  }
+
+  private JsonPaths(int columns, Map<Plan, JsonPaths> shared) {
     this.shared = shared;
-    plan.schema().columns().forEach(_ -> uses.add(new TreeSet<>()));
+    while (uses.size() < columns) {
+      uses.add(new TreeSet<>());
+    }
   }
 
   static Plan apply(Plan plan) {
@@ -142,6 +166,15 @@ final class JsonPaths {
             .forEach(key -> noteContents(Exprs.column(sort.schema(), key.column()), UNOPENED));
         yield Plans.mapInputs(sort, this::applyTo);
       }
+      case Plan.Window window -> {
+        JsonPaths below = part(window.input(), 0);
+        below.uses.forEach(paths -> paths.add(UNOPENED));
+        var withoutTies =
+            new Plan.Window(
+                window.input(), window.keys(), window.order(), List.of(), window.calls());
+        WindowColumns.readBy(withoutTies).stream().forEach(at -> below.uses.get(at).add(WHOLE));
+        yield Plans.mapInputs(window, below::applyTo);
+      }
       default -> Plans.mapInputs(plan, input -> apply(input, WHOLE));
     };
   }
@@ -178,7 +211,18 @@ final class JsonPaths {
 
   /** The use of a value, given that of one of its members and the step to it. */
   private static String through(String step, String use) {
-    return WHOLE + step + (use.startsWith(WHOLE) && !use.equals(UNOPENED) ? use.substring(1) : "");
+    if (use.startsWith(UNOPENED)) {
+      return UNOPENED + step + use.substring(UNOPENED.length());
+    }
+    return WHOLE + step + (use.startsWith(WHOLE) ? use.substring(1) : "");
+  }
+
+  /** The use of each element, given that of their array or map. */
+  private static String ofElements(String use) {
+    String start = use.startsWith(UNOPENED) ? UNOPENED : WHOLE;
+    return use.startsWith(start + ANY_ELEMENT)
+        ? start + use.substring((start + ANY_ELEMENT).length())
+        : use.equals(UNOPENED) ? use : WHOLE;
   }
 
   /** A nested value that is shown or compared has each of its fields looked at. */
@@ -191,6 +235,9 @@ final class JsonPaths {
   }
 
   private void note(Expr expr, String useOfAColumn) {
+    if (!noted.computeIfAbsent(expr, _ -> new HashSet<>()).add(useOfAColumn)) {
+      return;
+    }
     if (expr instanceof Expr.Column column) {
       uses.get(column.index()).add(useOfAColumn);
     } else if (expr instanceof Expr.IsNull test) {
@@ -217,8 +264,60 @@ final class JsonPaths {
         && call.arguments().getLast() instanceof Expr.Literal literal
         && literal.value() instanceof String path) {
       note(call.arguments().getFirst(), path);
+    } else if (expr instanceof Expr.Call call && call.name().startsWith(LambdaCall.PREFIX)) {
+      noteLambda(call, useOfAColumn);
+    } else if (passesMembersOn(expr)) {
+      Exprs.children(expr).forEach(operand -> notePassed(operand, useOfAColumn));
     } else {
       Exprs.children(expr).forEach(this::note);
+    }
+  }
+
+  /** Whether it makes a nested value of its nested operands' members, without looking at those. */
+  private static boolean passesMembersOn(Expr expr) {
+    return expr.type().isNested()
+        && (expr instanceof Expr.Case
+            || (expr instanceof Expr.Call call && call.name().equals(GenericFunctions.COALESCE))
+            || REARRANGING.stream().anyMatch(function -> function.isCalledBy(expr)));
+  }
+
+  private void notePassed(Expr operand, String use) {
+    note(operand, operand.type().isNested() ? UNOPENED : WHOLE);
+    if (operand.type().isNested()) {
+      note(operand, use);
+    }
+  }
+
+  /** What the body uses of its parameters is used of the elements, and of the captured values. */
+  private void noteLambda(Expr.Call call, String use) {
+    var kind = LambdaCall.Use.valueOf(call.name().substring(LambdaCall.PREFIX.length()));
+    List<Expr> operands = call.arguments();
+    Expr collection = operands.getFirst();
+    boolean isMap = collection.type().kind() == Type.Kind.MAP;
+    int place = kind == LambdaCall.Use.REDUCE ? 2 : 1;
+    Expr.Lambda lambda = (Expr.Lambda) operands.get(place);
+    int parameters = lambda.parameters().size();
+    List<Expr> captured = operands.subList(place + 1, operands.size());
+
+    JsonPaths inside = new JsonPaths(parameters + captured.size(), shared);
+    boolean makesElements =
+        kind == LambdaCall.Use.TRANSFORM || kind == LambdaCall.Use.TRANSFORM_VALUES;
+    inside.note(lambda.body(), makesElements ? ofElements(use) : WHOLE);
+
+    note(collection, isMap && collection.type().field(0).isNested() ? WHOLE : UNOPENED);
+    if (kind == LambdaCall.Use.REDUCE) {
+      note(operands.get(1));
+    } else if (!makesElements && kind != LambdaCall.Use.ANY_MATCH) {
+      note(collection, use);
+    }
+    // A map's key, or the state, comes before the element.
+    for (int at = isMap || kind == LambdaCall.Use.REDUCE ? 1 : 0; at < parameters; at++) {
+      inside.uses.get(at).forEach(each -> note(collection, through(ANY_ELEMENT, each)));
+    }
+    for (int at = 0; at < captured.size(); at++) {
+      Expr value = captured.get(at);
+      note(value, UNOPENED);
+      inside.uses.get(parameters + at).forEach(each -> note(value, each));
     }
   }
 }

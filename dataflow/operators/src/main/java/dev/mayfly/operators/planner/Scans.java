@@ -298,7 +298,7 @@ final class Scans implements Serializable {
     Map<String, List<JsonPath>> parsed = new HashMap<>();
     scan.jsonPaths()
         .forEach(
-            (column, paths) -> parsed.put(column, paths.stream().map(JsonPath::parse).toList()));
+            (column, paths) -> parsed.put(column, paths.stream().map(JsonPath::ofScan).toList()));
     return parsed;
   }
 
