@@ -40,7 +40,10 @@ public abstract class Decompressor extends InputStream {
     return passed;
   }
 
-  /** An offset in the text before which there will be no further mark, or zero if none is known. */
+  /**
+   * An offset in the text before which there will be no further mark. It is zero if none is known,
+   * and {@link Long#MAX_VALUE} if there will be no more at all.
+   */
   public long noMarkBefore() {
     return 0;
   }

@@ -1,10 +1,6 @@
 package dev.mayfly.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
-import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
-import static org.apache.commons.io.ByteOrderMark.UTF_32BE;
-import static org.apache.commons.io.ByteOrderMark.UTF_32LE;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.JobCodeException;
@@ -13,21 +9,19 @@ import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.compressed.Decompressor;
 import dev.mayfly.formats.compressed.LongWindowException;
 import dev.mayfly.formats.compressed.Mark;
+import dev.mayfly.formats.compressed.Transcoder;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.RangeStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.apache.commons.io.input.BOMInputStream;
-import org.apache.commons.io.input.ReaderInputStream;
 
 /** A text file as UTF-8. Offsets count those bytes, after any decompression and transcoding. */
 public final class TextFile {
@@ -133,7 +127,14 @@ public final class TextFile {
         this, stored, from, seekable() ? end : Long.MAX_VALUE, capacity, counting);
   }
 
-  InputStream decompress(InputStream stored, Mark from) {
+  /** The text of a stream that is at a mark. */
+  InputStream decode(InputStream stored, Mark from) throws IOException {
+    return isTranscoded()
+        ? Transcoder.open(below -> decompress(stored, below), charset, from)
+        : decompress(stored, from);
+  }
+
+  private InputStream decompress(InputStream stored, Mark from) {
     return compression == Compression.NONE ? stored : Decompressor.open(compression, stored, from);
   }
 
@@ -146,27 +147,6 @@ public final class TextFile {
   public byte[] garbledMark() {
     String text = new String(ByteOrderMark.bytes(), charset);
     return isTranscoded() && text.indexOf('\ufffd') < 0 ? text.getBytes(UTF_8) : new byte[0];
-  }
-
-  InputStream transcode(InputStream bytes) throws IOException {
-    return isTranscoded() ? Transcoder.open(bytes, charset) : bytes;
-  }
-
-  private static final class Transcoder {
-    /** A byte order mark says more of one file than the table's option does. */
-    static InputStream open(InputStream bytes, Charset charset) throws IOException {
-      BOMInputStream unmarked =
-          BOMInputStream.builder()
-              .setInputStream(bytes)
-              .setByteOrderMarks(
-                  UTF_32LE, UTF_32BE, org.apache.commons.io.ByteOrderMark.UTF_8, UTF_16LE, UTF_16BE)
-              .get();
-      Charset used = unmarked.hasBOM() ? Charset.forName(unmarked.getBOMCharsetName()) : charset;
-      return ReaderInputStream.builder()
-          .setReader(new InputStreamReader(unmarked, used.newDecoder()))
-          .setCharset(UTF_8)
-          .get();
-    }
   }
 
   /** Explains a failure of the stream that decompresses and transcodes. */
@@ -189,8 +169,9 @@ public final class TextFile {
 
   /** Another worker may be faster, so this fails the attempt, and only in the end the job. */
   JobCodeException outlastsALife(Duration needed) {
-    String start = isTranscoded() ? "a file in " + charset : "a zstd frame";
-    String remedy = isTranscoded() ? "Convert it to UTF-8" : "Compress it with pzstd or gzip";
+    boolean shifts = !Transcoder.canResumeIn(charset);
+    String start = shifts ? "a file in " + charset : "a zstd frame";
+    String remedy = shifts ? "Convert it to UTF-8" : "Compress it with pzstd or gzip";
     return new JobCodeException(
         ("%s: is too long for workers that live for %d s. A task can resume only at the start of"
                 + " %s, and decoding this one takes %d s or more. %s, or divide it into smaller"

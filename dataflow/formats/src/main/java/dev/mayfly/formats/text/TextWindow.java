@@ -116,11 +116,7 @@ public final class TextWindow implements Closeable {
 
   /** The nearest place before an offset at which a window could be opened again. */
   Mark markBefore(long offset) {
-    if (decompressor == null) {
-      return origin;
-    }
-    Mark mark = decompressor.markBefore(file.isTranscoded() ? Long.MAX_VALUE : offset);
-    return file.isTranscoded() ? origin : mark;
+    return decompressor == null ? origin : decompressor.markBefore(offset);
   }
 
   long storedOffset() {
@@ -161,9 +157,8 @@ public final class TextWindow implements Closeable {
 
   private void read(int wanted) throws IOException {
     if (decoded == null) {
-      InputStream plain = file.decompress(stored, origin);
-      decompressor = plain instanceof Decompressor marking ? marking : null;
-      decoded = file.transcode(plain);
+      decoded = file.decode(stored, origin);
+      decompressor = decoded instanceof Decompressor marking ? marking : null;
     }
     // This also lets go of the marks that are behind the window.
     Mark resumable = markBefore(base);
@@ -187,10 +182,10 @@ public final class TextWindow implements Closeable {
 
   private void checkResumable(Mark resumable, long readNanos) {
     long reached = base + limit;
-    long next =
-        decompressor == null || file.isTranscoded()
-            ? (long) ((double) reached * (double) file.size() / (double) stored.offset())
-            : decompressor.noMarkBefore();
+    long next = decompressor == null ? 0 : decompressor.noMarkBefore();
+    if (next == Long.MAX_VALUE) {
+      next = (long) ((double) reached * (double) file.size() / (double) stored.offset());
+    }
     rereading.note(resumable.text(), reached, next, readNanos);
     if (rereading.outlastsALife()) {
       throw file.outlastsALife(rereading.estimate());
