@@ -11,6 +11,7 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.reference.DuckDb;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.outside.OutsideTable;
+import dev.mayfly.testports.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -301,6 +302,70 @@ class OddOutsideTablesTest {
     var _ = draft.table().newFastAppend().appendFile(file("2", 2, "")).apply();
 
     assertThat(lake.rows(withoutTotals("check"))).containsExactly("{\"x\":1}");
+  }
+
+  @Test
+  void norIsItOnceTheParentHasExpired() throws Exception {
+    create(Types.IntegerType.get(), spec -> spec);
+    long parent = append(file("1", 1, ""));
+    var _ = draft.table().newFastAppend().appendFile(file("9", 9, "")).apply();
+    append(file("2", 2, ""));
+    expireAndDeleteList(parent);
+
+    assertThat(lake.rows(withoutTotals("check"))).containsExactly("{\"x\":1}", "{\"x\":2}");
+    assertThatThrownBy(this::withFirstManifestAlone).hasMessageContaining("cut off");
+  }
+
+  /** The first snapshot stays, as a tagged one would, and the next has deleted its file. */
+  private long deleteAndAppend() throws Exception {
+    create(Types.IntegerType.get(), spec -> spec);
+    DataFile deleted = file("1", 1, "");
+    append(deleted);
+    draft.table().newDelete().deleteFile(deleted).commit();
+    // Unlike a fast append, this drops the manifest that recorded the deletion.
+    draft.table().newAppend().appendFile(file("2", 2, "")).commit();
+    long parent = draft.current().currentSnapshot().snapshotId();
+    append(file("3", 3, ""));
+    return parent;
+  }
+
+  @Test
+  void norIsAnOlderSnapshotThatIsKept() throws Exception {
+    expire(deleteAndAppend());
+
+    assertThat(lake.rows(withoutTotals("check"))).containsExactly("{\"x\":2}", "{\"x\":3}");
+    assertThatThrownBy(this::withFirstManifestAlone).hasMessageContaining("cut off");
+  }
+
+  @Test
+  void evenIfTheParentsListHasGone() throws Exception {
+    expireAndDeleteList(deleteAndAppend());
+
+    KnownBug.shows(
+        "sound-snapshot-without-totals-is-refused",
+        "may be cut off",
+        () -> assertThat(lake.rows(withoutTotals("check"))).hasSize(2));
+  }
+
+  private void expireAndDeleteList(long snapshot) throws IOException {
+    var _ = open();
+    String list = draft.current().snapshot(snapshot).manifestListLocation();
+    expire(snapshot);
+    lake.store.delete(List.of(list.substring(BUCKET.length())));
+  }
+
+  private void withFirstManifestAlone() throws IOException {
+    String list =
+        draft.current().currentSnapshot().manifestListLocation().substring(BUCKET.length());
+    var bytes = new ByteArrayOutputStream();
+    try (var in =
+            new DataFileStream<>(
+                new ByteArrayInputStream(lake.store.get(list)), new GenericDatumReader<>());
+        var out = new DataFileWriter<>(new GenericDatumWriter<>()).create(in.getSchema(), bytes)) {
+      out.append(in.next());
+    }
+    lake.store.put(list, bytes.toByteArray());
+    var _ = lake.rows(withoutTotals("check"));
   }
 
   private Plan withoutTotals(String choice) throws IOException {

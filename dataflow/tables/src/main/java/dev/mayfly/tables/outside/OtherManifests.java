@@ -36,11 +36,13 @@ final class OtherManifests {
   /**
    * What a manifest, or a list of them, says.
    *
+   * @param of the snapshot that a list is of, if it says so
    * @param listed the manifests of a list
    * @param origins those that it knows, by the manifest's key
    */
   private record Contents(
       String key,
+      @Nullable Origin of,
       List<String> listed,
       Map<String, Origin> origins,
       List<String> live,
@@ -77,6 +79,7 @@ final class OtherManifests {
               known.addAll(manifest.deleted());
             });
     List<String> withOtherFiles = new ArrayList<>();
+    List<Contents> parentsLists = new ArrayList<>();
     readAll(others.stream())
         .forEach(
             other -> {
@@ -84,12 +87,36 @@ final class OtherManifests {
               if (!known.containsAll(other.live())) {
                 withOtherFiles.add(other.key());
               }
+              if (parent == null && isParent(other.of())) {
+                parentsLists.add(other);
+              }
             });
-    boolean parentIsGone = parent == null && snapshot.parentId() != null;
+    parentsLists.forEach(each -> inherited.addAll(each.listed()));
+    boolean parentIsGone = parent == null && snapshot.parentId() != null && parentsLists.isEmpty();
+    Set<Long> commits = commitsUpTo(list);
     return withOtherFiles.stream()
-        .filter(key -> inherited.contains(key) || mayBeOwn(origins.get(key), parentIsGone))
+        .filter(key -> inherited.contains(key) || mayBeOwn(origins.get(key), parentIsGone, commits))
         .findFirst()
         .orElse(null);
+  }
+
+  /** An expiry may leave a snapshot's list. That of an earlier try has a lower sequence number. */
+  private boolean isParent(@Nullable Origin of) {
+    return of != null
+        && Objects.equals(of.snapshot(), snapshot.parentId())
+        && of.sequence() >= snapshot.sequenceNumber() - 1;
+  }
+
+  /** The snapshots that took all sequence numbers up to this one's, or null if one is unknown. */
+  private @Nullable Set<Long> commitsUpTo(Contents list) {
+    Map<Long, Long> bySequence = new HashMap<>();
+    table.snapshots().forEach(each -> bySequence.put(each.sequenceNumber(), each.snapshotId()));
+    list.origins().values().forEach(each -> bySequence.put(each.sequence(), each.snapshot()));
+    bySequence.keySet().removeIf(sequence -> sequence > snapshot.sequenceNumber());
+    // The snapshots of format version 1 all have zero.
+    return !bySequence.containsKey(0L) && bySequence.size() == snapshot.sequenceNumber()
+        ? Set.copyOf(bySequence.values())
+        : null;
   }
 
   private Origin fuller(Origin one, Origin other) {
@@ -97,7 +124,8 @@ final class OtherManifests {
   }
 
   /** A snapshot has the manifests that it wrote, and some of its parent's. */
-  private boolean mayBeOwn(@Nullable Origin origin, boolean parentIsGone) {
+  private boolean mayBeOwn(
+      @Nullable Origin origin, boolean parentIsGone, @Nullable Set<Long> commits) {
     if (origin == null || origin.snapshot() == snapshot.snapshotId()) {
       return true;
     }
@@ -105,7 +133,7 @@ final class OtherManifests {
     boolean isLater =
         origin.sequence() > snapshot.sequenceNumber()
             || (writer != null && writer.timestampMillis() > snapshot.timestampMillis());
-    return parentIsGone && !isLater;
+    return parentIsGone && !isLater && (commits == null || commits.contains(origin.snapshot()));
   }
 
   private Set<String> beside(Contents list) throws IOException {
@@ -127,15 +155,23 @@ final class OtherManifests {
   }
 
   private Contents read(String key) {
-    var contents =
-        new Contents(key, new ArrayList<>(), new HashMap<>(), new ArrayList<>(), new ArrayList<>());
     var bytes = new SeekableByteArrayInput(files.readAvro(files.locationOf(key), 0));
     try (var rows = new DataFileReader<>(bytes, new GenericDatumReader<GenericRecord>())) {
+      String id = rows.getMetaString("snapshot-id");
+      String sequence = Objects.requireNonNullElse(rows.getMetaString("sequence-number"), "0");
+      var contents =
+          new Contents(
+              key,
+              id == null ? null : new Origin(Long.parseLong(id), Long.parseLong(sequence)),
+              new ArrayList<>(),
+              new HashMap<>(),
+              new ArrayList<>(),
+              new ArrayList<>());
       rows.forEach(row -> add(row, contents));
-    } catch (IOException e) {
+      return contents;
+    } catch (IOException | NumberFormatException e) {
       throw new BadInputException(key + " is damaged.", e);
     }
-    return contents;
   }
 
   private void add(GenericRecord row, Contents contents) {

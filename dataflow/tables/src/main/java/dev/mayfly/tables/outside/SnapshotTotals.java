@@ -30,7 +30,7 @@ record SnapshotTotals(
       String lost = new OtherManifests(table, snapshot, files).findLost();
       if (lost != null) {
         throw new BadInputException(
-            "%s may be cut off: it leaves out the files of %s, and its snapshot states no totals. If that manifest is left over, have the table's engine remove it, or set the table option missing_totals = 'trust'."
+            "%s may be cut off: it leaves out the files of %s, and its snapshot states no totals. If a failed commit left that manifest, have the table's engine remove it. If the list is whole, you can also set the table option missing_totals = 'trust'."
                 .formatted(snapshot.manifestListLocation(), lost));
       }
     }
