@@ -232,7 +232,17 @@ final class LargePlansTest {
 
   @Test
   void rowsWithNullsAfterTheirSixthColumnAreNotComparedInPairs() throws Exception {
-    loadWideRows(16_000, row -> row + ",");
+    loadWideRows(2 * MANY_ROWS, row -> row + ",");
+    assertThat(countUnmatched("c0, c1, c2, c3, c4, c5, c6, c7")).containsExactly("" + MANY_ROWS);
+  }
+
+  @Test
+  void norAreThoseThatDifferOnlyInSuchAColumnThatHasANull() throws Exception {
+    // The one row with no id differs from the other side in its first column.
+    load(
+        repeat(8, ", ", at -> "c" + at + " INTEGER") + ", side INTEGER",
+        16_001,
+        row -> row == 16_000 ? "1,0,0,0,0,0,,,1" : "0,".repeat(6) + row + ",," + row % 2);
     String idFirst = "c6, c0, c1, c2, c3, c4, c5, c7";
     // The first run loads and compiles classes.
     var _ = nanosToCount(idFirst, 8000);

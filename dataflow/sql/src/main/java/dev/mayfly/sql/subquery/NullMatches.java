@@ -1,5 +1,6 @@
 package dev.mayfly.sql.subquery;
 
+import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
@@ -57,8 +58,9 @@ final class NullMatches {
    * Such cases double with each column, so with more, only the patterns of nulls that occur are
    * tried. Each row is copied for each pattern of the other side, and takes on its nulls. Two rows
    * are in doubt if copies of them have the same inner pattern, are the same, and have a null. Only
-   * the first few columns have a place each in the pattern. The next ones share one, and all count
-   * as null if one is. So all but the first few are compared again for each such pair.
+   * the first few columns have a place each in the pattern. The next ones share one, and if one is
+   * null, so count all of them that any row has a null in. So all but the first few are compared
+   * again for each such pair.
    */
   private static Plan byPatterns(List<Expr> operands, Plan subquery, OuterColumns outer) {
     int width = operands.size();
@@ -80,9 +82,14 @@ final class NullMatches {
     Plan innerPatterns = Relations.aggregate(subquery, pattern(innerKeys), List.of());
     Plan outerPatterns =
         Relations.distinct(
-            Relations.project(
-                Decorrelation.ANY_OUTER_ROW,
-                Relations.concat(pattern(outerKeys), List.of(anyNull(outerValues)))));
+            ofOuterRows(Relations.concat(pattern(outerKeys), List.of(anyNull(outerValues)))));
+    int places = innerPatterns.schema().size();
+    if (keys > single) {
+      Plan nullable =
+          nullable(subquery, innerKeys.subList(single, keys), outerKeys.subList(single, keys));
+      innerPatterns = Relations.join(innerPatterns, nullable, Plan.JoinKind.INNER, List.of());
+      outerPatterns = Relations.join(outerPatterns, nullable, Plan.JoinKind.INNER, List.of());
+    }
     List<Expr> met = Relations.shift(Relations.columns(outerPatterns), width);
     Plan innerCopies =
         Relations.aggregate(
@@ -90,20 +97,54 @@ final class NullMatches {
                 subquery,
                 outerPatterns,
                 Plan.JoinKind.INNER,
-                List.of(Scalars.apply("or", met.getLast(), anyNull(innerValues)))),
+                List.of(Scalars.apply("or", met.get(places), anyNull(innerValues)))),
             Relations.concat(
                 Relations.concat(pattern(innerKeys), withNulls(innerKeys, met)),
                 innerValues.subList(single, width)),
             List.of());
+
     List<Expr> tried = Relations.columns(innerPatterns);
     List<Expr> copy = Relations.shift(Relations.columns(innerCopies), tried.size());
-    List<Expr> conditions =
-        new ArrayList<>(Relations.same(Relations.concat(tried, withNulls(outerKeys, tried)), copy));
+    List<Expr> probe = Relations.concat(tried.subList(0, places), withNulls(outerKeys, tried));
+    List<Expr> conditions = new ArrayList<>(Relations.same(probe, copy));
     for (int at = single; at < width; at++) {
       Expr inner = copy.get(copy.size() - width + at);
       conditions.add(Scalars.apply("is not false", Scalars.apply("=", outerValues.get(at), inner)));
     }
     return Relations.join(innerPatterns, innerCopies, Plan.JoinKind.SEMI, conditions);
+  }
+
+  private static Plan ofOuterRows(List<Expr> values) {
+    return Relations.project(Decorrelation.ANY_OUTER_ROW, values);
+  }
+
+  /**
+   * One row that says of each key whether either side has a null in it, or none if one is empty.
+   */
+  private static Plan nullable(Plan subquery, List<Expr> innerKeys, List<Expr> outerKeys) {
+    Plan both =
+        Relations.join(
+            anyTrue(Relations.project(subquery, areNull(innerKeys))),
+            anyTrue(ofOuterRows(areNull(outerKeys))),
+            Plan.JoinKind.INNER,
+            List.of());
+    List<Expr> found = Relations.columns(both);
+    int width = found.size() / 2;
+    return Relations.project(
+        both,
+        IntStream.range(1, width)
+            .mapToObj(at -> Scalars.apply("or", found.get(at), found.get(width + at)))
+            .toList());
+  }
+
+  /** Its first column is a key, since an aggregate with none would be taken for each outer row. */
+  private static Plan anyTrue(Plan flags) {
+    return Relations.aggregate(
+        flags,
+        List.of(Exprs.TRUE),
+        Relations.columns(flags).stream()
+            .map(flag -> Aggregation.of(Aggregation.Function.MAX, flag))
+            .toList());
   }
 
   private static List<Expr> pattern(List<Expr> keys) {
@@ -114,14 +155,23 @@ final class NullMatches {
             List.of(anyNull(keys.subList(MOST_SINGLE_KEYS, keys.size()))));
   }
 
-  /** The keys, less those that either their own pattern or the other one has as null. */
+  /**
+   * The keys, less those that either their own pattern or the other one has as null.
+   *
+   * @param other starts with a pattern, and ends with what {@link #nullable} says
+   */
   private static List<Expr> withNulls(List<Expr> keys, List<Expr> other) {
     List<Expr> own = pattern(keys);
     List<Expr> masked = new ArrayList<>();
     for (Expr key : keys) {
-      int at = Math.min(masked.size(), MOST_SINGLE_KEYS);
+      int at = masked.size();
       Expr isNull =
-          at < MOST_SINGLE_KEYS ? other.get(at) : Scalars.apply("or", other.get(at), own.get(at));
+          at < MOST_SINGLE_KEYS
+              ? other.get(at)
+              : Scalars.apply(
+                  "and",
+                  other.get(other.size() - keys.size() + at),
+                  Scalars.apply("or", other.get(MOST_SINGLE_KEYS), own.getLast()));
       masked.add(new Expr.Case(isNull, new Expr.Literal(null, key.type()), key));
     }
     return masked;
