@@ -14,11 +14,11 @@ I had written that nothing else could tell the two cases apart. That was wrong: 
 
 `OtherManifests` reads every Avro file in the folders of the list and of its manifests, and the parent's manifests. An unlisted manifest is harmless if the listed ones hold or delete
 all its files. That clears those that were merged or rewritten, and those of a commit's earlier tries. It is also harmless if it can't be the snapshot's: another snapshot wrote it, and the parent does not list it.
-If the parent has expired, only a later snapshot's manifest is cleared in that way.
+If the parent has expired, its list [may still be stored](bugs/sound-snapshot-without-totals-is-refused.md). Otherwise only a later snapshot's manifest is cleared in that way, and one whose writer took no sequence number.
 
 Three sound cases look exactly like a cut, and are refused with the manifest's name unless the table has `missing_totals 'trust'`:
 
-- A failed commit has left a manifest, and the snapshot's parent has expired.
+- The parent's list has gone, some commit is known neither from the table nor from the list, and a failed commit or an older snapshot has a manifest with other files.
 - A failed or running commit has left a manifest that no list names, and whose entries name no snapshot.
 - A writer dropped a parent's manifest without recording its files as deleted.
 

@@ -39,6 +39,20 @@ value differs from its witness. My first idea was to step towards the true numbe
 places, and leave their minimum as it was. Steps from zero can't, and they survive a negation. A key stands for its whole
 group, so it takes the least and the greatest witness.
 
-It costs a second copy of each such column from the conversion to the table, which was not timed. The message names the
-column and the rounded number, since the original is gone by then. An extreme passes if an exact number ties with a rounded
-one, since it is then that row's value.
+Steps from zero are not enough, though. I had let an extreme pass if an exact number tied with a rounded one, as that row's own value.
+But [the true extreme can be the rounded one](bugs/least-stores-a-rounded-number-that-ties.md).
+
+| Option | Why it lost |
+|---|---|
+| One witness that steps towards the true number, by one step or by two | Two neighbours can still change places |
+| The floor and the ceiling of the true number | A negation swaps them, so `least(-a, b)` would need both at once |
+| A second witness that always steps towards zero | It refuses `least(9007199254740993, 9007199254740992e0)`, whose result is exact |
+| A second witness that is the true number cut towards zero | Chosen. Cutting keeps the order, so it differs for just those extremes that were rounded away from zero |
+
+The check was a `CASE` that named its value three times, which a second check would have named three times again. It is now one call.
+
+`array_remove`, `array_except`, `array_intersect` and `array_distinct` compare the elements themselves, and those that stay are then replaced by their witnesses.
+A map whose key is rounded is still searched by its witness, so a write can be refused if it finds an entry only because of that rounding.
+
+It costs two more copies of each such column from the conversion to the table, which was not timed. The message names the
+column and the rounded number, since the original is gone by then.

@@ -6,10 +6,10 @@
 
 **Cause.** Each operand was checked by itself, before the call could see a null.
 
-**Fix.** The check passes if any operand is null. A constant unit or group that no row could use is still refused when the query is planned.
+A constant unit or group that no row could use was refused when the query was planned, for the same reason.
 
-**Test.** `TrinoScopesTest.aNullOperandExcusesABadOne`.
+**Fix.** The check passes if any operand is null. A bad constant unit, group, replacement or start fails only in a row that has no null. A bad pattern is still refused at once.
 
-**Still open.** `NeedlessFailuresTest.aNullOperandExcusesABadConstantUnitOrGroup` shows the refusal of such a constant, marked as expected to fail.
+**Test.** `TrinoScopesTest.aNullOperandExcusesABadOne`, and `NullOperandsTest`, all of whose eight cases failed before the fix.
 
-**Cost.** The operands are computed again in the rows that fail the check.
+**Cost.** The operands are computed again in the rows that fail the check. In Trino's dialect, a misspelled unit shows only once the job runs.

@@ -40,17 +40,20 @@ outer values, and so also when there were none. The inputs of such a subquery no
 About 2,700 generated queries with divisions by zero were compared with DuckDB, and none gave a wrong row. One failed needlessly: in `20 / m > 1 OR m = 0`,
 the comparison stopped being a plain one once `m` carried a note, and so no longer went first. `Deferred` now fixes that order before it rewrites.
 
-**Sums.** A guarded subquery whose result is a sum of integers takes it as a wide decimal, and the branch casts that. `GuardsTest.caseGuardsTheOverflowOfASum` shows it. A sum deeper inside it is not guarded.
+**Sums.** `WideSums` takes each sum in a guarded subquery as a wide decimal, or as text if its numbers have over 25 digits, and casts the result. The overflow is then that of
+a cast, which can be guarded or deferred as any other. If nothing else in the subquery can fail, it is deferred where that is possible, so that a plain lookup in a grouped `WITH` query takes no guard's stages.
+Treating the aggregate itself as a step that can fail was the other way. It would have given a guard to every such lookup.
 
 **Still open.** A subquery that `Deferred` can't take loses its guard if the job would otherwise pass 256 stages, and is then as in 0.3.0. It can fail a sound job,
 and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 90 subqueries, marked as expected to fail.
-A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. By reading, two more failures are not guarded: the overflow of a `sum` past 38 digits, and that of
+A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. By reading, one more failure is not guarded: that of
 a projection below a limit with no order, if it is too large to move above the limit.
 
 **Test.** `GuardsTest.caseGuardsASubquery` runs each query in both ways, and `aSubqueryStillFailsWhereItsBranchIsPicked` shows that no failure is lost.
 `caseGuardsAnyNumberOfSubqueries` runs up to 80, and `aDeferredFailureReachesOnlyTheOuterRowsThatDependOnIt` follows a note through each kind of step.
 
-`NeedlessFailuresTest.caseGuardsTheOverflowOfADeeperOrWiderSum` is marked as expected to fail. No test shows the large projection: one that
+`caseGuardsTheOverflowOfADeeperOrWiderSum` has eight forms, of which six failed before `WideSums`. No test shows the large projection: one that
 doubles `1 / v` 14 times over an `UNNEST` gave the right answer.
 
 **Cost.** A guarded subquery reads the outer query up to twice more. A deferred one computes what can fail twice, and row by row in a batch where it does fail.
+A grouping with a sum that is used both inside and outside such a subquery is computed twice.

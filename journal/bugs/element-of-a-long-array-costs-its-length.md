@@ -10,7 +10,10 @@
 and `array_position` decode it once, and find flat keys by a hash table. Long constants are shared in the same way. Caching the last value inside each function was the other option, but it would
 still copy and compare the whole value for each element.
 
-**Test.** `LongValuesTest` compares the processor time for long arrays with that for short ones.
+A function that goes through the whole array, such as `array_max`, still did so for each element. `OncePerValue` now computes any expression of shared values and constants once for each such value.
+Moving it below the `UNNEST` in the plan was the other option. It would not reach the body of a lambda, and could fail for an array whose elements are all dropped.
 
-**Cost.** A batch ends with each row that has a long value. A function that goes through the whole array, such as `array_max`, still does so for each element, and so does a search for a nested key.
+**Test.** `LongValuesTest` compares the processor time for long arrays with that for short ones. Three of its five queries of whole arrays failed before `OncePerValue`, after 16 to 98 s.
+
+**Cost.** A batch ends with each row that has a long value. A function of the array and of the element, such as a lambda that reads both or a search for a nested key, still goes through the array for each element.
 A join or an exchange between `UNNEST` and the lookup still copies the array.

@@ -11,6 +11,7 @@ A null witness lost rows in the same way.
 
 **Test.** `AssignmentsTest.theCheckAddsNoRowToAnUnnest` and `norDoesItDropOne`.
 
-`aRoundedElementThatIsRemovedFailsNoWrite` shows the cost below, marked as expected to fail.
+That left `array_remove` and its like failing a write for a rounded element that they dropped. They now compare the elements themselves too.
+`aRoundedElementThatIsRemovedFailsNoWrite` shows it, and `oneThatStaysStillDoes` that the check still holds for the others.
 
-**Cost.** Other functions that compare a rounded element, such as `array_remove`, can still fail a write that does not store it.
+**Cost.** Such a function takes one more pass over its array in a write.

@@ -8,8 +8,9 @@ the limits.
 **Cause.** A function may make 256 MiB of one batch.
 
 **Fix.** An expression that fails was already evaluated again row by row, to name the row. If no row fails, those
-results now count. A batch whose final results take over 256 MiB still fails, since `Project` cannot divide one.
+results now count. Where those results are long themselves, `Project` divides the batch. It starts again with one row, and doubles that until its results take about 1 MiB.
+A checkpoint holds the rows that it has yet to compute.
 
-**Test.** `GuardsTest.textsMayBeTooLongTogetherIfTheirResultsAreShort`.
+**Test.** `GuardsTest.textsMayBeTooLongTogetherIfTheirResultsAreShort`, and `LongValuesTest.aBatchMayMakeMoreTextThanFitsAtOnce`, which failed before batches were divided.
 
-**Cost.** None for a batch that fits.
+**Cost.** A byte in each checkpoint for each projection. The first batch that is too long wastes 256 MiB of work.

@@ -16,7 +16,8 @@ With 24 columns, 30% nulls and 4,000 rows a side, that had not ended after 90 s,
 so a row has at most 64 copies, and the other columns are compared for the pairs that agree in those.
 
 That left rows which differ only in a seventh column quadratic, even if their only nulls were in the first six. So the columns from the seventh to the 24th now share one more place in the pattern.
-They are join keys unless either row has a null among them. Choosing the six columns by where the nulls really are would do better, but was not built: it needs both sides' counts joined to both sides' patterns, in more stages.
+If either row had a null among them, none was a join key, so a null in an eighth column hid an id in the seventh. One more row now says which of those columns have a null on either side,
+and the others are always keys. Choosing the six columns by their counts of nulls would do better, but was not built: each key would become a choice among all columns.
 
 **Test.** `QueryShapesTest.comparesRowsInThreeValues` checks the answers, and `LargePlansTest.rowsAreNotComparedInPairs` and `rowsOfThreeColumnsWithNullsAreNotComparedInPairs` the time,
 as does `rowsOfDozensOfColumnsAreNotCopiedForEachPatternOfNulls`. `rowsThatDifferOnlyAfterTheirSixthColumnAreNotComparedInPairs` has 300,000 rows a side.
@@ -24,6 +25,8 @@ as does `rowsOfDozensOfColumnsAreNotCopiedForEachPatternOfNulls`. `rowsThatDiffe
 **Cost.** The subquery is used four times with two columns, and three times with more. With more, the outer query is also used three times, and its
 values are grouped even if there is no null. With over six columns, a row has up to 128 copies.
 
-**Still open.** A row with a null after its sixth column meets every row that agrees in the first six. With 15,000 such rows a side, that took 13 s of CPU time, against 0.1 s with the id named first.
-`LargePlansTest.rowsWithNullsAfterTheirSixthColumnAreNotComparedInPairs` is marked as expected to fail.
+With over six, each side is grouped once more.
+
+**Still open.** A row with a null after its sixth column meets every row that agrees in the first six and in the later ones that are never null.
+`LargePlansTest.rowsWithNullsAfterTheirSixthColumnAreNotComparedInPairs` now passes with 300,000 rows a side, and `norAreThoseThatDifferOnlyInSuchAColumnThatHasANull` is marked as expected to fail.
 No plan avoids that for every input: with enough columns, this is the orthogonal vectors problem, for which nothing much better is known.

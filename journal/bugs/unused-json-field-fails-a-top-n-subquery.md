@@ -8,6 +8,9 @@
 
 **Fix.** The planner tells the two apart. A column that is only counted, tested for null or carried through a sort needs none of its fields.
 
-**Test.** `MisspelledFieldsTest.soMayOneWhoseRowIsOnlyCountedOrCarried`, of whose six cases five failed before the fix, and `aRowThatIsShownOrComparedNeedsEveryField`.
+That left a row within another that passes a sort, and an array that a lambda reads. A path can now end at a value that is only carried. The planner also follows a value into lambdas,
+and through windows, `CASE`, `coalesce` and the functions that only rearrange elements.
 
-**Cost.** A value whose uses the planner does not follow, such as an array that a lambda reads or a row within a row that passes a sort, still needs all its fields.
+**Test.** `MisspelledFieldsTest.soMayOneWhoseRowIsOnlyCountedOrCarried`, of whose cases five failed before the first fix and six more before the second, and `aRowThatIsShownOrComparedNeedsEveryField`.
+
+**Cost.** A row that is put into another value, as by `array_agg` or `zip`, or that an aggregate or a window function picks, still counts as used in all its fields.

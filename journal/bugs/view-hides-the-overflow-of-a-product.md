@@ -10,4 +10,4 @@
 
 **Test.** `RefreshTest.aProductThatOverflowsFailsARefreshAsItDoesTheQuery`.
 
-**Cost.** Two more values in each stored state of such a sum. By reading, a refresh can still fail where its query does not, if a partial sum passes 38 digits and others cancel it.
+**Cost.** Two more values in each stored state of such a sum. [A partial sum that others cancel](partial-sum-fails-only-the-refresh.md) was fixed later.
