@@ -104,12 +104,7 @@ class TrinoDialectTest {
               && same(recorded.get(2), values, Type.array(type));
       return same ? Optional.empty() : Optional.of(type + " " + values);
     } catch (IOException | IllegalArgumentException | TaskFailedException e) {
-      // Trino does not look at a bad argument if another one is null.
-      boolean alike =
-          recorded.size() == 1
-              || (recorded.get(2).toString().equals("[null]")
-                  && e.toString().matches(".*(must be at least|has no) .*"));
-      return alike ? Optional.empty() : Optional.of(e.toString());
+      return recorded.size() == 1 ? Optional.empty() : Optional.of(e.toString());
     }
   }
 

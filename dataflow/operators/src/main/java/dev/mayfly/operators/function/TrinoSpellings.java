@@ -88,7 +88,7 @@ final class TrinoSpellings {
       case UUID -> "(\\S+)";
       case TIME -> trimmed("([\\d:.]+)");
       case TINYINT, SMALLINT, INTEGER, BIGINT -> "([-+]?\\p{Nd}+)";
-      case DECIMAL -> "(" + DIGITS + ")";
+      case DECIMAL -> "(" + DIGITS.replace("\\d", "\\p{Nd}") + ")";
       case REAL, DOUBLE ->
           trimmed("([-+]?(?:NaN|Infinity)(?!\\w)|" + DIGITS + "|" + HEXADECIMAL + ")[dDfF]?");
       case DATE -> trimmed(DAY);
