@@ -228,6 +228,40 @@ class TrinoDialectTest {
     assertThat(values(plan)).hasToString(values);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT 7 / 2. AS q, a . /* all */ *, b.* FROM # | SELECT 7 / 2. AS q, a."n", a."N m", b."x" FROM #
+          SELECT * FROM (SELECT "a".* FROM #) AS t        | SELECT * FROM (SELECT "a"."n", "a"."N m" FROM #) AS t
+          SELECT * FROM #                                 | SELECT * FROM #
+          SELECT a.* FROM (SELECT 1 AS k) a               | SELECT a.* FROM (SELECT 1 AS k) a
+          SELECT CAST(ROW(1, ARRAY[ROW(2)]) AS ROW(Xy INT, "Ab" ARRAY(ROW(Cd INT)))) AS R | SELECT CAST(ROW(1, ARRAY[ROW(2)]) AS ROW(xy INT, "Ab" ARRAY(ROW(cd INT)))) AS R
+          """)
+  void aViewCanBeSpelledSoThatBothReleasesGiveItTheSameColumns(String given, String portable)
+      throws IOException {
+    String from =
+        "(SELECT 1 AS k, 2 AS n, 3 AS \"N m\") a JOIN (SELECT 1 AS k, 4 AS x) b USING (k)";
+    String sql = given.replace("#", from);
+    var query =
+        new ParsedQuery(
+            QueryText.of("-- a view\n " + sql),
+            Set.of(),
+            SqlSettings.DEFAULT.inDialect(Dialect.TRINO));
+    Plan plan = query.plans(Map.of(), Map.of()).findFirst().orElseThrow();
+
+    assertThat(query.inBothEditions(sql)).isEqualTo(portable.replace("#", from));
+    // The default dialect still has the earlier rules for both.
+    for (Dialect dialect : Dialect.values()) {
+      assertThat(plan(query.inBothEditions(sql), dialect).schema().columns())
+          .filteredOn(column -> !column.name().equals("q"))
+          .isNotEmpty()
+          .isSubsetOf(plan.schema().columns());
+    }
+  }
+
   @Test
   void constantRowsWithABareNullStillMergeIntoOneList() throws IOException {
     Plan plan = plan("SELECT 1, NULL UNION ALL ".repeat(40) + "SELECT 2, 3", Dialect.TRINO);

@@ -60,6 +60,8 @@ final class FromColumns {
 
   private boolean followsLeftSide;
 
+  private boolean hidesUsingColumns;
+
   /** The join whose ON is being validated. */
   private @Nullable SqlJoin joining;
 
@@ -164,6 +166,13 @@ final class FromColumns {
       if (starred != null) {
         if (starred.isEmpty() && item instanceof SqlIdentifier star && star.names.size() > 1) {
           throw Refusals.at(place, star + " has no columns besides those of USING; name them");
+        }
+        List<String> names = starred.stream().map(Column::name).toList();
+        // A name that is made up, or that will be, can't be written in the star's place.
+        if (hidesUsingColumns
+            && ((SqlIdentifier) item).names.size() > 1
+            && names.stream().allMatch(name -> realNames.has(name) && !taken.contains(name))) {
+          validator.noteNarrowed(place, names);
         }
         for (Column column : starred) {
           String name = taken.add(column.name()) ? column.name() : madeUp(column.name(), reserved);
@@ -272,6 +281,7 @@ final class FromColumns {
         throw Refusals.at(name.getParserPosition(), "USING has the column " + name + " twice");
       }
       if (!join.isNatural() && validator.edition().hidesUsingColumns(validator.dialect())) {
+        hidesUsingColumns = true;
         tables.replaceAll(
             (_, all) ->
                 all.stream().filter(each -> !each.equals(first) && !each.equals(second)).toList());

@@ -229,6 +229,14 @@ class UpgradeTest {
       assertThat(sql(cluster, "DESCRIBE shop.sales"))
           .anyMatch(row -> row.matches("(?i)rate,real.*"));
 
+      String joined = " FROM shop.sales s JOIN (VALUES 'Oslo') t (city) USING (city)";
+      sql(cluster, "CREATE VIEW shop.joined AS SELECT s.*" + joined, "--dialect=trino");
+      assertThat(sql(cluster, "SHOW CREATE VIEW shop.joined").toString().replace("\"", ""))
+          .as("a view that 0.5.0 can read too")
+          .contains("SELECT s.amount, s.rate" + joined);
+      assertThat(sql(cluster, "SELECT * FROM shop.joined"))
+          .containsExactly("amount,rate", "10,0.5");
+
       sql(cluster, folder.resolve("load.sql"), "--param=amount=30", "--key=load/30");
       sql(cluster, "REFRESH MATERIALIZED VIEW shop.totals");
       assertThat(sql(cy, "SELECT * FROM shop.totals")).contains("Lima,14", "Oslo,40").hasSize(3);
