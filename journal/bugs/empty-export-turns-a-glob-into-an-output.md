@@ -33,3 +33,6 @@ which has [since been fixed](l50-stray-files-hide-a-folders-outputs.md).
 
 Marking such folders at an upgrade would not help. One that has lost its files can't be found, and one that still has them is refused already, since it looks like a folder of outputs with a stray file.
 `LocationsTest.soDoesOneWhoseOutputsAreOlderThanMarks` is expected to fail.
+
+Three more ways were weighed, and none was built. The journal of `put` is forgotten soon after a put has ended, so it can't show that a folder once had files. Refusing every folder that has only outputs from before 0.5.0
+would stop the readers of all old daily results. A mark by the reader that is refused helps only a user who has been warned already, and would refuse a folder of outputs for good once it had had a stray file.

@@ -61,7 +61,8 @@ final class LongValuesTest {
         SELECT length(min(s)), length(max(s)), count(s), sum(n)
         FROM (SELECT n, rpad('' || n, 4000000 + n, repeat('x', 100000)) AS s FROM UNNEST(sequence(1, 80)) AS t (n))
         """;
-    assertThat(new JobTester().run(new Output(Sql.compile(query), "csv")).sortedLines())
+    assertThat(
+            new JobTester().withFaults(1).run(new Output(Sql.compile(query), "csv")).sortedLines())
         .containsExactly("4000010,4000009,80,3240");
   }
 }

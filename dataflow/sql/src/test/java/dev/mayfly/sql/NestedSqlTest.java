@@ -76,6 +76,7 @@ final class NestedSqlTest {
           SELECT max_by(items, -id)[1].n, min_by(id, tags), max((n, sku)) FROM t, UNNEST(items) u (sku, n) => 2,1,{field0:10,field1:a}
           SELECT split('a,,b', ','), split('a::b::c', '::', 2), split('', ','), split_to_map('b=1&a=&', '&', '=') => [a,,b],[a,b::c],[],{b:1,a:}
           SELECT array_join(ARRAY[1, NULL, 2], '-'), array_join(ARRAY['', NULL], '-', '?'), 0 || ARRAY[1] || ARRAY[2] => 1-2,-?,[0,1,2]
+          SELECT map_values(array_distinct(ARRAY[m, m])[1]) FROM (SELECT map(ARRAY['b', 'a'], ARRAY[2, 1]) m) => [2,1]
           SELECT slice(a, -2, 5), array_sort(a), array_distinct(a), array_max(a), array_remove(a, 2) FROM (SELECT ARRAY[2, NULL, 1, 2] a) => [1,2],[1,2,2,null],[2,null,1],,[null,1]
           SELECT array_union(a, b), array_intersect(a, b), array_except(a, b), arrays_overlap(a, b) FROM (SELECT ARRAY[1, NULL, 1] a, ARRAY[NULL, 3] b) => [1,null,3],[null],[1],
           SELECT map_concat(attrs, MAP(ARRAY['x'], ARRAY[7])), map_from_entries(items), map_keys(attrs) FROM t WHERE id = 1 => {x:7,y:2},{b:2,a:10},[y,x]
