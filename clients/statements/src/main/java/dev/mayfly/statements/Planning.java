@@ -39,7 +39,8 @@ record Planning(MayflyClient client, SystemTables system, InstantSource clock, Z
               client.bucket(),
               new WholeObjects(client),
               system,
-              client.api()::me);
+              client.api()::me,
+              () -> client.api().level().level());
       AtomicReference<@Nullable Instant> now = new AtomicReference<>();
       InstantSource once =
           () ->

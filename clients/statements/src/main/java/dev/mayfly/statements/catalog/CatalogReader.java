@@ -54,6 +54,7 @@ public final class CatalogReader {
   private final OutsideFiles outside;
   private final SystemTables system;
   private final Parallel.Call<SignedIn> user;
+  private final Parallel.Call<Integer> level;
   private final Map<CatalogRequest, List<CatalogEntry>> listings = new HashMap<>();
   private final Set<EntryName> closed = ConcurrentHashMap.newKeySet();
 
@@ -72,8 +73,10 @@ public final class CatalogReader {
       String bucket,
       WholeObjects objects,
       SystemTables system,
-      Parallel.Call<SignedIn> user) {
+      Parallel.Call<SignedIn> user,
+      Parallel.Call<Integer> level) {
     this.user = user;
+    this.level = level;
     this.entries = entries;
     this.storage = storage;
     this.bucket = bucket;
@@ -87,6 +90,11 @@ public final class CatalogReader {
 
   public StoreCatalog storage() {
     return storage;
+  }
+
+  /** Asks for the cluster's level. */
+  public int level() throws IOException {
+    return level.run();
   }
 
   public String userName() throws IOException {
