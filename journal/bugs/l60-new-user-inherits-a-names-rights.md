@@ -13,9 +13,13 @@ to `users` by hand, so the scheduler gives no rights to a user who has a role's 
 A leaver's name could still be added by hand. So each scheduler now notes which tokens a name had and whether it has left, and refuses any other
 token under such a name unless its line says `# inherits`. An old copy of the file, or half of one, harms nobody, since a known token brings its user back.
 Ids for users lost because every stored owner, grant and key has only the name. A record in the log lost because members judge tokens before they have caught up.
-A name that left under 0.5.0 is not noted, and a line that is replaced in one edit is a change of token.
+A line that is replaced in one edit is a change of token.
 
-**Test.** `HiddenValuesTest.aNewUserTakesOverANameOnlyIfTheOperatorSaysSo` and `aUserAndARoleShareNoName`, and `LeaversTest`.
+Nobody noted who left under 0.5.0. So as a member applies the record that raises the level, it notes each name that has rights or jobs and that it has never seen with a token.
+Doing so all the time would refuse a new user at a member whose copy of the file came after that user's first grant. Until the raise, only `user add` knows of such a name.
+
+**Test.** `HiddenValuesTest.aNewUserTakesOverANameOnlyIfTheOperatorSaysSo` and `aUserAndARoleShareNoName`, `LeaversTest` and
+`UpgradeTest.aNameThatLeftUnderTheLastReleaseIsNotTakenOverByHand`.
 
 **Cost.** Whoever grants first and adds the user afterwards needs `--inherit`, since nothing tells that from a leaver's grants. `user add`
 waits up to 10 s for schedulers that don't answer.

@@ -8,8 +8,9 @@
 
 **Fix.** The leader writes each denial of a route to `denied.jsonl`. It is a file of its own, since denials cost nothing and could push out the lines of jobs.
 
-**Still open.** Both files keep 128 MiB at most. Questions about the catalog that succeed are not recorded, and only the leader's own log names who accepted a loss.
+Questions about the catalog, and who asked to accept a loss, go to `asked.jsonl`. All three files kept only 128 MiB, so a user could push out their own lines with queries. Now the
+files of 30 days stay as well. That is bounded by the disk's free room, since a full disk would stop the scheduler.
 
-**Test.** `UntrustedUsersTest.aDenialIsRecordedWithItsUser`.
+**Test.** `UntrustedUsersTest.aDenialIsRecordedWithItsUser` and `soIsAQuestionAboutTheCatalog`, and `LogRotationTest.anArchiveKeepsEveryRecentFile`.
 
-**Cost.** Up to 128 MiB more of each scheduler's disk.
+**Cost.** A line for each statement that is planned, and up to 32 GiB of a scheduler's disk for each file. Whoever writes more than that in 30 days still pushes lines out.

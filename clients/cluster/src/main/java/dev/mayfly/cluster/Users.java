@@ -49,7 +49,9 @@ public final class Users {
 
   /** Whether a user of this name has been removed. */
   public static boolean hasLeft(Path folder, String name) throws IOException {
-    return namesIn(folder.resolve(NAMES_FILE)).contains(name) && !has(folder, name);
+    return (namesIn(folder.resolve(NAMES_FILE)).contains(name)
+            || namesIn(folder.resolve(SEEN_FILE)).contains(name))
+        && !has(folder, name);
   }
 
   public static boolean has(Path folder, String name) throws IOException {

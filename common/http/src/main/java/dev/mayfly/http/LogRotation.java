@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Timer;
 import java.util.TimerTask;
 
@@ -21,6 +23,8 @@ public final class LogRotation {
   public static final long FULL_BYTES = 32 << 20;
 
   private static final int OLDER_FILES = 3;
+  private static final int MOST_ARCHIVED = 1000;
+  private static final Duration ARCHIVED_FOR = Duration.ofDays(30);
   private static final long PERIOD_MS = 1000;
 
   private LogRotation() {}
@@ -35,9 +39,41 @@ public final class LogRotation {
 
   /** Moves the contents of a full file to {@code FILE.1}, that to {@code FILE.2}, and so on. */
   public static void rotateIfFull(Path file) throws IOException {
-    if (!Files.isRegularFile(file) || Files.size(file) < FULL_BYTES) {
+    if (isFull(file)) {
+      rotate(file, OLDER_FILES);
+    }
+  }
+
+  /**
+   * The same for a record of what users did, who must not be able to push their own lines out. It
+   * also keeps the files of the last 30 days, as long as they take less than a quarter of the room
+   * that the disk has left.
+   */
+  public static void archiveIfFull(Path file) throws IOException {
+    if (!isFull(file)) {
       return;
     }
+    long room = Math.min(Files.getFileStore(file).getUsableSpace() / 4 / FULL_BYTES, MOST_ARCHIVED);
+    int kept = OLDER_FILES;
+    while (kept < room && isRecent(older(file, kept))) {
+      kept++;
+    }
+    for (int age = kept + 1; Files.deleteIfExists(older(file, age)); ) {
+      age++;
+    }
+    rotate(file, kept);
+  }
+
+  private static boolean isRecent(Path file) throws IOException {
+    return Files.exists(file)
+        && Files.getLastModifiedTime(file).toInstant().isAfter(Instant.now().minus(ARCHIVED_FOR));
+  }
+
+  private static boolean isFull(Path file) throws IOException {
+    return Files.isRegularFile(file) && Files.size(file) >= FULL_BYTES;
+  }
+
+  private static void rotate(Path file, int olderFiles) throws IOException {
     // Printing waits meanwhile, so that no line falls between the copy and the emptying.
     synchronized (System.out) {
       synchronized (System.err) {
@@ -48,7 +84,7 @@ public final class LogRotation {
         }
       }
     }
-    for (int age = OLDER_FILES - 1; age >= 0; age--) {
+    for (int age = olderFiles - 1; age >= 0; age--) {
       if (Files.exists(older(file, age))) {
         Files.move(older(file, age), older(file, age + 1), StandardCopyOption.REPLACE_EXISTING);
       }

@@ -8,6 +8,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,5 +34,21 @@ class LogRotationTest {
         assertThat(older.read()).isEqualTo(5 - age);
       }
     }
+  }
+
+  @Test
+  void anArchiveKeepsEveryRecentFile(@TempDir Path folder) throws IOException {
+    Path log = folder.resolve("log");
+    for (int age = 1; age <= 7; age++) {
+      Files.setLastModifiedTime(
+          Files.writeString(folder.resolve("log." + age), "was " + age),
+          FileTime.from(Instant.now().minus(Duration.ofDays(age <= 5 ? 29 : 31))));
+    }
+
+    LogRotation.archiveIfFull(Files.write(log, new byte[(int) LogRotation.FULL_BYTES]));
+
+    assertThat(log).isEmptyFile();
+    assertThat(folder.resolve("log.6")).hasContent("was 5");
+    assertThat(folder.resolve("log.7")).doesNotExist();
   }
 }

@@ -13,7 +13,7 @@ import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
 import dev.mayfly.scheduler.server.http.DemotedUsers;
-import dev.mayfly.scheduler.server.http.DenialLog;
+import dev.mayfly.scheduler.server.http.RequestLog;
 import dev.mayfly.scheduler.server.http.Users;
 import dev.mayfly.scheduler.server.incidents.IncidentBook;
 import dev.mayfly.scheduler.server.incidents.OutageWatch;
@@ -159,6 +159,7 @@ final class Scheduler implements AutoCloseable {
                 audit,
                 new AccessLog(options.dir.resolve("access.jsonl")),
                 fatal));
+    driver.atRaise(users::noteLeaversAmong);
     running.complete(driver);
     driver.dateCommitsBy(majorityTime);
     Peers peers = own(new Peers(tls));
@@ -199,12 +200,7 @@ final class Scheduler implements AutoCloseable {
         HttpServer.start(
             HttpServer.Options.of("api", options.bind, options.self().httpPort())
                 .withTls(tls.serverContext()),
-            own(
-                new Api(
-                    services,
-                    users,
-                    time::isOwn,
-                    new DenialLog(options.dir.resolve("denied.jsonl"))))));
+            own(new Api(services, users, time::isOwn, new RequestLog(options.dir, driver::now)))));
     driver.start(log);
     own(new DemotedUsers(driver, users));
   }

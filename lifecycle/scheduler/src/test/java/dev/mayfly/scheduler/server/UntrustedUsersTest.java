@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.Totals;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,6 +63,15 @@ class UntrustedUsersTest {
     assertThat(rig.users.resolveSibling("s0/denied.jsonl"))
         .content()
         .contains("\"user\":\"ana\"", umasJob + "/cancel", refusal.message());
+  }
+
+  @Test
+  void soIsAQuestionAboutTheCatalog() {
+    var _ = uma.send("POST", "/v1/catalog/read", CatalogRequest.inSchema("sales"), GATEWAY);
+
+    assertThat(rig.users.resolveSibling("s0/asked.jsonl"))
+        .content()
+        .contains("\"user\":\"uma\"", "\"about\":\"sales.*\"");
   }
 
   @Test

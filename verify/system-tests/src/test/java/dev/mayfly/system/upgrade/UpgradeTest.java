@@ -6,6 +6,7 @@ import dev.mayfly.api.dataflow.Job;
 import dev.mayfly.cluster.Ports;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -246,6 +247,29 @@ class UpgradeTest {
       sql(cluster, folder.resolve("kept.sql"), "--key=numbers");
       assertThat(sql(cluster, "SELECT n FROM shop.notes ORDER BY n"))
           .containsExactly("n", "1", "2", "3");
+    } finally {
+      Command.run(cluster, "down").assertSucceeded();
+    }
+  }
+
+  @Test
+  void aNameThatLeftUnderTheLastReleaseIsNotTakenOverByHand() throws Exception {
+    unpack("0.5.0");
+    Path cluster = folder.resolve("finished");
+    Path users = cluster.resolve("users");
+    List<String> before = Files.readAllLines(users);
+    Files.write(users, before.stream().filter(line -> !line.startsWith("cy ")).toList());
+    Command.run(cluster, UP).assertSucceeded();
+    try {
+      var _ =
+          Eventually.until(
+              "the level is raised",
+              () -> Command.run(cluster, "level", "--raise", "6"),
+              raise -> raise.status() == 0);
+
+      Files.write(users, before);
+
+      Command.run(folder.resolve("cy"), "jobs").assertFailedWith("was an earlier user's");
     } finally {
       Command.run(cluster, "down").assertSucceeded();
     }

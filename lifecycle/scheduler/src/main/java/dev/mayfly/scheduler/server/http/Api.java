@@ -86,7 +86,7 @@ public final class Api implements RequestHandler, AutoCloseable {
   private final Services services;
   private final Users users;
   private final BooleanSupplier ownTime;
-  private final DenialLog denials;
+  private final RequestLog requests;
   private final Follower follower;
   private final Releases releases = new Releases(Release.CURRENT, System::nanoTime);
   private final MemberRoutes member;
@@ -100,10 +100,10 @@ public final class Api implements RequestHandler, AutoCloseable {
   /**
    * @param ownTime see {@link Peers#OWN_TIME_HEADER}
    */
-  public Api(Services services, Users users, BooleanSupplier ownTime, DenialLog denials)
+  public Api(Services services, Users users, BooleanSupplier ownTime, RequestLog requests)
       throws IOException {
     this.ownTime = ownTime;
-    this.denials = denials;
+    this.requests = requests;
     this.services = services;
     this.users = users;
     page = new WebPage(services.gateways());
@@ -118,7 +118,8 @@ public final class Api implements RequestHandler, AutoCloseable {
     StatementRoutes statements =
         new StatementRoutes(services.driver(), services.log(), services.time());
     PutRoutes puts = new PutRoutes(services.driver());
-    CatalogRoutes catalog = new CatalogRoutes(services.driver(), services.log(), services.time());
+    CatalogRoutes catalog =
+        new CatalogRoutes(requests, services.driver(), services.log(), services.time());
     routes =
         List.of(
             new Route("GET " + JOB, 0, evenBeforeALook(ifSeen(jobs::status))),
@@ -158,7 +159,7 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route(
                 "POST /v1/accept-loss",
                 SMALL_BODY,
-                evenIfStale(call -> vouching.acceptLoss(call, services.outputs()))),
+                evenIfStale(call -> vouching.acceptLoss(call, services.outputs(), requests))),
             new Route(
                 "POST /v1/members/replace", SMALL_BODY, call -> Json.ok(member.replace(call))),
             new Route(
@@ -342,12 +343,7 @@ public final class Api implements RequestHandler, AutoCloseable {
           largeBodies.inTurn(call.body().length, () -> route.action().apply(call)));
     } catch (RefusedException e) {
       if (e.refusal().reason() == Reason.FORBIDDEN) {
-        denials.add(
-            new DenialLog.Line(
-                services.driver().now().toEpochMilli(),
-                call.caller().analyst(),
-                call.exchange().method() + " " + call.exchange().path(),
-                e.refusal().message()));
+        requests.denied(call, e.refusal().message());
       }
       respond(call.exchange(), Json.refusal(e.refusal()));
     } catch (RuntimeException e) {

@@ -33,7 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** What the leader answers about the catalog of tables. Each method blocks its caller. */
-record CatalogRoutes(Driver driver, ReplicatedLog log, MajorityTime time) {
+record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, MajorityTime time) {
   private static final Duration POLL = Duration.ofMillis(25);
 
   /** The client then asks again. */
@@ -54,6 +54,7 @@ record CatalogRoutes(Driver driver, ReplicatedLog log, MajorityTime time) {
     }
     var _ = SubmittedTransactions.list(request.contentsOf(), "contentsOf", Transaction.MOST_READS);
     CatalogListing listing = listing(call, request);
+    requests.asked(call, subjectOf(request));
     if (request.pastMs() <= 0) {
       return listing;
     }
@@ -92,11 +93,27 @@ record CatalogRoutes(Driver driver, ReplicatedLog log, MajorityTime time) {
     }
   }
 
+  private static String subjectOf(CatalogRequest request) {
+    return request.everything()
+        ? "*.*"
+        : Stream.of(
+                request.names().stream().map(EntryName::toString),
+                request.contentsOf().stream().map(schema -> schema + ".*"),
+                Stream.of("*").filter(_ -> request.schemas()))
+            .flatMap(names -> names)
+            .collect(Collectors.joining(", "));
+  }
+
   private CatalogListing listing(Call call, CatalogRequest request) {
     Call.confirmLead(log);
     CatalogView.Answer answer =
         Call.await(
-            driver.query(core -> CatalogView.read(core.state().catalog(), call.caller(), request)));
+            driver.query(
+                core ->
+                    call.access().trusted()
+                        ? CatalogView.read(core.state().catalog(), call.caller(), request)
+                        : CatalogView.readConcealed(
+                            core.state().catalog(), call.caller(), request)));
     if (answer.denial().isPresent()) {
       throw new RefusedException(Refusal.Reason.FORBIDDEN, answer.denial().get());
     }

@@ -46,9 +46,7 @@ final class Leavers {
    * @param whole whether those who have no line have left
    */
   Set<String> takenOverIn(Collection<Line> lines, boolean whole) throws IOException {
-    if (isSaved && Files.exists(file)) {
-      known = Set.copyOf(Files.readAllLines(file, UTF_8));
-    }
+    reread();
     Set<String> present =
         lines.stream()
             .filter(
@@ -64,20 +62,46 @@ final class Leavers {
         .map(Line::token)
         .forEach(next::add);
     for (String fact : known) {
-      String name = fact.split(" ", 2)[0];
+      String name = nameIn(fact);
       if (!present.contains(name)) {
         next.add(fact);
         next.add(whole ? name + LEFT : fact);
       }
     }
-    if (!next.equals(known)) {
-      known = next;
-      save();
-    }
+    keep(next);
     return lines.stream()
         .map(Line::name)
         .filter(name -> !present.contains(name))
         .collect(Collectors.toSet());
+  }
+
+  /** Notes those of these names that it has never seen with a token. */
+  void noteLeaversAmong(Set<String> names) throws IOException {
+    reread();
+    Set<String> seen = known.stream().map(Leavers::nameIn).collect(Collectors.toSet());
+    Set<String> next = new TreeSet<>(known);
+    names.stream()
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .filter(name -> !seen.contains(name))
+        .forEach(name -> next.add(name + LEFT));
+    keep(next);
+  }
+
+  private static String nameIn(String fact) {
+    return fact.split(" ", 2)[0];
+  }
+
+  private void reread() throws IOException {
+    if (isSaved && Files.exists(file)) {
+      known = Set.copyOf(Files.readAllLines(file, UTF_8));
+    }
+  }
+
+  private void keep(Set<String> next) {
+    if (!next.equals(known)) {
+      known = next;
+      save();
+    }
   }
 
   private void save() {

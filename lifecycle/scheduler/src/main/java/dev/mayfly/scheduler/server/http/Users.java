@@ -125,6 +125,16 @@ public final class Users {
         .collect(Collectors.toSet());
   }
 
+  /** Nobody noted who left before level 6, but such a name still has its rights and jobs. */
+  public synchronized void noteLeaversAmong(Set<String> names) {
+    try {
+      loadIfChanged().forEach(LOG::warn);
+      leavers.noteLeaversAmong(names);
+    } catch (IOException e) {
+      LOG.warn("the users who left before the level was raised are not noted: {}", e.toString());
+    }
+  }
+
   /** Forgets that a user was once trusted more. */
   synchronized void settle(String name) {
     highest.compute(name, (_, _) -> trust().get(name));

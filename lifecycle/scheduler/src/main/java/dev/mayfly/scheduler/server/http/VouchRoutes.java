@@ -114,7 +114,7 @@ final class VouchRoutes {
     return stamped();
   }
 
-  Object acceptLoss(Call call, StoredOutputs outputs) {
+  Object acceptLoss(Call call, StoredOutputs outputs, RequestLog requests) {
     call.requireAdmin();
     if (outputs.lacksBucket()) {
       throw new RefusedException(
@@ -127,6 +127,7 @@ final class VouchRoutes {
         "true".equals(call.exchange().query("giveUpCommits"))
             ? Kind.GIVE_UP_COMMITS
             : Kind.ACCEPT_LOSS;
+    requests.asked(call, kind.name());
     Optional<Effect.Vouched> accepted = await(driver.vouch(kind), ACCEPTANCE_WAIT);
     if (accepted.isEmpty()) {
       String problem = await(driver.query(SchedulerCore::cluster)).storageProblem();

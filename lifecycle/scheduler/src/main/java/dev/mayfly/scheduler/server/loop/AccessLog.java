@@ -181,7 +181,7 @@ public final class AccessLog {
       return;
     }
     try {
-      LogRotation.rotateIfFull(file);
+      LogRotation.archiveIfFull(file);
       Files.write(file, lines.toString().getBytes(UTF_8), CREATE, APPEND);
       failing = false;
     } catch (IOException e) {

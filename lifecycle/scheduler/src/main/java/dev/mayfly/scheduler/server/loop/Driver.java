@@ -31,6 +31,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -83,6 +84,7 @@ public final class Driver implements AutoCloseable {
   private final List<String> endedJobs = new ArrayList<>();
   private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
   private @Nullable Leading leading;
+  private Consumer<Set<String>> atRaise = _ -> {};
   private long ticks;
   private volatile boolean runsJobs;
   private volatile boolean leadsNoJob;
@@ -127,6 +129,11 @@ public final class Driver implements AutoCloseable {
   /** Call before the log is opened. */
   public void dateCommitsBy(CommitClock commitClock) {
     loop.post(() -> core.dateCommitsBy(commitClock));
+  }
+
+  /** Sets who is told of the users that the state names, when a record raises the level. */
+  public void atRaise(Consumer<Set<String>> listener) {
+    loop.post(() -> atRaise = listener);
   }
 
   /** Runs a step on the loop, to see that it answers. */
@@ -403,6 +410,9 @@ public final class Driver implements AutoCloseable {
       case Effect.Applied applied -> {
         if (audit != null) {
           audit.add(applied);
+        }
+        if (applied.record().hasRaiseLevel() && applied.outcome() == Outcome.DONE) {
+          atRaise.accept(NamedUsers.in(core.state()));
         }
         if (applied.record().hasSeal() && applied.outcome() == Outcome.DONE) {
           sealedJobs.add(applied.record().getSeal().getJob());

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,5 +92,16 @@ class LeaversTest {
     assertThat(users.find("second", null)).isEmpty();
 
     assertThat(started(line("sam", "third")).find("third", null)).isPresent();
+  }
+
+  @Test
+  void aNameThatHasRightsAndNoLineAtTheRaiseHasLeft() throws IOException {
+    started(line("ana", "first")).noteLeaversAmong(Set.of("Sam", "ana"));
+
+    Users users = started(line("sam", "new"), line("ana", "second"), line("bo", "b"));
+
+    assertThatThrownBy(() -> users.find("new", null)).hasMessageContaining("an earlier user's");
+    assertThat(users.find("second", null)).isPresent();
+    assertThat(users.find("b", null)).isPresent();
   }
 }
