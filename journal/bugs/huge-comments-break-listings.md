@@ -2,16 +2,23 @@
 
 **Found by** a model that read the code.
 
-**How it showed.** With 38 comments of 900,000 characters, a question for every column's comment failed, and did not say whose they were.
-One that read no comment still worked with 150, but with 560 it ran its planner out of memory. It now answers.
+**How it showed.** With 38 comments of 900,000 characters, a question for every column's comment failed, as JDBC's `getColumns` does with no schema.
+One that read no comment still worked with 150, but with 560 it ran its planner out of memory.
 
-**Cause.** Each question held every table's head and put every comment in its plan, whether or not it read them.
+**Cause.** Each question held every table's head, put every comment in its plan, and had to fit in one answer.
 
-**Fix.** A listing keeps no head, and has comments only if the query reads them. If they pass what an answer can hold, it is refused at once and names the schema with the most. A limit on a comment was the other option. It would refuse what 0.5.0 took, and many shorter comments would do the same harm.
+**Fix.** A listing keeps no head, and has comments only if the query reads them. If its rows may pass what one answer holds, a gateway's planner streams them to files, and the
+question becomes an ordinary job with pages. That also serves a catalog that is merely large.
 
-**Still open.** A question that asks for every comment, as JDBC's `getColumns` does with no schema, fails if they are that long.
+| Other way | Why not |
+|---|---|
+| A limit on a comment, or on a table's comments | It refuses what 0.5.0 took, and more tables do the same harm |
+| Cutting the longest comments | A condition on them would give a wrong answer |
+| A job with the rows in its plan | The planner would still hold them all |
 
-**Test.** `HiddenValuesTest.anothersHugeCommentsFailOnlyTheQuestionsThatAskForThemAll`. Without the fix only its check of the message fails, since the
-case of 560 is too large for CI.
+**Still open.** Such a listing must be written within the limit on planning time. A trusted user's command plans by itself and has nobody to delete the files, so it
+still refuses over 32 MiB of comments, and names the schema with the most.
 
-**Cost.** None that was seen.
+**Test.** `HiddenValuesTest.anothersHugeCommentsFailNoQuestion`. It asserted the failure before.
+
+**Cost.** A question about over 50,000 columns or so needs a worker, and its files stay for an hour.

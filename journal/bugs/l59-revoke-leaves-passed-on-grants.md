@@ -13,6 +13,11 @@ design](../rights-over-time.md).
 A grant from before level 6 has no grantor, and at first outlived the `REVOKE`. Now the leader reads the commits' copies back until it
 has found who made each, and the next seal records that.
 
+A tester's lead was that the trace missed a grantor whose option had since moved to a role. It now also counts a later option that stands without the grant in question.
+
+**Still open.** A grant stays if its maker lost the option before the raise, as it did under the release that stored it. Ending it at the raise would take stored rights away
+unasked, and a copy does not say whether its maker was an administrator. `EarlierGrantsTest.aRevokeEndsWhatWasPassedOnWithAnOptionThatWasLostBeforeTheRaise` is marked as expected to fail.
+
 **Test.** `PassedOnGrantsTest` and `EarlierGrantsTest`.
 
 **Cost.** It needs level 6. If anyone holds a grant option, then after the level is raised, statements that can

@@ -15,11 +15,12 @@ token under such a name unless its line says `# inherits`. An old copy of the fi
 Ids for users lost because every stored owner, grant and key has only the name. A record in the log lost because members judge tokens before they have caught up.
 A line that is replaced in one edit is a change of token.
 
-Nobody noted who left under 0.5.0. So as a member applies the record that raises the level, it notes each name that has rights or jobs and that it has never seen with a token.
-Doing so all the time would refuse a new user at a member whose copy of the file came after that user's first grant. Until the raise, only `user add` knows of such a name.
+Nobody noted who left under 0.5.0. So when a member begins to lead at level 5, and when it applies the record that raises the level, it notes each name that has rights or jobs and that it has never seen with a token.
+Doing so all the time would refuse a new user at a member whose copy of the file came after that user's first grant.
+A tester then found that `user add` took such a name if it had only jobs, or if the cluster was down. It now reads the schedulers' notes too. A gateway had answered a refused newcomer with 503, and now says why with 401.
 
 **Test.** `HiddenValuesTest.aNewUserTakesOverANameOnlyIfTheOperatorSaysSo` and `aUserAndARoleShareNoName`, `LeaversTest` and
-`UpgradeTest.aNameThatLeftUnderTheLastReleaseIsNotTakenOverByHand`.
+`UpgradeTest.aNameThatLeftUnderTheLastReleaseIsNotTakenOver`.
 
 **Cost.** Whoever grants first and adds the user afterwards needs `--inherit`, since nothing tells that from a leaver's grants. `user add`
 waits up to 10 s for schedulers that don't answer.

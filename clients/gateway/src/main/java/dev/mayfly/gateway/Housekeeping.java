@@ -25,6 +25,8 @@ record Housekeeping(MayflyClient client, Duration resultLifetime) {
   /** A statement that meets a conflict is planned again from its text, perhaps after hours. */
   private static final Duration STATEMENT_LIFETIME = Duration.ofDays(1);
 
+  private static final Duration LISTING_LIFETIME = Duration.ofHours(1);
+
   private interface Chore {
     void run() throws IOException;
   }
@@ -45,6 +47,7 @@ record Housekeeping(MayflyClient client, Duration resultLifetime) {
       }
     }
     client.store().delete(olderThan(STATEMENT_LIFETIME, GatewayKeys.STATEMENTS));
+    client.store().delete(olderThan(LISTING_LIFETIME, GatewayKeys.LISTINGS));
   }
 
   private List<String> olderThan(Duration lifetime, String prefix) throws IOException {

@@ -19,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -134,13 +133,12 @@ final class Reception implements RequestHandler {
         if (exchange.method().equals("OPTIONS")) {
           return CrossOrigin.PREFLIGHT;
         }
-        Optional<User> user = signIn(token);
-        return user.isPresent()
-            ? answer(user.get())
-            : Response.text(
-                    401, "Send a user's token, as the password or as 'Authorization: Bearer TOKEN'")
-                .withHeader("WWW-Authenticate", "Basic realm=\"Mayfly\"");
-      } catch (UnavailableException | RefusedException e) {
+        return token.matches("[!-~]{1,1000}") ? answer(signIn(token)) : unknown("");
+      } catch (RefusedException e) {
+        return e.refusal().reason() == Refusal.Reason.UNAUTHENTICATED
+            ? unknown(" (" + e.getMessage() + ")")
+            : unavailable(String.valueOf(e.getMessage()));
+      } catch (UnavailableException e) {
         return unavailable(String.valueOf(e.getMessage()));
       } catch (IOException | InterruptedException | RuntimeException e) {
         LOG.warn("a request failed", e);
@@ -164,21 +162,17 @@ final class Reception implements RequestHandler {
   }
 
   /** A scheduler is asked each time, so that a removed user loses access at once. */
-  private Optional<User> signIn(String token) throws IOException {
-    if (!token.matches("[!-~]{1,1000}")) {
-      return Optional.empty();
-    }
+  private User signIn(String token) throws IOException {
     MayflyClient client = cluster.actingFor(token);
-    try {
-      var user = new User(token, client.api().me(), client.api());
-      accounts.put(token, user.name());
-      return Optional.of(user);
-    } catch (RefusedException e) {
-      if (e.refusal().reason() == Refusal.Reason.UNAUTHENTICATED) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+    var user = new User(token, client.api().me(), client.api());
+    accounts.put(token, user.name());
+    return user;
+  }
+
+  private static Response unknown(String why) {
+    return Response.text(
+            401, "Send a user's token, as the password or as 'Authorization: Bearer TOKEN'" + why)
+        .withHeader("WWW-Authenticate", "Basic realm=\"Mayfly\"");
   }
 
   private static String token(String authorization) {

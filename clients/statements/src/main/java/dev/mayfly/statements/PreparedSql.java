@@ -17,6 +17,7 @@ import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.catalog.RowShelf;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
@@ -97,13 +98,20 @@ public final class PreparedSql {
     return changeType().isPresent() ? Schema.of() : rows().schema();
   }
 
-  /** Its rows, if it only asks about the catalog. That starts no job. */
+  /** Its rows, if it only asks about the catalog and they need no job. */
   public Optional<Outcome.Rows> answer() throws IOException {
     if (!system.answers(script)) {
       return Optional.empty();
     }
-    Plan rows = rows();
-    return Optional.of(new Outcome.Rows(rows.schema(), LocalRun.rows(rows)));
+    try {
+      Plan rows = new PreparedSql(client, system.withoutShelf(), file, place).rows();
+      return Optional.of(new Outcome.Rows(rows.schema(), LocalRun.rows(rows)));
+    } catch (RowShelf.Needed tooLarge) {
+      if (system.hasShelf()) {
+        return Optional.empty();
+      }
+      throw tooLarge;
+    }
   }
 
   private Plan rows() throws IOException {

@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.Script;
+import dev.mayfly.statements.catalog.RowShelf;
 import dev.mayfly.statements.catalog.SystemTable;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
@@ -47,8 +48,17 @@ public final class Statements {
 
   /** With more tables about the catalog than those of {@code information_schema}. */
   public Statements(MayflyClient client, List<SystemTable> more) {
+    this(client, new SystemTables(more));
+  }
+
+  /** The same, where a question with very long comments is to be answered by a job. */
+  public Statements(MayflyClient client, List<SystemTable> more, RowShelf shelf) {
+    this(client, new SystemTables(more, shelf));
+  }
+
+  private Statements(MayflyClient client, SystemTables system) {
     this.client = client;
-    this.system = new SystemTables(more);
+    this.system = system;
   }
 
   /** Lets a process that plans many statements keep so many bytes of tables' metadata. */

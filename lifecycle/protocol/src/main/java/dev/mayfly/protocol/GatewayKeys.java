@@ -11,5 +11,10 @@ public final class GatewayKeys {
   /** Statements that are too long for a URI. */
   public static final String STATEMENTS = Layout.ROOT + "statements/";
 
+  /**
+   * Rows about the catalog that are too large for a plan. Unlike the root's, jobs can scan these.
+   */
+  public static final String LISTINGS = Layout.PRINTED + ".listings/";
+
   private GatewayKeys() {}
 }

@@ -100,7 +100,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
 
   private PlanAnswer run() throws IOException {
     ClientStatement statement = request.statement();
-    var runner = new Statements(client, SystemCatalog.TABLES);
+    var runner = new Statements(client, SystemCatalog.TABLES, new StoredListings(client.store()));
     var own =
         new SessionStatements(
             statement, request.user().name(), client.api(), sql -> runner.describe(sql, session()));

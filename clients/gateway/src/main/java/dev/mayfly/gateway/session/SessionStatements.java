@@ -243,8 +243,14 @@ record SessionStatements(
 
   /** Spells rows as a worker would, so that values have one way to a client. */
   Content contentOf(Schema schema, List<Row> rows) throws IOException {
+    byte[] lines = asLines(schema, rows, statement.namesZones());
+    List<ResultColumn> columns = ResultColumn.allOf(schema);
+    return Content.ofRows(columns, new TrinoRows(columns).add(lines, 0, lines.length).finish());
+  }
+
+  static byte[] asLines(Schema schema, List<Row> rows, boolean namesZones) throws IOException {
     var lines = new ByteArrayOutputStream();
-    BatchWriter writer = JsonLinesWriter.open(schema, lines, statement.namesZones());
+    BatchWriter writer = JsonLinesWriter.open(schema, lines, namesZones);
     var batch = new Batch(schema.types());
     for (Row row : rows) {
       batch.clear();
@@ -252,8 +258,6 @@ record SessionStatements(
       writer.write(batch);
     }
     writer.finish();
-    List<ResultColumn> columns = ResultColumn.allOf(schema);
-    return Content.ofRows(
-        columns, new TrinoRows(columns).add(lines.toByteArray(), 0, lines.size()).finish());
+    return lines.toByteArray();
   }
 }

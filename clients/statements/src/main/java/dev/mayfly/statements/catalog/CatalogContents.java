@@ -6,10 +6,12 @@ import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.sql.script.TableName;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +19,26 @@ import org.jspecify.annotations.Nullable;
  * The entries that a user may see and that a query may want. They are fetched at their first use.
  */
 public final class CatalogContents {
-  /** Of the comments that one question reads. No answer of a gateway is longer. */
-  private static final long MOST_TEXT = 32 << 20;
+  private static final int AT_ONCE = 4 * Parallel.TRANSFERS;
+
+  /** How much may be described before {@link RowShelf.Needed} is thrown. */
+  enum Limit {
+    /** In characters of comments. */
+    MEMORY(32 << 20),
+    /** In bytes, which leaves room for any other rows in a gateway's answer. */
+    ONE_ANSWER(24 << 20),
+    NONE(Long.MAX_VALUE);
+
+    final long most;
+
+    Limit(long most) {
+      this.most = most;
+    }
+  }
 
   private final CatalogReader reader;
   private final boolean withComments;
+  private final Limit limit;
   private final Map<String, Long> textBySchema = new HashMap<>();
   private long text;
   private final NameFilter filter;
@@ -32,7 +49,9 @@ public final class CatalogContents {
       CatalogReader reader,
       NameFilter filter,
       @Nullable List<CatalogEntry> entries,
-      boolean withComments) {
+      boolean withComments,
+      Limit limit) {
+    this.limit = limit;
     this.withComments = withComments;
     this.reader = reader;
     this.filter = filter;
@@ -74,36 +93,49 @@ public final class CatalogContents {
                 new Description(table.name(), Description.Column.of(table.columns()), null, null));
   }
 
-  /** Reads one object for each entry. */
+  /** Reads one object for each entry, as the stream is used. */
   public Stream<Description> describe(Stream<CatalogEntry> wanted) throws IOException {
-    return Parallel.map(wanted.toList(), Parallel.TRANSFERS, this::describe).stream();
+    return describe(wanted, true);
   }
 
-  private Description describe(CatalogEntry entry) throws IOException {
-    Description whole = reader.describe(entry);
+  private Stream<Description> describe(Stream<CatalogEntry> wanted, boolean withQueries) {
+    return wanted
+        .gather(Gatherers.windowFixed(AT_ONCE))
+        .flatMap(some -> describeAll(some, withQueries));
+  }
+
+  private Stream<Description> describeAll(List<CatalogEntry> some, boolean withQueries) {
+    try {
+      return Parallel.map(some, Parallel.TRANSFERS, entry -> describe(entry, withQueries)).stream();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Description describe(CatalogEntry entry, boolean withQuery) throws IOException {
+    Description stored = reader.describe(entry);
+    Description whole = withQuery ? stored : stored.withoutQuery();
     Description wanted = withComments ? whole : whole.withoutComments();
-    count(entry.name().schema(), wanted.lengthOfComments());
+    count(
+        entry.name().schema(),
+        limit == Limit.ONE_ANSWER ? wanted.mostBytes() : wanted.lengthOfComments());
     return wanted;
   }
 
   private synchronized void count(String schema, long length) {
     textBySchema.merge(schema, length, Long::sum);
     text += length;
-    if (text > MOST_TEXT) {
-      throw new IllegalArgumentException(
+    if (text > limit.most) {
+      throw new RowShelf.Needed(
           "The comments that this asks for have over %d characters, most of all in the schema %s; ask for some schemas or tables by name, or for no comments"
               .formatted(
-                  MOST_TEXT,
+                  limit.most,
                   Collections.max(textBySchema.entrySet(), Map.Entry.comparingByValue()).getKey()));
     }
   }
 
   /** Describes the {@link #relations} and the {@link #builtIn} tables, without views' queries. */
   public Stream<Description> descriptions() throws IOException {
-    return Stream.concat(
-        builtIn(),
-        Parallel.map(
-            relations().toList(), Parallel.TRANSFERS, entry -> describe(entry).withoutQuery())
-            .stream());
+    return Stream.concat(builtIn(), describe(relations(), false));
   }
 }

@@ -37,6 +37,15 @@ public record Description(
         .sum();
   }
 
+  /** At most what its rows take as JSON, in which a character may need six bytes. */
+  long mostBytes() {
+    long names = name.toString().length();
+    return 6 * (lengthOfComments() + (query == null ? 0 : query.length()))
+        + columns.stream()
+            .mapToLong(each -> 150 + 6 * (names + each.name().length() + each.typeName().length()))
+            .sum();
+  }
+
   /** One of its columns. */
   public record Column(String name, Type type, boolean required, @Nullable String comment) {
     /** Columns that may be null, and have no comments. */

@@ -13,6 +13,7 @@ import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.TableReference;
+import dev.mayfly.statements.catalog.CatalogContents.Limit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +35,32 @@ public final class SystemTables {
   private static final Set<String> COMMENT_COLUMNS = Set.of("comment", "remarks");
 
   private final Map<String, SystemTable> tables = new HashMap<>();
+  private final @Nullable RowShelf shelf;
+  private final Limit limit;
 
   /** Those of {@code information_schema}, and more. */
   public SystemTables(List<SystemTable> more) {
+    this(more, null, Limit.MEMORY);
+  }
+
+  public SystemTables(List<SystemTable> more, RowShelf shelf) {
+    this(more, shelf, Limit.ONE_ANSWER);
+  }
+
+  private SystemTables(List<SystemTable> more, @Nullable RowShelf shelf, Limit limit) {
+    this.shelf = shelf;
+    this.limit = limit;
     Stream.concat(InformationSchema.TABLES.stream(), more.stream())
         .forEach(table -> tables.put(table.name().quoted(), table));
+  }
+
+  public boolean hasShelf() {
+    return shelf != null;
+  }
+
+  /** The same, but it throws {@link RowShelf.Needed} where these would store rows. */
+  public SystemTables withoutShelf() {
+    return new SystemTables(List.copyOf(tables.values()), null, limit);
   }
 
   public boolean has(TableName name) {
@@ -104,14 +127,29 @@ public final class SystemTables {
       @Nullable List<CatalogEntry> entries,
       boolean withComments) {
     SystemTable table = Objects.requireNonNull(tables.get(scan.location()));
-    CatalogContents contents =
-        new CatalogContents(reader, new NameFilter(table, condition), entries, withComments);
+    Function<Limit, CatalogContents> holding =
+        most ->
+            new CatalogContents(
+                reader, new NameFilter(table, condition), entries, withComments, most);
     try {
-      List<Row> rows = table.source().rows(contents).toList();
-      reader.storage().willRead(rows);
-      return new Plan.Values(table.columns(), rows);
+      return rows(table, holding, reader);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private Plan rows(
+      SystemTable table, Function<Limit, CatalogContents> holding, CatalogReader reader)
+      throws IOException {
+    try {
+      List<Row> rows = table.source().rows(holding.apply(limit)).toList();
+      reader.storage().willRead(rows);
+      return new Plan.Values(table.columns(), rows);
+    } catch (RowShelf.Needed tooLarge) {
+      if (shelf == null) {
+        throw tooLarge;
+      }
+      return shelf.store(table.columns(), table.source().rows(holding.apply(Limit.NONE)));
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.core.state.catalog.GrantLists;
+import dev.mayfly.testports.KnownBug;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,38 @@ class EarlierGrantsTest {
     raiseAndRevokeFromBo();
 
     assertThat(readers()).containsExactly("cy");
+  }
+
+  @Test
+  void anOptionThatHasMovedToARoleStillCounts() {
+    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(BO, sql.right(GRANT, "t", "cy"));
+    sql.run(ROOT, sql.right(GRANT, "@team", "bo"));
+    sql.run(ANA, sql.right(REVOKE, "t", "bo"));
+    sql.run(ANA, sql.right(REVOKE, "t", "team"));
+    sql.run(ANA, sql.right(GRANT, "t", "team").setGrantOption(true));
+    raise();
+    sql.rig.passSeconds(1);
+    sql.run(ANA, creation("other"));
+    assertThat(readers()).containsExactly("bo", "cy");
+
+    sql.run(ROOT, sql.right(REVOKE, "@team", "bo"));
+
+    assertThat(readers()).isEmpty();
+  }
+
+  @Test
+  void aRevokeEndsWhatWasPassedOnWithAnOptionThatWasLostBeforeTheRaise() {
+    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(BO, sql.right(GRANT, "t", "public"));
+    sql.run(ANA, sql.right(REVOKE, "t", "bo").setGrantOption(true));
+
+    raiseAndRevokeFromBo();
+
+    KnownBug.shows(
+        "l59-revoke-leaves-passed-on-grants",
+        "Expecting empty",
+        () -> assertThat(readers()).isEmpty());
   }
 
   @Test

@@ -159,7 +159,7 @@ final class Scheduler implements AutoCloseable {
                 audit,
                 new AccessLog(options.dir.resolve("access.jsonl")),
                 fatal));
-    driver.atRaise(users::noteLeaversAmong);
+    driver.tellOfEarlierUsers(users::noteLeaversAmong);
     running.complete(driver);
     driver.dateCommitsBy(majorityTime);
     Peers peers = own(new Peers(tls));

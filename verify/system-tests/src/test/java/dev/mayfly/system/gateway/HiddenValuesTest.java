@@ -190,7 +190,7 @@ class HiddenValuesTest {
   }
 
   @Test
-  void anothersHugeCommentsFailOnlyTheQuestionsThatAskForThemAll() throws Exception {
+  void anothersHugeCommentsFailNoQuestion() throws Exception {
     String comment = "x".repeat(900_000);
     admin.run("CREATE SCHEMA wordy", "GRANT SELECT ON SCHEMA wordy TO fay");
     Analyst fay = Analyst.untrusted(cluster, "fay");
@@ -202,7 +202,14 @@ class HiddenValuesTest {
     assertThat(fay.query("SELECT count(data_type)" + columns)).containsExactly("38");
     assertThat(fay.query("SELECT length(\"comment\")" + columns + " AND table_name = 't1'"))
         .containsExactly("900000");
-    assertThat(fay.failureOf("SELECT *" + columns).getMessage()).contains("the schema wordy");
+    assertThat(fay.query("SELECT \"comment\"" + columns)).hasSize(38).containsOnly(comment);
+    assertThat(
+            fay.query(
+                "SELECT sum(length(remarks)), count(column_def), max(ordinal_position) FROM"
+                    + " system.jdbc.columns WHERE column_name = 'n'"))
+        .singleElement()
+        .asString()
+        .matches("34200000\\W+0\\W+1");
   }
 
   @Test

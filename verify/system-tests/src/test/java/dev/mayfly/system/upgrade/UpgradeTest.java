@@ -6,7 +6,6 @@ import dev.mayfly.api.dataflow.Job;
 import dev.mayfly.cluster.Ports;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.system.fixture.Command;
-import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -253,7 +252,7 @@ class UpgradeTest {
   }
 
   @Test
-  void aNameThatLeftUnderTheLastReleaseIsNotTakenOverByHand() throws Exception {
+  void aNameThatLeftUnderTheLastReleaseIsNotTakenOver() throws Exception {
     unpack("0.5.0");
     Path cluster = folder.resolve("finished");
     Path users = cluster.resolve("users");
@@ -261,15 +260,12 @@ class UpgradeTest {
     Files.write(users, before.stream().filter(line -> !line.startsWith("cy ")).toList());
     Command.run(cluster, UP).assertSucceeded();
     try {
-      var _ =
-          Eventually.until(
-              "the level is raised",
-              () -> Command.run(cluster, "level", "--raise", "6"),
-              raise -> raise.status() == 0);
+      Command.run(cluster, "user", "add", "cy").assertFailedWith("--inherit");
 
       Files.write(users, before);
 
       Command.run(folder.resolve("cy"), "jobs").assertFailedWith("was an earlier user's");
+      Command.run(folder.resolve("cy"), "sql", "VALUES 1").assertFailedWith("an earlier user's");
     } finally {
       Command.run(cluster, "down").assertSucceeded();
     }

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the leader answers about the catalog of tables. Each method blocks its caller. */
 record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, MajorityTime time) {

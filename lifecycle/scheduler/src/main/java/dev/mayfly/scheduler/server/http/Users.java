@@ -94,7 +94,7 @@ public final class Users {
     Access newcomer = newcomers.get(hash);
     if (newcomer != null) {
       throw new RefusedException(
-          Reason.FORBIDDEN,
+          Reason.UNAUTHENTICATED,
           "the name %s was an earlier user's; an operator must choose another, or end its line in the users file with '# inherits'"
               .formatted(newcomer.caller().analyst()));
     }

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.server.loop;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.PutStep;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.replication.AppendOutcome;
 import dev.mayfly.replication.LogListener;
 import dev.mayfly.replication.ReplicatedLog;
@@ -84,7 +85,7 @@ public final class Driver implements AutoCloseable {
   private final List<String> endedJobs = new ArrayList<>();
   private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
   private @Nullable Leading leading;
-  private Consumer<Set<String>> atRaise = _ -> {};
+  private Consumer<Set<String>> earlierUsers = _ -> {};
   private long ticks;
   private volatile boolean runsJobs;
   private volatile boolean leadsNoJob;
@@ -131,9 +132,12 @@ public final class Driver implements AutoCloseable {
     loop.post(() -> core.dateCommitsBy(commitClock));
   }
 
-  /** Sets who is told of the users that the state names, when a record raises the level. */
-  public void atRaise(Consumer<Set<String>> listener) {
-    loop.post(() -> atRaise = listener);
+  /**
+   * Sets who is told of the users that an earlier release's state names. That happens when the
+   * level is raised, and until then whenever this member begins to lead.
+   */
+  public void tellOfEarlierUsers(Consumer<Set<String>> listener) {
+    loop.post(() -> earlierUsers = listener);
   }
 
   /** Runs a step on the loop, to see that it answers. */
@@ -338,6 +342,9 @@ public final class Driver implements AutoCloseable {
     follow();
 
     leading = new Leading(term, new Proposals(), new Links(), new Waiters());
+    if (core.state().level() < Release.CURRENT.level()) {
+      earlierUsers.accept(NamedUsers.in(core.state()));
+    }
     guarded(() -> core.lead(clock.instant()));
   }
 
@@ -412,7 +419,7 @@ public final class Driver implements AutoCloseable {
           audit.add(applied);
         }
         if (applied.record().hasRaiseLevel() && applied.outcome() == Outcome.DONE) {
-          atRaise.accept(NamedUsers.in(core.state()));
+          earlierUsers.accept(NamedUsers.in(core.state()));
         }
         if (applied.record().hasSeal() && applied.outcome() == Outcome.DONE) {
           sealedJobs.add(applied.record().getSeal().getJob());

@@ -57,6 +57,7 @@ final class EarlierGrantors {
   }
 
   private final Entries entries;
+  private final CatalogView asNow;
   private final List<Search> searches = new ArrayList<>();
 
   /** Those that have not ended, by the id of the entry that had their grants at that commit. */
@@ -65,6 +66,7 @@ final class EarlierGrantors {
   /** No entry's grants, name or owner may change until the result has been sealed. */
   EarlierGrantors(Entries entries) {
     this.entries = entries;
+    asNow = new CatalogView(entries);
     for (CatalogRecord entry : entries.all()) {
       // A grant with the option took the place of any without it, which may have been another's.
       List<Search> wanted =
@@ -149,12 +151,7 @@ final class EarlierGrantors {
     for (Search search :
         searches.stream().sorted(Comparator.comparingLong(each -> each.sequence)).toList()) {
       if (!search.maker.isEmpty() && !stale.isEmpty()) {
-        soFar.apply(
-            CatalogCommit.newBuilder()
-                .addAllChanged(stale.stream().map(id -> with(id, grants)).toList())
-                .build());
-        stale.clear();
-        view = new CatalogView(soFar);
+        view = renewed(soFar, stale, grants);
       }
       GrantRecord grant = search.judgedBy(view);
       Objects.requireNonNull(grants.get(search.entry.getId())).add(grant);
@@ -162,6 +159,7 @@ final class EarlierGrantors {
         stale.add(search.entry.getId());
       }
     }
+    searches.forEach(search -> nameLaterHolder(search, grants, soFar, stale));
     TracedGrants.Builder result = TracedGrants.newBuilder();
     grants.forEach(
         (id, all) -> {
@@ -171,6 +169,32 @@ final class EarlierGrantors {
           }
         });
     return result.build();
+  }
+
+  /**
+   * A maker may hold the option by a later grant than the one that was used, as through a role.
+   * That counts if it stands without the grant in question.
+   */
+  private void nameLaterHolder(
+      Search search, Map<String, Set<GrantRecord>> grants, Entries soFar, Set<String> stale) {
+    String id = search.entry.getId();
+    Set<GrantRecord> all = Objects.requireNonNull(grants.get(id));
+    if (search.judgedBy(asNow).equals(search.grant) || !all.remove(search.grant)) {
+      return;
+    }
+    stale.add(id);
+    all.add(search.judgedBy(renewed(soFar, stale, grants)));
+    stale.add(id);
+  }
+
+  private CatalogView renewed(
+      Entries soFar, Set<String> stale, Map<String, Set<GrantRecord>> grants) {
+    soFar.apply(
+        CatalogCommit.newBuilder()
+            .addAllChanged(stale.stream().map(id -> with(id, grants)).toList())
+            .build());
+    stale.clear();
+    return new CatalogView(soFar);
   }
 
   private CatalogRecord with(String id, Map<String, Set<GrantRecord>> grants) {

@@ -1,0 +1,23 @@
+package dev.mayfly.statements.catalog;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Plan;
+import java.io.IOException;
+import java.util.stream.Stream;
+
+/** Keeps rows about the catalog that are too large for a plan, until a job has read them. */
+@FunctionalInterface
+public interface RowShelf {
+  /** Returns a plan that reads them. It must not hold them all at once. */
+  Plan store(Schema columns, Stream<Row> rows) throws IOException;
+
+  /** They are too large, and there is no shelf. */
+  final class Needed extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    Needed(String message) {
+      super(message);
+    }
+  }
+}
