@@ -11,8 +11,11 @@ import static dev.mayfly.scheduler.core.TableRig.ROOT;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,8 +29,14 @@ class RoleNamesTest {
     return sql;
   }
 
-  private static String refusalOf(RightsRig sql, WriteSpec.Builder write) {
-    JobStatus job = sql.rig.status(sql.tables.define(ROOT, write));
+  private static String submit(RightsRig sql, WriteSpec.Builder... writes) {
+    TransactionSpec.Builder transaction = TransactionSpec.newBuilder();
+    List.of(writes).forEach(transaction::addWrites);
+    return sql.tables.submit(ROOT, transaction);
+  }
+
+  private static String refusalOf(RightsRig sql, WriteSpec.Builder... writes) {
+    JobStatus job = sql.rig.status(submit(sql, writes));
     assertThat(job.failure()).as("its failure").isNotNull();
     return job.failure().message();
   }
@@ -80,5 +89,18 @@ class RoleNamesTest {
 
     assertThat(refusalOf(sql, sql.write(CREATE, "@sam"))).contains("owns s.t");
     assertThat(refusalOf(sql, sql.write(CREATE, "@kim"))).contains("has a grant on s.t");
+  }
+
+  @Test
+  void eachStepOfATransactionIsJudgedAfterTheEarlierOnes() {
+    RightsRig sql = withATeam(new TableRig());
+    WriteSpec.Builder drop = sql.write(DROP, "@team");
+    WriteSpec.Builder give = sql.write(SET_OWNER, "t").setUser("team");
+
+    assertThat(refusalOf(sql, give, drop)).contains("owns s.t");
+
+    sql.run(ROOT, give);
+    String job = submit(sql, sql.write(SET_OWNER, "t").setUser("ana"), drop);
+    assertThat(sql.outcomeOf(job)).isEqualTo(CommitStatus.Outcome.COMMITTED);
   }
 }
