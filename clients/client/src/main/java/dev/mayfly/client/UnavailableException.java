@@ -1,5 +1,6 @@
 package dev.mayfly.client;
 
+import dev.mayfly.storage.StorageDownException;
 import java.io.IOException;
 
 /** No leader answered in time. A write may or may not have happened, and is safe to repeat. */
@@ -8,5 +9,10 @@ public final class UnavailableException extends IOException {
 
   public UnavailableException(String message) {
     super(message);
+  }
+
+  /** Whether a failure is due to a request that storage never served, and so may pass too. */
+  public static boolean isStorageDown(Exception failure) {
+    return StorageDownException.isBehind(failure);
   }
 }

@@ -16,7 +16,6 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.StatementStatus;
-import dev.mayfly.storage.StorageDownException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -113,7 +112,7 @@ public record StatementDriver(MayflyClient client, PreparedChange.Follower follo
     } catch (IOException | RuntimeException e) {
       if (mayPass(e)) {
         throw e;
-      } else if (StorageDownException.isBehind(e)) {
+      } else if (UnavailableException.isStorageDown(e)) {
         throw new UnavailableException(String.valueOf(e.getMessage()));
       }
       end(
