@@ -16,7 +16,7 @@ needed a clean-up. The clock of an earlier statement comes with no notes, so new
 
 **Test.** `ClockTest.aRetryAfterMidnightLoadsTheDayOfItsKey`, and the three after it, which were seen to fail without that part.
 
-So was `aMendedStatementsRetryAfterMidnightLoadsTheDayOfItsKey`.
+So were `aMendedStatementsRetryAfterMidnightLoadsTheDayOfItsKey` and `aRetryAfterMidnightKeepsTheDayOfASendThatWasDenied`.
 
 **Cost.** Two more passes over the history for each keyed statement, and a place there for each that can't be planned. A send
 that never reached the cluster leaves no clock, nor does an output's query that had no job.

@@ -3,6 +3,7 @@ package dev.mayfly.statements;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
@@ -103,9 +104,15 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
   /** The notes of a try that could not be planned. */
   static Map<String, String> notesOn(List<EntryName> names, MayflyClient client)
       throws IOException {
+    List<CatalogEntry> entries;
+    try {
+      entries = client.api().catalog().read(CatalogRequest.named(names)).entries();
+    } catch (RefusedException hidden) {
+      return Map.of();
+    }
     Map<String, String> notes = new HashMap<>();
     names.forEach(name -> notes.put(noteOf(name), new Found("", 0).text()));
-    for (CatalogEntry entry : client.api().catalog().read(CatalogRequest.named(names)).entries()) {
+    for (CatalogEntry entry : entries) {
       notes.replace(noteOf(entry.name()), new Found(entry.id(), entry.version()).text());
     }
     return notes;

@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.api.Closing;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
@@ -115,6 +116,11 @@ public final class PreparedChange implements TryPlanner {
           leaveNotes(sent, e);
           throw e;
         }
+      } catch (RefusedException e) {
+        if (e.refusal().reason() == Refusal.Reason.FORBIDDEN) {
+          leaveNotes(sent, e);
+        }
+        throw e;
       }
     }
     // What was found may be this very try, which another client has just started.

@@ -15,7 +15,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Finds the tables in which a statement of a keyed file puts rows that the file later removes. */
+/**
+ * Finds the tables in which a statement of a keyed file puts rows that the file later reads and
+ * removes.
+ */
 record Staging(Planning planning, SqlFile file, int place) {
   /** The level from which a snapshot may say that its rows are {@link Staged}. */
   private static final int LEVEL = 6;
@@ -37,7 +40,11 @@ record Staging(Planning planning, SqlFile file, int place) {
     String tag = KeyTry.tagOf(Objects.requireNonNull(file.sessionAt(0).key()));
     Map<EntryName, Staged> staged = new HashMap<>();
     for (EntryName name : names) {
-      RowSet removed = planning.run(storage.aside(), catalog -> text.removedLater(name, catalog));
+      RowSet removed =
+          planning.run(
+              storage.aside(),
+              catalog ->
+                  text.readsLater(name, catalog) ? text.removedLater(name, catalog) : RowSet.NONE);
       if (!removed.parts().isEmpty()) {
         staged.put(name, new Staged(tag, removed));
       }

@@ -1,8 +1,10 @@
 package dev.mayfly.statements;
 
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.scalar.SessionTime;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
@@ -15,8 +17,10 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -77,12 +81,34 @@ record StatementText(List<Script> steps, List<Script> later) {
           return RowSet.ALL;
         }
         case Statement.Change change when OwnDrops.creates(change) -> {
-          return reads(script, name, catalog) ? rows : RowSet.ALL;
+          return sourceNames(script, catalog).contains(name) ? rows : RowSet.ALL;
         }
         default -> {}
       }
     }
     return rows;
+  }
+
+  /** Whether the rest of its file may take rows from a table, if only through a view. */
+  boolean readsLater(EntryName name, CatalogReader catalog) throws IOException {
+    Set<EntryName> names = new HashSet<>();
+    for (Script script : later) {
+      if (script.statement() instanceof Statement.CreateView
+          || script.statement() instanceof Statement.RefreshMaterializedView) {
+        return true;
+      } else if (!(script.statement() instanceof Statement.RowChange change
+          && OwnDrops.concerns(change, name))) {
+        names.addAll(sourceNames(script, catalog));
+      }
+    }
+    try {
+      return names.contains(name)
+          || catalog.list(CatalogRequest.named(List.copyOf(names))).stream()
+              .anyMatch(entry -> entry.name().equals(name));
+    } catch (RefusedException hidden) {
+      // The statement that names it fails in its own turn.
+      return true;
+    }
   }
 
   List<Script> laterChangesOf(EntryName name) {
@@ -94,12 +120,12 @@ record StatementText(List<Script> steps, List<Script> later) {
         .toList();
   }
 
-  private static boolean reads(Script script, EntryName name, CatalogReader catalog) {
+  private static List<EntryName> sourceNames(Script script, CatalogReader catalog) {
     try {
-      return plannerOf(script, catalog).sourceNames().contains(name);
+      return plannerOf(script, catalog).sourceNames();
     } catch (SqlException mistake) {
       // That statement fails in its own turn.
-      return true;
+      return List.of();
     }
   }
 

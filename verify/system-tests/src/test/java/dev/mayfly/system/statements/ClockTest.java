@@ -152,6 +152,23 @@ class ClockTest {
     assertThat(sql.rows("SELECT * FROM days")).containsExactly("2027-01-04");
   }
 
+  @Test
+  void aRetryAfterMidnightKeepsTheDayOfASendThatWasDenied() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "denied");
+    sql.run("CREATE TABLE days (day DATE)");
+    String token = cluster.nodes().addUser("cy", false);
+    String load = "INSERT INTO days SELECT current_date";
+    try (MayflyClient cy = MayflyClient.connect(cluster.nodes().profile().withToken(token))) {
+      Analyst keyed = new Analyst(new Statements(cy), sql.session()).withKey("denied");
+      at(keyed, MONDAY, "UTC").assertRefused(load, "days");
+      sql.run("GRANT ALL PRIVILEGES ON SCHEMA denied TO cy");
+
+      at(keyed, MONDAY.plusSeconds(3600), "UTC").run(load);
+    }
+
+    assertThat(sql.rows("SELECT * FROM days")).containsExactly("2027-01-04");
+  }
+
   private static Submission retry(Instant time) throws IOException {
     String text = "SELECT current_date AS day";
     PreparedSql sql = new Statements(cluster.client()).prepare(text, Session.DEFAULT.at(time));

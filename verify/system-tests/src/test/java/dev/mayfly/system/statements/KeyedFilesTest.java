@@ -220,6 +220,32 @@ class KeyedFilesTest {
   }
 
   @Test
+  void aFileThatNeverReadsItsRowsHasNotStagedThem() throws IOException {
+    Analyst sql = withATotal();
+    String file =
+        file(
+            "STAGE; INSERT INTO stage DAY; INSERT INTO total SELECT count(*) FROM gate; DELETE FROM"
+                + " stage WHERE day > 0");
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 5).run(file);
+
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("0");
+  }
+
+  @Test
+  void aFileHasStagedRowsThatItReadsThroughAView() throws IOException {
+    Analyst sql = withATotal();
+    sql.run("CREATE TABLE raw (day INT); CREATE VIEW stage AS SELECT * FROM raw");
+    String file = file("INSERT INTO raw DAY; LOAD; TRUNCATE TABLE raw");
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 5).assertRefused(file, "another run's rows");
+  }
+
+  @Test
   void aFilesOwnExpiryDoesNotHideAnothersCommit() throws IOException {
     Analyst sql = withATotal();
     String file =
