@@ -27,6 +27,7 @@ class JobOptions(TypedDict, total=False):
 
     key: str | None
     on_change: Literal["keep", "rerun"] | None
+    lookup: str | list[str] | None
     allow_loop: bool
     replace: bool
     name: str | None

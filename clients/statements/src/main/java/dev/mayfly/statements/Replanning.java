@@ -53,7 +53,8 @@ final class Replanning {
         : same.withKey(recipe.key())
             .retrying(true)
             .onChange(recipe.onChange())
-            .allowingLoop(recipe.allowLoop());
+            .allowingLoop(recipe.allowLoop())
+            .withLookups(Recipe.lookupsIn(recipe.origin()));
   }
 
   private static TryPlanner plain(

@@ -70,6 +70,13 @@ public abstract class SubmittingCommand extends FollowingCommand {
               + " by way of a path that several keys write.")
   private boolean allowLoop;
 
+  @Option(
+      names = "--lookup",
+      paramLabel = "OUTPUT",
+      description =
+          "As --allow-loop, but only for what is read by way of this output. It may be repeated.")
+  private List<String> lookups = List.of();
+
   @Option(names = "--name", paramLabel = "NAME", description = "What lists of jobs call it.")
   private @Nullable String name;
 
@@ -118,6 +125,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
         || (retry && key == null)
         || onChange != null
         || allowLoop
+        || !lookups.isEmpty()
         || json();
   }
 
@@ -152,6 +160,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
         .retrying(retry)
         .onChange(onChange())
         .allowingLoop(allowLoop)
+        .withLookups(lookups)
         .named(name == null ? plain.name() : name);
   }
 
@@ -271,7 +280,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
 
   /** Refuses the options that a change of tables does not take. */
   protected final void requireNoOutput(String type) {
-    if (output != null || replace || onChange != null || allowLoop) {
+    if (output != null || replace || onChange != null || allowLoop || !lookups.isEmpty()) {
       throw new IllegalArgumentException(
           type + " publishes no output, so it takes no option about one");
     } else if (retry && key == null) {

@@ -20,9 +20,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * What a job leaves with the scheduler, so that any client of its user can plan it again.
@@ -43,6 +45,7 @@ public record Recipe(
     boolean repeatable,
     Map<String, String> origin) {
   private static final int FORMAT = 1;
+  private static final String LOOKUP = "lookup ";
 
   /** Empty for a result that is only printed, which nobody could fetch after a resume. */
   static Optional<Recipe> of(
@@ -70,6 +73,19 @@ public record Recipe(
             submission.allowLoop(),
             submission.resumption().repeatable(),
             origin));
+  }
+
+  static Map<String, String> originOfLookups(List<String> paths) {
+    return paths.stream().distinct().collect(Collectors.toMap(path -> LOOKUP + path, _ -> ""));
+  }
+
+  /** The paths that were given to {@link Submission#withLookups}. */
+  public static List<String> lookupsIn(Map<String, String> origin) {
+    return origin.keySet().stream()
+        .filter(name -> name.startsWith(LOOKUP))
+        .map(name -> name.substring(LOOKUP.length()))
+        .sorted()
+        .toList();
   }
 
   Recipe withOrigin(Map<String, String> other) {

@@ -227,6 +227,19 @@ public record Submission(
     return changed(options -> options.allowLoop = allowed);
   }
 
+  /**
+   * Answers only for the loops that pass through these outputs, which may have been made from any
+   * version of its own. It must come after {@link #retrying}.
+   */
+  public Submission withLookups(List<String> paths) {
+    if (paths.isEmpty()) {
+      return this;
+    } else if (!retry) {
+      throw new IllegalArgumentException("--lookup needs --key and --retry");
+    }
+    return madeFrom(Recipe.originOfLookups(paths.stream().map(OutputPaths::normalise).toList()));
+  }
+
   /** Sets the name that lists of jobs show. */
   public Submission named(String shown) {
     return changed(options -> options.name = shown);

@@ -192,6 +192,7 @@ public final class Submitter {
         .retry(submission.retry())
         .onChange(submission.retry() ? submission.onChange() : null)
         .allowLoop(submission.allowLoop())
+        .lookups(Recipe.lookupsIn(submission.resumption().origin()))
         .resumes(resumption.required() ? resumption.job() : null)
         .goesOn(resumption.required());
   }

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumes the id of a failed job, whose kept work this one takes over
  * @param goesOn declares that this is that job going on, and no new request that only reuses its
  *     work. It is then refused if it would undo what has been written since
+ * @param lookups the output paths through which a retry's loops are not traced
  */
 public record ReserveRequest(
     String key,
@@ -54,7 +55,8 @@ public record ReserveRequest(
     boolean allowLoop,
     @Nullable String unplanned,
     @Nullable String resumes,
-    boolean goesOn) {
+    boolean goesOn,
+    @Nullable List<String> lookups) {
   public static final int MOST_READS = 4096;
 
   /** The most bytes of a request's JSON. */
@@ -100,6 +102,7 @@ public record ReserveRequest(
     private @Nullable String unplanned;
     private @Nullable String resumes;
     private boolean goesOn;
+    private @Nullable List<String> lookups;
 
     private Builder(String key, String requestHash, long firstTriedAt, String output) {
       this.key = key;
@@ -193,6 +196,11 @@ public record ReserveRequest(
       return this;
     }
 
+    public Builder lookups(List<String> paths) {
+      lookups = paths.isEmpty() ? null : paths;
+      return this;
+    }
+
     public ReserveRequest build() {
       return new ReserveRequest(
           key,
@@ -215,7 +223,8 @@ public record ReserveRequest(
           allowLoop,
           unplanned,
           resumes,
-          goesOn);
+          goesOn,
+          lookups);
     }
   }
 }

@@ -132,6 +132,25 @@ class RetriedAppendTest {
   }
 
   @Test
+  void aDeclaredLookupMayBeOldButALateCopyIsStillRefused() {
+    Workflow days = new Workflow();
+    days.run("start", null, "total", 0);
+    days.run("lookup", "total", "lookup");
+    days.alsoReads = "lookup";
+    days.lookups = List.of("lookup");
+    days.run("add/1", "total", "staged/1", 1);
+    days.run("add/2", "total", "staged/2", 2);
+    days.run("copy/2", "staged/2", "total");
+
+    assertThat(days.run("copy/1", "staged/1", "total")).contains("could lose or double rows");
+    days.run("add/3", "total", "staged/3", 3);
+    assertThat(days.run("copy/3", "staged/3", "total")).isEqualTo(Workflow.DONE);
+    days.lookups = List.of();
+    assertThat(days.run("add/4", "total", "total", 4)).contains("--lookup");
+    assertThat(days.days("total")).containsExactly(0, 2, 3);
+  }
+
+  @Test
   void aCopyFromAPathThatTwoKeysHaveWrittenNeedsAllowLoop() {
     flow.run("add/1", "total", "staged", 1);
     flow.run("add/2", "total", "staged", 2);

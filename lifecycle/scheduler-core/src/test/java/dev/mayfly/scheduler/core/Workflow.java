@@ -48,6 +48,7 @@ final class Workflow {
   boolean nextJobFails;
 
   boolean allowLoop;
+  List<String> lookups = List.of();
 
   /** Whether tasks read more outputs than they can name. */
   boolean readsCut;
@@ -99,6 +100,7 @@ final class Workflow {
             .retry(retry && keyed)
             .onChange(onChange)
             .allowLoop(allowLoop)
+            .lookups(lookups)
             .inputHash(files + copies + keys)
             .reads(keys)
             .readsCut(readsCut)

@@ -7,6 +7,7 @@ import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -73,6 +74,42 @@ class SoundRetriesTest {
     sql.run(newer.replace("FIRST", first));
 
     keyed(sql).assertRefused(REPLACE, ".t has been written since");
+  }
+
+  @Test
+  void anAppendMayJoinAnOldLookupThatItDeclares() throws Exception {
+    String from = "CREATE EXTERNAL TABLE s LOCATION 'sum'; CREATE EXTERNAL TABLE l LOCATION 'old';";
+    Command.run(cluster.folder(), "sql", "SELECT 1 AS v", "--output=sum").assertSucceeded();
+    Command.run(
+            cluster.folder(),
+            "sql",
+            "CREATE EXTERNAL TABLE s LOCATION 'sum'; SELECT v FROM s",
+            "--output=old")
+        .assertSucceeded();
+    Command.run(cluster.folder(), "sql", "SELECT 5 AS v", "--output=sum", "--replace")
+        .assertSucceeded();
+    String add = from + "SELECT s.v + l.v AS v FROM s, l";
+
+    for (String lookup : List.of("other", "old/")) {
+      Command run =
+          Command.run(
+              cluster.folder(),
+              "sql",
+              add,
+              "--output=sum",
+              "--replace",
+              "--no-header",
+              "--key=sum",
+              "--retry",
+              "--lookup=" + lookup);
+      if (lookup.equals("other")) {
+        run.assertFailedWith("--lookup");
+      } else {
+        run.assertSucceeded();
+      }
+    }
+
+    assertThat(cluster.lines("sum")).containsExactly("6");
   }
 
   @Test

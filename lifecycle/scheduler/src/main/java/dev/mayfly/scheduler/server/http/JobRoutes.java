@@ -230,6 +230,7 @@ final class JobRoutes {
         .inputListing(listing)
         .onChange(body.onChange())
         .allowLoop(body.allowLoop())
+        .lookups(lookupsOf(body))
         .resumes(optional(body.resumes(), "resumes", KEY_CHARACTERS))
         .goesOn(body.goesOn())
         .unplanned(optional(body.unplanned(), "unplanned", ReserveRequest.MOST_REASON))
@@ -239,6 +240,15 @@ final class JobRoutes {
   private static @Nullable String optional(
       @Nullable String text, String field, int mostCharacters) {
     return text == null ? null : Json.text(text, field, mostCharacters);
+  }
+
+  private static List<String> lookupsOf(ReserveRequest body) {
+    List<String> paths = Objects.requireNonNullElse(body.lookups(), List.of());
+    Json.check(
+        paths.size() <= ReserveRequest.MOST_READS,
+        "lookups may have " + ReserveRequest.MOST_READS + " outputs at most");
+    paths.forEach(path -> Json.required(path, "an entry of lookups"));
+    return paths;
   }
 
   private static String outputRead(String read) {

@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.SubmitKey;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides one request. A retry applies its work exactly once, or is refused:
@@ -223,12 +224,12 @@ public final class KeyPolicy {
     Loops loops = new Loops(state.lineage(), request.getOutput(), inputs);
     Optional<String> problem =
         newest > 0 && request.getReplace() && !asked.allowLoop()
-            ? loops.problem(newest).or(this::unlistedInputs)
+            ? withoutLookups(loops, inputs).problem(newest).or(this::unlistedInputs)
             : Optional.empty();
     if (problem.isPresent()) {
       return refuse(
           Reason.CONFLICT,
-          "replacing '%s' could lose or double rows: %s. Make that input again from the newest version, at a path that only one key writes (with --on-change rerun if it has succeeded), or add --allow-loop to answer for it yourself, or %s"
+          "replacing '%s' could lose or double rows: %s. Make that input again from the newest version, at a path that only one key writes (with --on-change rerun if it has succeeded), or add --lookup with its path if it may be old, or --allow-loop to answer for every input yourself, or %s"
               .formatted(request.getOutput(), problem.get(), TABLE));
     }
     ReserveJob.Builder record = decided(KeyDecision.newBuilder());
@@ -238,6 +239,13 @@ public final class KeyPolicy {
       record.setJudgedVersion(newest);
     }
     return whileMarksHaveRoom(record);
+  }
+
+  private Loops withoutLookups(Loops all, List<Result> inputs) {
+    List<String> lookups = asked.lookups();
+    return lookups == null
+        ? all
+        : new Loops(state.lineage(), request.getOutput(), inputs, Set.copyOf(lookups));
   }
 
   private Optional<String> unlistedInputs() {

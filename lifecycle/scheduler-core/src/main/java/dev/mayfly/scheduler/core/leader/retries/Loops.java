@@ -26,6 +26,11 @@ public final class Loops {
   private final Trace trace;
 
   Loops(Lineage lineage, String path, Collection<Result> inputs) {
+    this(lineage, path, inputs, Set.of());
+  }
+
+  /** Leaves out the ways through some other paths, which the job has declared to be lookups. */
+  Loops(Lineage lineage, String path, Collection<Result> inputs, Set<String> lookups) {
     this.lineage = lineage;
     this.path = path;
     List<Result> versions = lineage.at(path);
@@ -38,7 +43,10 @@ public final class Loops {
             .limit(1)
             .flatMap(version -> lineage.sourcesOf(version).stream())
             .toList();
-    trace = Trace.back(lineage, inputs, floor, result -> result.path().equals(path), clear);
+    List<Result> untraced = new ArrayList<>(clear);
+    lookups.forEach(lookup -> untraced.addAll(lineage.at(lookup)));
+    inputs.stream().filter(input -> lookups.contains(input.path())).forEach(untraced::add);
+    trace = Trace.back(lineage, inputs, floor, result -> result.path().equals(path), untraced);
   }
 
   /** For each path, the latest job that closed a loop through other paths. */
