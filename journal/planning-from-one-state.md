@@ -26,8 +26,8 @@ Other tools' writes are in no journal. A plan sees each prefix once, so its colu
 | A count in the log | A log that goes back could reach the same count again |
 | The random number of the last logged doubt | Chosen. Each doubt was already a record, so nothing new is logged |
 
-A stamp comes only from a new look at the markers. An old disk that comes and goes between two looks is still missed. That takes two restarts of storage
-during one plan, with no job running and nobody asking the leader anything.
+A stamp comes only from a new look at the markers. An old disk that comes and goes between two looks is missed by the leader. That takes two restarts of storage
+during one plan, with no job running and nobody asking the leader anything. The bundled store's [replies show it](bugs/l22-old-disk-comes-and-goes-during-a-read.md).
 
 The cluster's bucket carries its referee with it (`ClusterBucket`), so a program that passes `client.store()` to `Uploads.put` or a catalog
 gets turns and stamps without asking.

@@ -4,7 +4,11 @@
 
 **How it shows.** A task misses its input on an old disk, and the right disk is back before the leader looks. The task's second try meets the same. The job fails for a missing input, and publishes nothing.
 
-**Open.** The leader gets the same reports and the same listings as when the input is really gone. A third try only moves the count, and delays every honest failure.
+**Fix.** The bundled store [states its newest marker](l22-old-disk-comes-and-goes-during-a-read.md) in each reply, and the worker reports the last that it saw.
+If that is older than the marker at the grant, the report costs no try.
+
+**Still open** on other stores. The leader gets the same reports and the same listings as when the input is really gone. A third try only moves the count, and delays every honest failure.
 Having the leader look for the file [has the same limit](../log-and-bucket.md#a-task-that-misses-its-input). A retry of the job succeeds.
 
-**Test,** expected to fail: `FailureOwnerTest.aJobOutlastsAnOldBucketThatComesAndGoesTwiceBetweenTheLeadersLooks`.
+**Tests.** `FailureOwnerTest.aJobOutlastsAnOldBucketThatComesAndGoesTwiceBetweenTheLeadersLooks` and `LostHistoryTest.aJobWhoseInputAnOldBucketLacksWaitsForTheRightOne`.
+`FailureOwnerTest.soItDoesOnAStoreThatSaysNothingOfItsDisk` is expected to fail.

@@ -28,6 +28,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public DiskSeen diskSeen() {
+    return behind.diskSeen();
+  }
+
+  @Override
   public boolean latePutsDestroy() {
     return behind.latePutsDestroy();
   }

@@ -27,6 +27,10 @@ public interface ObjectStore {
     return true;
   }
 
+  default DiskSeen diskSeen() {
+    return DiskSeen.NOTHING;
+  }
+
   /** Whether a late try of a {@link #put} can destroy its object. See {@link LastingPut}. */
   default boolean latePutsDestroy() {
     return false;

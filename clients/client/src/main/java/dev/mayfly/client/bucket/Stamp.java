@@ -26,10 +26,16 @@ public final class Stamp {
   private final LeaderChecks referee;
   private final Vouched taken;
 
+  /**
+   * The leader misses an old disk that comes and goes between its looks, but its replies show it.
+   */
+  private final long setbacks;
+
   private Stamp(ObjectStore bucket) throws IOException {
     this.bucket = bucket;
     referee = ClusterBucket.refereeOf(bucket);
     taken = referee.stamp();
+    setbacks = bucket.diskSeen().setbacks();
   }
 
   /**
@@ -107,7 +113,11 @@ public final class Stamp {
   }
 
   public boolean stands() throws IOException {
-    return Objects.equals(referee.stamp().stamp(), taken.stamp());
+    return standsBy(referee.stamp());
+  }
+
+  private boolean standsBy(Vouched later) {
+    return Objects.equals(later.stamp(), taken.stamp()) && bucket.diskSeen().setbacks() == setbacks;
   }
 
   /** Fails unless all that was read and written since this was taken counts. */
@@ -120,7 +130,7 @@ public final class Stamp {
   /** The same, and from now on a bucket without those writes would be noticed. */
   public void mark() throws IOException {
     Vouched marked = referee.markBucket();
-    if (!Objects.equals(marked.stamp(), taken.stamp()) || !findMarkerOf(marked)) {
+    if (!standsBy(marked) || !findMarkerOf(marked)) {
       throw doubted();
     }
   }

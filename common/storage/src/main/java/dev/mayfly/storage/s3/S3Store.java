@@ -1,6 +1,7 @@
 package dev.mayfly.storage.s3;
 
 import dev.mayfly.storage.DamagedObjectException;
+import dev.mayfly.storage.DiskSeen;
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
@@ -31,6 +32,9 @@ public final class S3Store implements RemoteStore {
 
   /** Has the bundled store refuse a request, unless it holds the object that this names. */
   public static final String BESIDE = "x-mayfly-beside";
+
+  /** In the bundled store's replies: the number of the newest marker that its disk has had. */
+  public static final String NEWEST_MARKER = "x-mayfly-newest-marker";
 
   /** Many objects are read from one disk at once, so each is allowed 2 MB/s. */
   private static final long DISK_BYTES_PER_MILLI = 2_000;
@@ -99,6 +103,11 @@ public final class S3Store implements RemoteStore {
         ? this
         : others.computeIfAbsent(
             name, _ -> new S3Store(new S3Transport(settings.withBucket(name), transport.patience)));
+  }
+
+  @Override
+  public DiskSeen diskSeen() {
+    return transport.diskSeen();
   }
 
   @Override

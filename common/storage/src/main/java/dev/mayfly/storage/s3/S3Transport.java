@@ -1,6 +1,7 @@
 package dev.mayfly.storage.s3;
 
 import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.DiskSeen;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RequestCounts;
 import dev.mayfly.storage.RetryLimits;
@@ -36,11 +37,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Signs requests and gets them answered by some endpoint, retrying what may pass. Thread-safe. */
 public final class S3Transport {
   private static final int MOST_COPIES = 3;
+  private static final Pattern MARKER = Pattern.compile("-1|\\d{1,12}");
 
   /** A store usually does a request's work this many times as fast as its deadline allows. */
   private static final int USUAL_SPEED_UP = 4;
@@ -67,6 +70,7 @@ public final class S3Transport {
   private final Set<S3Request> retrying = ConcurrentHashMap.newKeySet();
   private final Lateness lateReads = new Lateness();
   private final Lateness lateWrites = new Lateness();
+  private volatile DiskSeen disk = DiskSeen.NOTHING;
 
   /** One copy of a request. The first is number 1. */
   private record Try(
@@ -111,6 +115,19 @@ public final class S3Transport {
 
   SentReads sentReads() {
     return new SentReads(reads.get(), throttledReads.get());
+  }
+
+  DiskSeen diskSeen() {
+    return disk;
+  }
+
+  private void noteDisk(Reply reply, DiskSeen whenAsked) {
+    String marker = reply.header(S3Store.NEWEST_MARKER);
+    if (MARKER.matcher(marker).matches()) {
+      synchronized (this) {
+        disk = disk.after(Long.parseLong(marker), whenAsked);
+      }
+    }
   }
 
   long sentBytes() {
@@ -213,7 +230,9 @@ public final class S3Transport {
       dialer.prepare(endpoint);
       try {
         request.check.before(endpoint, retries);
+        DiskSeen whenAsked = disk;
         Reply reply = race(endpoint, request, retries);
+        noteDisk(reply, whenAsked);
         Answer answer = interpret(request, reply, streamed);
         request.check.after(reply, retries);
         reply.endpoint.succeeded();

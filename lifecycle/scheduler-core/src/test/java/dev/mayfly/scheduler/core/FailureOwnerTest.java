@@ -319,6 +319,16 @@ class FailureOwnerTest {
   @Test
   void aJobOutlastsAnOldBucketThatComesAndGoesTwiceBetweenTheLeadersLooks() {
     String job = rig.submit(ANA, stage(1));
+    missInputTwice(job, rig.core.state().markers().floor() - 1);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
+
+    missInputTwice(job, Long.MAX_VALUE);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void soItDoesOnAStoreThatSaysNothingOfItsDisk() {
+    String job = rig.submit(ANA, stage(1));
     for (int visits = 0; visits < 2; visits++) {
       awaitAttempt(job)
           .fail(Failure.newBuilder().setCause(Failure.Cause.BAD_INPUT).setInputGone(true));
@@ -329,6 +339,18 @@ class FailureOwnerTest {
         "k43-old-bucket-comes-and-goes-twice",
         "FAILED",
         () -> assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING));
+  }
+
+  private void missInputTwice(String job, long marker) {
+    for (int visits = 0; visits < 2; visits++) {
+      awaitAttempt(job)
+          .fail(
+              Failure.newBuilder()
+                  .setCause(Failure.Cause.BAD_INPUT)
+                  .setInputGone(true)
+                  .setDiskMarker(marker));
+      rig.passSeconds(1);
+    }
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.storage.DiskSeen;
 import dev.mayfly.worker.lease.Saved;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -50,6 +51,7 @@ public final class TaskAttempt implements AutoCloseable {
   private @Nullable ResumableTask task;
   private volatile Phase phase = Phase.FETCHING;
   private volatile long position;
+  private long repliesBefore;
   private long end;
   private boolean mayStep = true;
 
@@ -78,6 +80,7 @@ public final class TaskAttempt implements AutoCloseable {
 
   /** Fetches the task and restores it. Makes the job's loader this thread's context loader. */
   public void restore() throws Exception {
+    repliesBefore = sandbox.store().diskSeen().replies();
     relay.awaitInherited();
     WarmStage stage = sandbox.stage(grant);
     CompletableFuture<byte[]> code = fetch(grant.getCode());
@@ -273,6 +276,10 @@ public final class TaskAttempt implements AutoCloseable {
   /** Describes why the attempt failed. This may read storage, to see whether it is to blame. */
   public Failure explain(Throwable thrown) {
     Failure.Builder failure = Failures.describe(thrown);
+    DiskSeen disk = sandbox.store().diskSeen();
+    if (failure.getInputGone() && disk.replies() > repliesBefore) {
+      failure.setDiskMarker(disk.marker());
+    }
     if (failure.getCause() == Failure.Cause.LOST_OBJECT
         && reads.deliveredSoundly(failure.getLostKey(), timeToCheckALoss())) {
       failure

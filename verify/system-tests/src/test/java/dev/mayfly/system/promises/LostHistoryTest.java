@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log or a bucket that has gone back in time is refused until an operator accepts the loss. */
 class LostHistoryTest {
@@ -129,9 +131,11 @@ class LostHistoryTest {
     }
   }
 
-  @Test
-  void aJobWhoseInputAnOldBucketLacksWaitsForTheRightOne() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobWhoseInputAnOldBucketLacksWaitsForTheRightOne(boolean leaderSeesIt) throws Exception {
     var reported = new CountDownLatch(1);
+    var rightAgain = new CountDownLatch(1);
     try (HttpProxy storage = new HttpProxy();
         WorkerProxy workers = new WorkerProxy();
         TestCluster cluster = workers.startCluster(folder, _ -> {})) {
@@ -151,7 +155,7 @@ class LostHistoryTest {
       storage.follow(
           request ->
               request.matches("GET .*markers.*")
-                  ? HttpProxy.holdUntil(reported).decide(request)
+                  ? HttpProxy.holdUntil(leaderSeesIt ? reported : rightAgain).decide(request)
                   : HttpProxy.Fate.PASS);
       workers.fromWorkers(
           (_, message) -> {
@@ -163,8 +167,11 @@ class LostHistoryTest {
 
       whileStopped(cluster, List.of(STORAGE), this::swap);
       cluster.nodes().start("host-1");
-      Eventually.until("the task misses its input", () -> !job.audit().endings().isEmpty());
+      Eventually.until(
+          "the task misses its input",
+          () -> leaderSeesIt ? !job.audit().endings().isEmpty() : reported.getCount() == 0);
       whileStopped(cluster, List.of(STORAGE), this::swap);
+      rightAgain.countDown();
 
       Eventually.until("the job succeeds", () -> !job.audit().done("publish").isEmpty());
       assertThat(job.audit().done("end_lease").getFirst().detail()).contains("n.csv was deleted");

@@ -55,6 +55,42 @@ class OldDiskClientsTest {
   }
 
   @Test
+  void aReadIsMadeAgainIfAnOldDiskCameAndWentUnseenButNotAfterARestart() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      cluster.client().put(Exports.folder(folder, "day", "1"), "logs");
+      backUp(cluster);
+      cluster.client().put(Exports.folder(folder, "day", "2"), "logs");
+      String stamp = cluster.client().api().stamp().stamp();
+
+      List<Integer> filesSeen = new ArrayList<>();
+      int files =
+          cluster
+              .client()
+              .reading(
+                  () -> {
+                    boolean first = filesSeen.isEmpty();
+                    if (first) {
+                      swap(cluster);
+                    } else {
+                      cluster.nodes().kill(STORAGE);
+                      cluster.nodes().start(STORAGE);
+                    }
+                    filesSeen.add(cluster.client().store().list("logs/").size());
+                    if (first) {
+                      swap(cluster);
+                    }
+                    return filesSeen.getLast();
+                  });
+
+      assertThat(cluster.client().api().stamp().stamp())
+          .as("the leader saw nothing")
+          .isEqualTo(stamp);
+      assertThat(files).isEqualTo(2);
+      assertThat(filesSeen).containsExactly(1, 2);
+    }
+  }
+
+  @Test
   void aTableThatAnOldDiskLacksIsNotCalledEmpty() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder)) {
       backUp(cluster);

@@ -178,7 +178,8 @@ record Reception(
     }
   }
 
-  private void failure(ExecutorProxy proxy, Failure failure) {
+  private void failure(ExecutorProxy proxy, Failure reported) {
+    Failure failure = reported.toBuilder().clearDiskMarker().build();
     proxy.reportTimeLeft(failure.getTimeLeftMs());
     long token = failure.getLease().getToken();
     LiveAttempt attempt = proxy.attempt(token);
@@ -192,7 +193,9 @@ record Reception(
       return;
     }
     // What is missing or changed may only be so in a bucket that has gone back in time.
-    boolean lostAlready = vouching.loss() != null;
+    boolean lostAlready =
+        vouching.loss() != null
+            || (reported.hasDiskMarker() && reported.getDiskMarker() < attempt.marker);
     vouching.look(
         () -> {
           boolean excused = lostAlready || vouching.loss() != null;

@@ -41,6 +41,7 @@ public final class S3Handler implements RequestHandler {
 
   private final SigV4Verifier verifier;
   private final Router router;
+  private final NewestMarkers markers;
   private final FaultInjector faults;
   private final Executor diskThreads;
   private final Map<String, LongAdder> requests = new ConcurrentHashMap<>();
@@ -50,6 +51,7 @@ public final class S3Handler implements RequestHandler {
   public S3Handler(
       DataFolder data, Credentials credentials, FaultInjector faults, Executor diskThreads) {
     this.verifier = new SigV4Verifier(credentials, "s3");
+    this.markers = new NewestMarkers(data);
     this.router = new Router(data, new Imitation(faults.quirks()));
     this.faults = faults;
     this.diskThreads = diskThreads;
@@ -160,6 +162,10 @@ public final class S3Handler implements RequestHandler {
     }
 
     private Response perform() {
+      return markers.stating(carryOut(), exchange);
+    }
+
+    private Response carryOut() {
       try {
         Response response = operation.action().run(payload);
         if (response.body() instanceof Response.FileRange range) {

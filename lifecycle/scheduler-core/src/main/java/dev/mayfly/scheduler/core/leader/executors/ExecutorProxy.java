@@ -298,7 +298,9 @@ public final class ExecutorProxy implements Executor {
             context.nowMs(),
             context.settings.heartbeat().toMillis(),
             invocation == 0);
-    attempt = new LiveAttempt(lease, this, context.nowMs(), headway, fresh);
+    long marker =
+        context.state.markers().confirmed() == null ? -1 : context.state.markers().floor();
+    attempt = new LiveAttempt(lease, this, context.nowMs(), headway, fresh, marker);
     return attempt;
   }
 

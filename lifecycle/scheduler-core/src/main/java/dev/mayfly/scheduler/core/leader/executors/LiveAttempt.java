@@ -39,6 +39,9 @@ public final class LiveAttempt {
   /** Whether the worker had most of its life before it. */
   public final boolean hadFreshWorker;
 
+  /** Every current disk has had this marker since it began. It is -1 if there is none. */
+  public final long marker;
+
   /** When it began, or a checkpoint last advanced its task. */
   private long advancedAtMs;
 
@@ -66,7 +69,13 @@ public final class LiveAttempt {
   private int commitsInLog;
 
   LiveAttempt(
-      Lease lease, ExecutorProxy holder, long nowMs, Headway headway, boolean hadFreshWorker) {
+      Lease lease,
+      ExecutorProxy holder,
+      long nowMs,
+      Headway headway,
+      boolean hadFreshWorker,
+      long marker) {
+    this.marker = marker;
     this.lease = lease;
     this.holder = holder;
     this.hadFreshWorker = hadFreshWorker;

@@ -1,0 +1,16 @@
+# A client's read counted although an old disk came and went during it
+
+**Found by** the authors of an earlier release, by reasoning. The manual stated it.
+
+**How it showed.** The store was restarted on a backup during a listing, and then on its own disk. The leader had not looked meanwhile, so the stamp stood, and the listing lacked a confirmed file.
+
+**Cause.** Only the leader judged disks, and only when it looked.
+
+**Fix.** The bundled store states the number of its newest marker in each reply. That never falls on one disk, so a client whose reply has a lower one than an earlier reply reads again.
+A number for each run of the store was the other way, but then every plain restart would fail the puts under way. Having each request name a marker fails once that marker is tidied away.
+
+**Still open.** Other stores state nothing, and Python's own reads don't look at the header. On those this leaves what a healthy store would, so the manual lists it among the faults that can't be noticed.
+
+**Test.** `OldDiskClientsTest.aReadIsMadeAgainIfAnOldDiskCameAndWentUnseenButNotAfterARestart`, which failed without the fix.
+
+**Cost.** One lookup in the store's index, and about 30 bytes, for each reply. It was not timed.
