@@ -6,7 +6,6 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.function.GenericFunctions;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +35,12 @@ final class Conditionals {
   /** Evaluates an expression on chosen rows, by copying those of the columns that it reads. */
   static final class Branch {
     private final Evaluator evaluator;
-    private final BitSet columns;
-    private @Nullable Batch subset;
+    private final int[] columns;
+    private @Nullable Batch picked;
 
     Branch(Expr expr) {
       evaluator = Evaluator.of(expr);
-      columns = Exprs.columns(List.of(expr));
+      columns = Exprs.columns(List.of(expr)).stream().toArray();
     }
 
     Vector evaluate(Batch input) {
@@ -52,17 +51,18 @@ final class Conditionals {
       if (rows.size() == input.size()) {
         return evaluator.evaluate(input);
       }
-      if (subset == null) {
-        subset = input.emptyCopy();
+      if (picked == null) {
+        picked = input.select(columns).emptyCopy();
       }
-      subset.clear();
-      for (int column = columns.nextSetBit(0);
-          column >= 0;
-          column = columns.nextSetBit(column + 1)) {
-        subset.column(column).pickRows(input.column(column), rows.rows(), rows.size());
+      picked.clear();
+      // The other columns only hold their places, so a branch keeps nothing for them.
+      Vector[] subset = new Vector[input.width()];
+      Arrays.setAll(subset, input::column);
+      for (int index = 0; index < columns.length; index++) {
+        picked.column(index).pickRows(subset[columns[index]], rows.rows(), rows.size());
+        subset[columns[index]] = picked.column(index);
       }
-      subset.setSize(rows.size());
-      return evaluator.evaluate(subset);
+      return evaluator.evaluate(new Batch(subset, rows.size()));
     }
   }
 

@@ -7,11 +7,13 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.formats.value.Dictionary;
+import dev.mayfly.operators.Allocations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -144,6 +146,22 @@ final class WholeVectorsTest {
                     .toList());
       }
     }
+  }
+
+  @Test
+  void aBranchMakesNoVectorForAColumnThatItDoesNotRead() throws Exception {
+    Vector[] wide = new Vector[10_000];
+    Arrays.fill(wide, column(Type.BIGINT, ROWS, this::draw));
+    wide[0] = column(Type.BOOLEAN, ROWS, () -> random.nextInt(2));
+    Expr choice =
+        new Expr.Case(
+            new Expr.Column(0, Type.BOOLEAN),
+            new Expr.Column(1, Type.BIGINT),
+            new Expr.Column(2, Type.BIGINT));
+    Callable<Vector> evaluation = () -> Evaluator.of(choice).evaluate(new Batch(wide, ROWS));
+    assertThat(evaluation.call().size()).isEqualTo(ROWS);
+
+    assertThat(Allocations.during(evaluation)).isLessThan(32L * wide.length);
   }
 
   @Test

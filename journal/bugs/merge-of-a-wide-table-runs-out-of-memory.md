@@ -1,0 +1,15 @@
+# A `MERGE` into a wide table filled a worker's heap
+
+**Found by** the tester of the engine, a model that wrote none of the code. 0.5.0 has it too.
+
+**How it showed.** An upsert of 100 rows into 1,000 columns ran until its deadline. So did one of 30 columns with 30 clauses. Its workers counted as lost.
+
+**Cause.** Each branch of a `CASE` kept a vector for every column of its input, and a `MERGE` has a `CASE` for each value.
+
+**Fix.** A branch keeps vectors only for the columns that it reads.
+
+**Test.** `WholeVectorsTest.aBranchMakesNoVectorForAColumnThatItDoesNotRead` was seen to fail without the fix. The tester's script passes in both its forms.
+
+**Still open,** with no test: a worker whose heap fills slowly with small objects counts as lost, and not as out of memory, so its task is tried until the deadline.
+I had the worker's timer report a lack of memory once the heap was 80% full and collections took 90% of four seconds. On the unfixed `MERGE` that changed nothing: one worker said nothing for 48 s,
+and none reported it. Probably no other thread runs between such collections. The serial collector has no limit of its own on their share. That code was dropped.
