@@ -11,3 +11,6 @@
 **Test.** `StorageOutageTest` and `OneOutcomeTest.aClientThatCannotReachStorageLeavesTheStatementOpen`. Both were seen to fail without the fix.
 
 **Cost.** While storage is down or full, a gateway's client asks again until its own patience ends, where it failed after 10 s.
+
+**A regression.** The tester of that fix, also a model, found that one object which MinIO could not rebuild now meant 503 for ever. A read is therefore no outage if the store keeps cutting its replies,
+or still says that a key beside it is missing. It fails with the object's key. `MisbehavingServerTest.aReadThatAlwaysFailsIsAnOutageOnlyIfAnotherFailsToo` tests the second case, and the tester's script the first.

@@ -6,7 +6,9 @@ import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** The failures of one request so far, and the decision to try again. Used by one thread. */
 public final class Retries {
@@ -48,6 +50,17 @@ public final class Retries {
 
   /** Returns after a pause if the request should be sent again, and throws otherwise. */
   public void afterFailure(Endpoint endpoint, IOException failure) throws IOException {
+    afterFailure(endpoint, failure, Optional::empty);
+  }
+
+  /**
+   * The same.
+   *
+   * @param culprit is asked after the last try for the object's key, if only that object fails
+   */
+  public void afterFailure(
+      Endpoint endpoint, IOException failure, Supplier<Optional<String>> culprit)
+      throws IOException {
     if (failure.getCause() instanceof CertificateException) {
       throw new IOException(
           "the certificate of " + endpoint.uri + " is not trusted: " + failure.getMessage(),
@@ -58,16 +71,13 @@ public final class Retries {
     stalls += stalled ? 1 : 0;
     long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
     if (++failures >= MIN_TRIES && elapsedMillis >= total.toMillis()) {
-      throw new StorageDownException(
-          "storage failed "
-              + failures
-              + " times in "
-              + elapsedMillis / 1_000
-              + " s, last at "
-              + endpoint.uri
-              + ": "
-              + failure.getMessage(),
-          failure);
+      String message =
+          "storage failed %d times in %d s, last at %s: %s"
+              .formatted(failures, elapsedMillis / 1_000, endpoint.uri, failure.getMessage());
+      throw culprit
+          .get()
+          .map(key -> new IOException(key + " can't be read: " + message, failure))
+          .orElseGet(() -> new StorageDownException(message, failure));
     }
     long ceiling = Math.min(MAX_PAUSE_MILLIS, 10L << Math.min(failures, 10));
     try {

@@ -130,7 +130,8 @@ final class ResumingRead extends InputStream {
           throw new DamagedObjectException(key, "every reply ends at offset " + position);
         }
         retries = retries == null ? transport.newRetries() : retries;
-        retries.afterFailure(source.endpoint, e);
+        Optional<String> culprit = cuts > 1 ? Optional.of(key) : Optional.empty();
+        retries.afterFailure(source.endpoint, e, () -> culprit);
       }
     }
   }

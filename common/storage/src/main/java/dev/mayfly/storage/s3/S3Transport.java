@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -246,13 +247,13 @@ public final class S3Transport {
         if (e.isPassing() || mayPassOnceSignedAgain(e, retries)) {
           request.wasPutOff = true;
           retrying.add(request);
-          retries.afterFailure(endpoint, e);
+          retries.afterFailure(endpoint, e, () -> culprit(request, endpoint, retries));
         } else if (e.status() == 404 && refuser == null && endpoints.size() > 1) {
           // "Missing" makes the scheduler redo committed work, so one node's word is not enough.
           refuser = endpoint;
         } else if (e.is("NoSuchKey") && endpoints.size() > 1 && isListed(request.key)) {
           // A store may deny an object that half of its nodes lack, yet list it.
-          retries.afterFailure(endpoint, e);
+          retries.afterFailure(endpoint, e, () -> Optional.of(request.key));
         } else {
           throw e;
         }
@@ -261,6 +262,20 @@ public final class S3Transport {
         retries.afterFailure(endpoint, e);
       }
     }
+  }
+
+  /** The object of a failed read, if the store can still say that one beside it is missing. */
+  private Optional<String> culprit(S3Request failed, Endpoint endpoint, Retries retries) {
+    try {
+      if (failed.isRead()) {
+        var _ = callOnce(endpoint, new S3Request("HEAD", failed.key + ".absent"), retries);
+      }
+    } catch (IOException e) {
+      if (e instanceof S3Exception answer && answer.status() == 404) {
+        return Optional.of(failed.key);
+      }
+    }
+    return Optional.empty();
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RequestCounts;
 import dev.mayfly.storage.RetryLimits;
+import dev.mayfly.storage.StorageDownException;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
@@ -118,6 +119,19 @@ class MisbehavingServerTest {
       assertThat(upload.commit()).isEqualTo("e");
     }
     assertThat(seen).containsExactly("POST", "PUT", "POST");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"404, false", "503, true"})
+  void aReadThatAlwaysFailsIsAnOutageOnlyIfAnotherFailsToo(int other, boolean isOutage) {
+    script.addAll(Collections.nCopies(4, new Scripted(503, "")));
+    script.add(new Scripted(other, ""));
+    try (var brief =
+        Stores.open(store.settings(), new RetryLimits(Duration.ofSeconds(10), Duration.ZERO))) {
+      assertThatThrownBy(() -> brief.read("k", 0, 1, null).read())
+          .hasMessageContaining(isOutage ? "storage failed" : "k can't be read")
+          .matches(failure -> StorageDownException.isBehind(failure) == isOutage);
+    }
   }
 
   @ParameterizedTest
