@@ -16,6 +16,6 @@
 
 The listed differences in `array_except`, in the text of a `REAL` and in its cast to `BIGINT` showed too.
 
-**Test.** `TrinoDialectTest` replays the whole output of the first seed. It used to excuse a failure where Trino gave null for a bad operand beside a null, and no longer does.
+**Test.** `TrinoDialectTest.theDigitsOfAnyScriptCastToADecimal`. That class also replays the whole output of the first seed. It used to excuse a failure where Trino gave null for a bad operand beside a null, and no longer does.
 
 **Cost.** 345 more recorded queries.

@@ -263,6 +263,12 @@ class TrinoDialectTest {
   }
 
   @Test
+  void theDigitsOfAnyScriptCastToADecimal() throws IOException {
+    assertThat(values(plan("SELECT TRY_CAST('١٢' AS DECIMAL(38,0))", Dialect.TRINO)))
+        .hasToString("[12]");
+  }
+
+  @Test
   void constantRowsWithABareNullStillMergeIntoOneList() throws IOException {
     Plan plan = plan("SELECT 1, NULL UNION ALL ".repeat(40) + "SELECT 2, 3", Dialect.TRINO);
     assertThat(Plans.steps(plan)).hasSize(2);
