@@ -22,6 +22,9 @@ other uses. And it computed the condition for rows that an earlier `EXISTS` had 
 The windows of a `WITH` query now have an origin, so a guard can go below one copy. A join below a limit with no order would lose the table's order.
 So its filters keep the rows on which they fail, and a guarded check applies them again to the rows that the limit reached.
 
+A projection that is too large to repeat above such a limit stayed below it, unguarded. My first test of that doubled a value 14 times over an `UNNEST`, and passed: it takes a table's own order.
+`Deferred` now carries its failures past the limit.
+
 **Many subqueries.** A guard adds about four stages to a subquery's two, so a `CASE` of 50 took 317 and was refused, where 0.3.0 ran it.
 
 | Option | Result |
@@ -46,14 +49,12 @@ Treating the aggregate itself as a step that can fail was the other way. It woul
 
 **Still open.** A subquery that `Deferred` can't take loses its guard if the job would otherwise pass 256 stages, and is then as in 0.3.0. It can fail a sound job,
 and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 90 subqueries, marked as expected to fail.
-A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. By reading, one more failure is not guarded: that of
-a projection below a limit with no order, if it is too large to move above the limit.
+A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. Gathering the notes of all subqueries in one union would save none, since each of its inputs is a stage too. 
 
 **Test.** `GuardsTest.caseGuardsASubquery` runs each query in both ways, and `aSubqueryStillFailsWhereItsBranchIsPicked` shows that no failure is lost.
 `caseGuardsAnyNumberOfSubqueries` runs up to 80, and `aDeferredFailureReachesOnlyTheOuterRowsThatDependOnIt` follows a note through each kind of step.
 
-`caseGuardsTheOverflowOfADeeperOrWiderSum` has eight forms, of which six failed before `WideSums`. No test shows the large projection: one that
-doubles `1 / v` 14 times over an `UNNEST` gave the right answer.
+`caseGuardsTheOverflowOfADeeperOrWiderSum` has eight forms, of which six failed before `WideSums`. `caseGuardsALargeProjectionBelowALimit` failed in both forms before its fix.
 
 **Cost.** A guarded subquery reads the outer query up to twice more. A deferred one computes what can fail twice, and row by row in a batch where it does fail.
 A grouping with a sum that is used both inside and outside such a subquery is computed twice.

@@ -371,6 +371,21 @@ final class GuardsTest {
         .containsExactly(subquery.startsWith("SELECT count") ? "1" : "6");
   }
 
+  /** The projection is too large to be repeated above the limit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " WHERE x > 0"})
+  void caseGuardsALargeProjectionBelowALimit(String filter) throws Exception {
+    String subquery =
+        "SELECT 0%s FROM (SELECT 0%s AS x FROM sales)%s LIMIT 1"
+            .formatted(" + x".repeat(40), " + 20 / v".repeat(40), filter);
+    String query = "SELECT if(n > %d, (" + subquery + " OFFSET %d), 0) FROM shops ORDER BY id";
+
+    assertThat(engines.lines(query.formatted(9, 2))).containsExactly("0", "0", "0");
+    assertThat(engines.lines(query.formatted(2, 1))).containsExactly("0", "0", "1600");
+    assertThatThrownBy(() -> engines.lines(query.formatted(2, 2)))
+        .hasMessageContaining("Division by zero");
+  }
+
   @Test
   void norDoesSuchAKeyMatchANull() throws Exception {
     String query =

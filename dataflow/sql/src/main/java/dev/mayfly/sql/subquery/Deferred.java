@@ -61,15 +61,36 @@ final class Deferred {
   /** Rewrites a subquery that has exactly one row, if every failure can reach that row. */
   static Optional<Rows> of(Plan subquery, OuterColumns outer) {
     Deferred rewrite = new Deferred(outer);
+    return rewrite
+        .rows(subquery)
+        .map(row -> new Rows(row.plan(), unless(rewrite.outerFailures, row.values()), List.of()));
+  }
+
+  /** Moves the failures of a limit's values above it, and leaves below it only a filter's. */
+  static Optional<Plan> aboveLimit(Plan.Sort limit, OuterColumns outer) {
+    return new Deferred(outer)
+        .rows(limit.input())
+        .map(
+            rows -> {
+              List<Expr> exists =
+                  rows.doubts().isEmpty() ? List.of() : unless(rows.doubts(), List.of(Exprs.TRUE));
+              Plan kept = Relations.filter(rows.plan(), exists);
+              return new Plan.Project(
+                  new Plan.Sort(kept, List.of(), limit.offset(), limit.limit()),
+                  rows.values(),
+                  Plans.names(limit.schema()));
+            });
+  }
+
+  private Optional<Rows> rows(Plan plan) {
     IdentityHashMap<Plan, Rows> done = new IdentityHashMap<>();
-    for (Plan step : Plans.steps(subquery)) {
-      done.put(step, rewrite.step(step, Plans.inputs(step).stream().map(done::get).toList()));
-      if (rewrite.lost) {
+    for (Plan step : Plans.steps(plan)) {
+      done.put(step, step(step, Plans.inputs(step).stream().map(done::get).toList()));
+      if (lost) {
         return Optional.empty();
       }
     }
-    return Optional.ofNullable(done.get(subquery))
-        .map(row -> new Rows(row.plan(), unless(rewrite.outerFailures, row.values()), List.of()));
+    return Optional.ofNullable(done.get(plan));
   }
 
   /** Reads an expression's columns from values that may now fail. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a subquery that can fail from running for the outer rows that a CASE turns away. Once it is
@@ -39,12 +40,29 @@ record Guard(Expr condition, OuterColumns outer, boolean keysMayFail) {
         new Plan.Filter(
             count, Scalars.apply(">", Relations.columns(count).getFirst(), Exprs.literal(0L)));
     Decorrelation.Lifted lifted =
-        new Decorrelation(needed, outer, subquery, true).lift(onlyIf(any, subquery));
+        new Decorrelation(needed, outer, subquery, true)
+            .lift(onlyIf(any, Plans.rewriteSteps(subquery, this::withValuesLast)));
     return new Decorrelation.Lifted(
         lifted.plan(),
         lifted.conditions().stream().map(this::guarded).toList(),
         lifted.outputs(),
         lifted.padded());
+  }
+
+  /** A projection stays below a limit if it is too large to repeat, and no guard can go there. */
+  private @Nullable Plan withValuesLast(Plan step) {
+    if (!(step instanceof Plan.Sort limit
+        && takesFirstRows(limit)
+        && outer.readBy(step).isEmpty())) {
+      return null;
+    }
+    Plan rows = limit.input();
+    while (rows instanceof Plan.Filter filter) {
+      rows = filter.input();
+    }
+    return rows instanceof Plan.Project && outer.mayFail(rows)
+        ? Deferred.aboveLimit(limit, outer).orElse(null)
+        : null;
   }
 
   /**
