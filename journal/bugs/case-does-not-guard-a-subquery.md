@@ -16,7 +16,7 @@ Passing null for the outer values of other rows would be simpler, but a `coalesc
 Windows were computed after the subqueries, so a condition with one could not guard. Where an expression has both, the windows now come first.
 
 My first version had two new faults. It put its join below windows and limits, so that such a `WITH` query could pick other rows than in its
-other uses. And it computed the condition for rows that an earlier `EXISTS` had dropped. 
+other uses. And it computed the condition for rows that an earlier `EXISTS` had dropped.
 
 **Windows and limits.** A window breaks ties by the columns that any of its uses reads, and the planner knew its uses by their being equal.
 The windows of a `WITH` query now have an origin, so a guard can go below one copy. A join below a limit with no order would lose the table's order.
@@ -49,7 +49,7 @@ Treating the aggregate itself as a step that can fail was the other way. It woul
 
 **Still open.** A subquery that `Deferred` can't take loses its guard if the job would otherwise pass 256 stages, and is then as in 0.3.0. It can fail a sound job,
 and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 90 subqueries, marked as expected to fail.
-A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. Gathering the notes of all subqueries in one union would save none, since each of its inputs is a stage too. 
+A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. Gathering the notes of all subqueries in one union would save none, since each of its inputs is a stage too.
 
 **Test.** `GuardsTest.caseGuardsASubquery` runs each query in both ways, and `aSubqueryStillFailsWhereItsBranchIsPicked` shows that no failure is lost.
 `caseGuardsAnyNumberOfSubqueries` runs up to 80, and `aDeferredFailureReachesOnlyTheOuterRowsThatDependOnIt` follows a note through each kind of step.

@@ -15,5 +15,6 @@ Moving it below the `UNNEST` in the plan was the other option. It would not reac
 
 **Test.** `LongValuesTest` compares the processor time for long arrays with that for short ones. Three of its five queries of whole arrays failed before `OncePerValue`, after 16 to 98 s.
 
-**Cost.** A batch ends with each row that has a long value. A function of the array and of the element, such as a lambda that reads both or a search for a nested key, still goes through the array for each element.
+**Cost.** A batch ends with each row that has a long value. A function of the array and of the element, such as a lambda that reads both or a search for a nested key, still goes through the array for each element,
+which `soShouldAFunctionThatAlsoReadsTheElement` shows, marked as expected to fail.
 A join or an exchange between `UNNEST` and the lookup still copies the array.

@@ -14,4 +14,6 @@ A null witness lost rows in the same way.
 That left `array_remove` and its like failing a write for a rounded element that they dropped. They now compare the elements themselves too.
 `aRoundedElementThatIsRemovedFailsNoWrite` shows it, and `oneThatStaysStillDoes` that the check still holds for the others.
 
+**Still open.** A write fails if it finds a map's entry only because the key was rounded. `norShouldAKeyThatIsRoundedButNotStored` is marked as expected to fail.
+
 **Cost.** Such a function takes one more pass over its array in a write.

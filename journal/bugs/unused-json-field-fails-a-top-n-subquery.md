@@ -9,8 +9,8 @@
 **Fix.** The planner tells the two apart. A column that is only counted, tested for null or carried through a sort needs none of its fields.
 
 That left a row within another that passes a sort, and an array that a lambda reads. A path can now end at a value that is only carried. The planner also follows a value into lambdas,
-and through windows, `CASE`, `coalesce` and the functions that only rearrange elements.
+and through windows, `max_by`, `CASE`, `coalesce` and the functions that only rearrange elements.
 
-**Test.** `MisspelledFieldsTest.soMayOneWhoseRowIsOnlyCountedOrCarried`, of whose cases five failed before the first fix and six more before the second, and `aRowThatIsShownOrComparedNeedsEveryField`.
+**Test.** `MisspelledFieldsTest.soMayOneWhoseRowIsOnlyCountedOrCarried`, of whose cases five failed before the first fix and seven more before the second, and `aRowThatIsShownOrComparedNeedsEveryField`.
 
-**Cost.** A row that is put into another value, as by `array_agg` or `zip`, or that an aggregate or a window function picks, still counts as used in all its fields.
+**Still open.** A row that is put into another value, as by `array_agg` or `zip`, or that a window function picks, still counts as used in all its fields. `soShouldOneWhoseRowIsGathered` is marked as expected to fail.

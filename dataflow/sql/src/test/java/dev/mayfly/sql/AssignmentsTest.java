@@ -15,6 +15,7 @@ import dev.mayfly.operators.planner.StoredRoundings;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.testkit.JobTester;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -298,5 +299,18 @@ class AssignmentsTest {
       assertThat(stored(query, "9007199254740997", "BIGINT", dialect))
           .anyMatch(row -> row.endsWith("9007199254740996"));
     }
+  }
+
+  @Test
+  void norShouldAKeyThatIsRoundedButNotStored() {
+    String query =
+        "SELECT element_at(map(ARRAY[n, 0e0], ARRAY[1e0, 2e0]), 9007199254740992e0) FROM t WHERE n"
+            + " > 0";
+    KnownBug.shows(
+        "insert-of-an-unnest-gains-rows",
+        "would be rounded",
+        () ->
+            assertThat(stored(query, "9007199254740993", "BIGINT", Dialect.MAYFLY))
+                .containsExactly("1"));
   }
 }

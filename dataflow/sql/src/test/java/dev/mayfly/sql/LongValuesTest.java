@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.testkit.JobTester;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,18 @@ final class LongValuesTest {
   void longArraysCostAboutAsMuchAsShortOnes(String select) throws IOException {
     long shortOnes = processorNanos(select, 100);
     assertThat(processorNanos(select, ELEMENTS / 2)).isLessThan(5 * shortOnes);
+  }
+
+  @Test
+  void soShouldAFunctionThatAlsoReadsTheElement() throws IOException {
+    String select = "count_if(contains(a || x, x)) FROM t, UNNEST(a) u (x)";
+    long shortOnes = processorNanos(select, 20);
+    long longOnes = processorNanos(select, 6000);
+
+    KnownBug.shows(
+        "element-of-a-long-array-costs-its-length",
+        "time for long arrays",
+        () -> assertThat(longOnes).as("time for long arrays").isLessThan(2 * shortOnes));
   }
 
   private static long processorNanos(String select, int length) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.testkit.JobTester;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class MisspelledFieldsTest {
         "SELECT place.# FROM t",
         "SELECT place.# FROM t LIMIT 1",
         "SELECT max(place).# FROM t",
+        "SELECT max_by(place, place.zip).# FROM t",
         "SELECT stops[1].# FROM t",
         "SELECT transform(stops, s -> s.#)[1] FROM t",
         "SELECT transform(stops, s -> place)[1].# FROM t",
@@ -77,6 +79,7 @@ final class MisspelledFieldsTest {
         "SELECT count(place) FROM t",
         "SELECT count(*) FROM t WHERE stops IS NOT NULL",
         "SELECT cardinality(stops) FROM t",
+        "SELECT max_by(place, cardinality(stops)).zip FROM t",
         "SELECT cardinality(filter(stops, s -> s IS NOT NULL)) FROM t",
         "SELECT transform(stops, s -> place.zip)[1] FROM t",
         "SELECT cardinality(map_filter(named, (k, v) -> k = 'a' AND v.home IS NOT NULL)) FROM t",
@@ -99,6 +102,18 @@ final class MisspelledFieldsTest {
   }
 
   @Test
+  void soShouldOneWhoseRowIsGathered() throws IOException {
+    tester.put("t/a.jsonl", LINE);
+
+    KnownBug.shows(
+        "unused-json-field-fails-a-top-n-subquery",
+        "has the field place.rare",
+        () ->
+            assertThat(run("; SELECT array_agg(place)[1].zip FROM t", "rare"))
+                .containsExactly("1"));
+  }
+
+  @Test
   void soMayOneThatNoOtherKeyCouldStandFor() throws IOException {
     tester.put("t/a.jsonl", "{\"place\": {\"zip\": 1}, \"stops\": []}\n");
 
@@ -113,6 +128,8 @@ final class MisspelledFieldsTest {
         "SELECT place, place.zip FROM t ORDER BY 2 LIMIT 5",
         "SELECT CAST(place AS JSON) FROM t",
         "SELECT count(DISTINCT place) FROM t",
+        "SELECT max_by(place, place.zip) FROM t",
+        "SELECT max_by(place.zip, place) FROM t",
         "SELECT place.zip FROM t ORDER BY place LIMIT 5",
         "SELECT first_value(place) OVER () FROM t",
         "SELECT rank() OVER (ORDER BY place) FROM t",

@@ -48,25 +48,32 @@ final class JsonPaths {
   /** The paths that are read, for each column of a plan. */
   private final List<Set<String>> uses = new ArrayList<>();
 
-  /** What all readers of each shared step use of it. */
-  private final Map<Plan, JsonPaths> shared;
+  /**
+   * What the steps that have been visited use, which are those that come later.
+   *
+   * @param steps what all readers of each shared step use of it
+   * @param unpacked the uses of the values of each type that come out of a pair, as of MAX_BY
+   */
+  private record Later(Map<Plan, JsonPaths> steps, Map<Type, Set<String>> unpacked) {}
+
+  private final Later later;
 
   /** One operand can get several uses, and a chain of such calls would repeat them at each link. */
   private final IdentityHashMap<Expr, Set<String>> noted = new IdentityHashMap<>();
 
-  private JsonPaths(Plan plan, Map<Plan, JsonPaths> shared) {
-    this(plan.schema().size(), shared);
+  private JsonPaths(Plan plan, Later later) {
+    this(plan.schema().size(), later);
   }
 
-  private JsonPaths(int columns, Map<Plan, JsonPaths> shared) {
-    this.shared = shared;
+  private JsonPaths(int columns, Later later) {
+    this.later = later;
     while (uses.size() < columns) {
       uses.add(new TreeSet<>());
     }
   }
 
   static Plan apply(Plan plan) {
-    JsonPaths root = new JsonPaths(plan, new HashMap<>());
+    JsonPaths root = new JsonPaths(plan, new Later(new HashMap<>(), new HashMap<>()));
     Plan top = root.apply(plan, UNOPENED);
     // Each comes after those that it reads.
     List<Plan> steps =
@@ -88,11 +95,11 @@ final class JsonPaths {
   }
 
   private JsonPaths ofShared(Plan step) {
-    return shared.computeIfAbsent(step, _ -> new JsonPaths(step, shared));
+    return later.steps().computeIfAbsent(step, _ -> new JsonPaths(step, later));
   }
 
   private Plan apply(Plan plan, String use) {
-    JsonPaths all = new JsonPaths(plan, shared);
+    JsonPaths all = new JsonPaths(plan, later);
     Plans.identity(plan.schema().types()).forEach(column -> all.noteContents(column, use));
     return all.applyTo(plan);
   }
@@ -117,7 +124,7 @@ final class JsonPaths {
       }
       case Plan.UnionAll union -> Plans.mapInputs(union, input -> part(input, 0).applyTo(input));
       case Plan.Project project -> {
-        JsonPaths below = new JsonPaths(project.input(), shared);
+        JsonPaths below = new JsonPaths(project.input(), later);
         for (int index = 0; index < uses.size(); index++) {
           Expr expr = project.exprs().get(index);
           if (expr instanceof Expr.Column
@@ -130,7 +137,7 @@ final class JsonPaths {
         yield Plans.mapInputs(project, below::applyTo);
       }
       case Plan.Aggregate aggregate -> {
-        JsonPaths below = new JsonPaths(aggregate.input(), shared);
+        JsonPaths below = new JsonPaths(aggregate.input(), later);
         aggregate.keys().forEach(below::note);
         for (Aggregation each : aggregate.aggregations()) {
           if (each.function() == Aggregation.Function.COUNT) {
@@ -202,7 +209,7 @@ final class JsonPaths {
 
   /** A copy of the uses of an input whose columns start at an index. */
   private JsonPaths part(Plan input, int from) {
-    JsonPaths part = new JsonPaths(input, shared);
+    JsonPaths part = new JsonPaths(input, later);
     for (int column = 0; column < part.uses.size(); column++) {
       part.uses.get(column).addAll(uses.get(from + column));
     }
@@ -266,6 +273,14 @@ final class JsonPaths {
       note(call.arguments().getFirst(), path);
     } else if (expr instanceof Expr.Call call && call.name().startsWith(LambdaCall.PREFIX)) {
       noteLambda(call, useOfAColumn);
+    } else if (isCall(expr, "unpack pair") && expr.type().isNested()) {
+      later.unpacked().computeIfAbsent(expr.type(), _ -> new TreeSet<>()).add(useOfAColumn);
+      note(Exprs.children(expr).getFirst());
+    } else if (isCall(expr, "pack pair")) {
+      Expr value = Exprs.children(expr).getLast();
+      note(Exprs.children(expr).getFirst());
+      List.copyOf(later.unpacked().getOrDefault(value.type(), Set.of(WHOLE)))
+          .forEach(use -> notePassed(value, use));
     } else if (passesMembersOn(expr)) {
       Exprs.children(expr).forEach(operand -> notePassed(operand, useOfAColumn));
     } else {
@@ -273,11 +288,15 @@ final class JsonPaths {
     }
   }
 
+  private static boolean isCall(Expr expr, String name) {
+    return expr instanceof Expr.Call call && call.name().equals(name);
+  }
+
   /** Whether it makes a nested value of its nested operands' members, without looking at those. */
   private static boolean passesMembersOn(Expr expr) {
     return expr.type().isNested()
         && (expr instanceof Expr.Case
-            || (expr instanceof Expr.Call call && call.name().equals(GenericFunctions.COALESCE))
+            || isCall(expr, GenericFunctions.COALESCE)
             || REARRANGING.stream().anyMatch(function -> function.isCalledBy(expr)));
   }
 
@@ -299,7 +318,7 @@ final class JsonPaths {
     int parameters = lambda.parameters().size();
     List<Expr> captured = operands.subList(place + 1, operands.size());
 
-    JsonPaths inside = new JsonPaths(parameters + captured.size(), shared);
+    JsonPaths inside = new JsonPaths(parameters + captured.size(), later);
     boolean makesElements =
         kind == LambdaCall.Use.TRANSFORM || kind == LambdaCall.Use.TRANSFORM_VALUES;
     inside.note(lambda.body(), makesElements ? ofElements(use) : WHOLE);
