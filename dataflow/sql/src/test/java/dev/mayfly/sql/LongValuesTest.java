@@ -31,6 +31,8 @@ final class LongValuesTest {
         "count_if(x < 0 OR length(array_join(a, ',')) > i) FROM t, UNNEST(a) WITH ORDINALITY u (x,"
             + " i)",
         "sum(cardinality(filter(a, x -> x <= array_max(a)))) FROM t",
+        "sum(cardinality(filter(a, x -> x <= if(x % 2 = 0, x, array_max(a))))) FROM t",
+        "count_if(x <= coalesce(nullif(x, 1), array_max(a))) FROM t, UNNEST(a) u (x)",
         "sum(cardinality(filter(a, x -> a[x % cardinality(a) + 1] = x))) FROM t",
         "sum(reduce(a, 0, (s, x) -> s + if(m[x] = -x, 1, 0), s -> s)) FROM t"
       })

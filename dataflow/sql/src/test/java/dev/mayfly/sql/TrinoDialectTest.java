@@ -12,6 +12,7 @@ import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.Statement;
 import dev.mayfly.testkit.JobTester;
 import dev.mayfly.testkit.TaskFailedException;
 import java.io.IOException;
@@ -260,6 +261,20 @@ class TrinoDialectTest {
           .isNotEmpty()
           .isSubsetOf(plan.schema().columns());
     }
+  }
+
+  @Test
+  void suchAViewKeepsItsParameters() {
+    String sql =
+        "SELECT a.*, $who AS w FROM (SELECT 1 AS k, 2 AS n) a JOIN (SELECT 1 AS k) b USING (k)";
+    SqlSettings settings =
+        SqlSettings.DEFAULT.inDialect(Dialect.TRINO).withParameters(Map.of("who", "ana"));
+    var view =
+        (Statement.CreateView) Script.read("CREATE VIEW s.v AS " + sql, settings).statement();
+    var query = new ParsedQuery(view.query(), Set.of(), settings);
+
+    assertThat(query.plans(Map.of(), Map.of()).findFirst()).isPresent();
+    assertThat(query.inBothEditions(view.text())).isEqualTo(sql.replace("a.*", "a.\"n\""));
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.nested.SharedValue;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,12 +70,14 @@ final class OncePerValue implements Evaluator {
   }
 
   private Vector ofFirstRow(Batch input) {
-    Batch first = input.emptyCopy();
-    for (int column = 0; column < input.width(); column++) {
-      first.column(column).pickRows(input.column(column), new int[1], 1);
+    // A column that the expression does not read may only hold its place, and have no rows.
+    Vector[] first = new Vector[input.width()];
+    Arrays.setAll(first, input::column);
+    for (int column : columns) {
+      first[column] = new Vector(first[column].type());
+      first[column].pickRows(input.column(column), new int[1], 1);
     }
-    first.setSize(1);
-    Vector computed = forEachRow.evaluate(first);
+    Vector computed = forEachRow.evaluate(new Batch(first, 1));
     Vector kept = new Vector(computed.type());
     kept.appendFrom(computed, 0);
     return kept;

@@ -15,15 +15,15 @@ final class PortableText {
   private final StringBuilder text = new StringBuilder();
   private int copied;
 
-  private PortableText(String query) {
-    tokens = new Tokens(query, Map.of());
+  private PortableText(Tokens tokens) {
+    this.tokens = tokens;
   }
 
   /** Takes the columns of each {@code t.*} that is to be spelled out, by its offset. */
-  static String of(String query, Map<Integer, List<String>> stars) {
+  static String of(Tokens query, Map<Integer, List<String>> stars) {
     PortableText portable = new PortableText(query);
     portable.copy(stars, false);
-    return portable.text.append(query, portable.copied, query.length()).toString();
+    return portable.text.append(query.text().substring(portable.copied)).toString();
   }
 
   /** Takes the tokens up to a closing parenthesis or the end. */

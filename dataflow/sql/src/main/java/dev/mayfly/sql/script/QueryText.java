@@ -381,7 +381,7 @@ public final class QueryText {
         byOffset.put(origin - start, star.columns());
       }
     }
-    return PortableText.of(written, byOffset);
+    return PortableText.of(tokens.ofPart(written), byOffset);
   }
 
   private int offsetOf(int line, int column) {
