@@ -13,4 +13,4 @@ and through windows, `max_by`, `CASE`, `coalesce` and the functions that only re
 
 **Test.** `MisspelledFieldsTest.soMayOneWhoseRowIsOnlyCountedOrCarried`, of whose cases five failed before the first fix and seven more before the second, and `aRowThatIsShownOrComparedNeedsEveryField`.
 
-**Still open.** A row that is put into another value, as by `array_agg` or `zip`, or that a window function picks, still counts as used in all its fields. `soShouldOneWhoseRowIsGathered` is marked as expected to fail.
+**Still open.** A row that is put into another value, as by `array_agg` or `zip`, or that a window function or the `max_by` of Trino's dialect picks, still counts as used in all its fields. `soShouldOneWhoseRowIsGathered` is marked as expected to fail.
