@@ -10,5 +10,6 @@ send's job, which then meets a conflict. A late copy starts a job of its own, wh
 **Fix.** Before a gateway reports a repeat, it looks whether the commit is that of the send's own submit key.
 
 **Test.** `GatewayOutcomeTest.aSendThatHasJoinedIsNoRepeatIfALateCopyOfItDidTheWork`. It was seen to fail without the fix.
+In a later run on two gateways, four sends of each of 53 keyed `MERGE`s overlapped while rivals caused 174 conflicts. Each time exactly one was told that it was no repeat.
 
 **Cost.** One or two more requests for a repeat that had followed a job.

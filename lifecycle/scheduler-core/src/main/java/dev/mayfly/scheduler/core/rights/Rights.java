@@ -104,7 +104,7 @@ public final class Rights {
                 transaction.writes().stream()
                     .flatMap(
                         write ->
-                            denial(write)
+                            denial(asRefresh(write, transaction).orElse(write))
                                 .or(() -> denialToStore(write, transaction.reads(), renewed))
                                 .stream())
                     .findFirst());
@@ -167,6 +167,18 @@ public final class Rights {
             || catalog.byName(EntryName.ofRole(user.name().toLowerCase(Locale.ROOT))) == null,
         "has the name of a role, and so has no rights; an operator must give the user another"
             + " name");
+  }
+
+  /** A refresh that finds nothing changed has no stage. Unlike a comment, it reads entries. */
+  private Optional<Write> asRefresh(Write write, Transaction transaction) {
+    return Optional.ofNullable(entryOf(write))
+        .filter(
+            entry ->
+                entry.kind() == EntryKind.MATERIALIZED_VIEW
+                    && write.action() == Write.Action.ALTER
+                    && transaction.writes().size() == 1
+                    && !transaction.reads().isEmpty())
+        .map(view -> Write.commit(view, List.of()));
   }
 
   private static @Nullable String renewedBy(Write write) {

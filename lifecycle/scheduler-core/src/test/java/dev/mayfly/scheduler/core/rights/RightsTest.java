@@ -269,6 +269,18 @@ class RightsTest implements Rights.Catalog {
   }
 
   @Test
+  void aSchemasOwnerMayRefreshAViewThatHasNotChanged() {
+    schema("bo", "cy");
+    orders(new Grant("bo", SELECT, true), new Grant("cy", SELECT, false));
+    CatalogEntry view = materialized("bo", orders);
+    Write confirmation = Write.alter(view, null);
+
+    assertThat(allowed(new Transaction(refresh(view, orders).reads(), List.of(confirmation), null)))
+        .containsExactly("bo", "cy");
+    assertThat(allowed(confirmation)).containsExactly("bo");
+  }
+
+  @Test
   void aTeamOwnsThroughRolesThatMayFormACycle() {
     CatalogEntry team =
         role("team", new Grant("bo", MEMBER, true), new Grant("leads", MEMBER, false));
