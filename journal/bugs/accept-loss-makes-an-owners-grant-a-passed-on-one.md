@@ -9,6 +9,6 @@
 **Fix.** The copy of the commit that names the grantors says so, and a rebuild keeps that fact. A new log is still at level 5 when it gets the rebuilt catalog, and must hold no new field.
 So the trace also ends, with no change, at a closing copy that has the fact.
 
-**Test.** `EarlierGrantsTest.aLossDoesNotHaveThemTracedAgain`.
+**Test.** `EarlierGrantsTest.aLossDoesNotHaveThemTracedAgain`, which was seen to fail without the fix.
 
 **Cost.** One field in one copy.

@@ -13,6 +13,6 @@ and revoke the grants would miss one that is made meanwhile.
 The first fix judged the catalog before the whole transaction. A tester showed that this refused a handover and a drop in one transaction, and let a gift and a drop through.
 Each such write is now judged on a draft of the writes before it.
 
-**Test.** `RoleNamesTest`.
+**Test.** `RoleNamesTest`, which was seen to fail without the fix.
 
 **Cost.** Before level 6 a role with grants can't be dropped. A role must be created before anything is granted to it. Each of these statements goes through the catalog once or twice.

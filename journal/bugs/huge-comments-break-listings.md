@@ -19,6 +19,7 @@ question becomes an ordinary job with pages. That also serves a catalog that is 
 **Still open.** Such a listing must be written within the limit on planning time. A trusted user's command plans by itself and has nobody to delete the files, so it
 still refuses over 32 MiB of comments, and names the schema with the most.
 
-**Test.** `HiddenValuesTest.anothersHugeCommentsFailNoQuestion`. It asserted the failure before.
+**Test.** `HiddenValuesTest.anothersHugeCommentsFailNoQuestion`. It asserted the failure before, and its last part, without a gateway, is marked as expected to fail.
+With 300 such comments, the query of `getColumns` took 9 s for its 270 MB.
 
 **Cost.** A question about over 50,000 columns or so needs a worker, and its files stay for an hour.

@@ -8,7 +8,7 @@
 
 **Fix.** It does so for both.
 
-**Test.** `GatewaySqlIT.rowsArePrintedAlike`.
+**Test.** `GatewaySqlIT.rowsArePrintedAlike`, which was seen to fail without the fix.
 
 **Cost.** None.
 

@@ -13,6 +13,7 @@ A statement then still waited while a stranger's job ran under its key. Now it t
 
 **Still open.** It waits if its own commit would bind the stranger, as that of a trusted user or of the owner of the stranger's schema would.
 Taking the key there too was built, and a test showed that it fails the stranger's job, which had come first and was sound.
+No order avoids both: if that statement commits first, the stranger's is another write under a spent key, which must be refused.
 `SharedKeysTest.aStrangersRunningJobDoesNotDelayAStatement` shows this, and is marked as expected to fail.
 
 **Test.** `SharedKeysTest`.

@@ -8,6 +8,6 @@
 
 **Fix.** It is deleted with them.
 
-**Test.** `FolderTest.aNewClusterInAnOldFolderKnowsNoLeavers`.
+**Test.** `FolderTest.aNewClusterInAnOldFolderKnowsNoLeavers`, which was seen to fail without the fix.
 
 **Cost.** None.

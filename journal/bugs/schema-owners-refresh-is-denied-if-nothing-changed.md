@@ -8,6 +8,6 @@
 
 **Fix.** It is judged as any refresh is. It differs from a comment in that it reads entries, which is also how the log tells them apart.
 
-**Test.** `RightsTest.aSchemasOwnerMayRefreshAViewThatHasNotChanged`.
+**Test.** `RightsTest.aSchemasOwnerMayRefreshAViewThatHasNotChanged`, which was seen to fail without the fix.
 
 **Cost.** None.

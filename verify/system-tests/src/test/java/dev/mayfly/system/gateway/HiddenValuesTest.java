@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.cluster.Users;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.Session;
+import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
@@ -210,6 +212,14 @@ class HiddenValuesTest {
         .singleElement()
         .asString()
         .matches("34200000\\W+0\\W+1");
+
+    var withoutAGateway = new Statements(cluster.client());
+    KnownBug.shows(
+        "huge-comments-break-listings",
+        "the schema wordy",
+        () ->
+            assertThat(withoutAGateway.query("SELECT *" + columns, Session.DEFAULT).rows())
+                .hasSizeGreaterThanOrEqualTo(38));
   }
 
   @Test
