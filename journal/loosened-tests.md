@@ -462,3 +462,13 @@ Tests with a star were found by name, and not read. Those in bold failed with a 
 | A change of `users` counts from the next request | `HttpApiTest.theUsersFileIsReadAgainWhenItChanges` |
 | The page repeats a cancel, and says that storage is down | `WebPageTest.aCancelWithNoLeader…`\*, `MorningPageTest.whileStorageIsDown…`\* |
 | An unsupported Parquet codec is named | **`OddParquetTest.aCodecThatIsNotSupportedIsNamed`**, which is new |
+
+## The simulator's checks, made stricter for 0.6.0
+
+| Check | Before | Now |
+|---|---|---|
+| `Oracle.takenOver` | It remembered which job had answered each try, and could overlook two kinds of takeover | Retries send their key's stamp, as real clients do, and a takeover counts whenever that stamp names the job |
+| `AttemptChecks` | Every lease was excused if an upgrade killed a member | Only if the leader changed, and the worker's life ended within 3 s of the new leader's first record |
+| `SimulationTest` | A branch counted if either range of seeds reached it | Each range must reach its own |
+| `TableLosses` | A lost grant was excused whenever the log had no dropped entry of that name | The run's own history must show a drop or a replacement below level 6, or a later table of that name that was dropped without the grant. A revocation on a replacement must hold |
+| `Restores` | It required a grant to stay although it was revoked, its table dropped, and a new table of that name given one. That was wrong, and failed one seed of 2,500 | That grant must be gone |

@@ -2,7 +2,9 @@ package dev.mayfly.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.simulation.world.Branch;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +28,16 @@ class SimulationTest {
     assertThat(campaign.reached())
         .allSatisfy(
             (mark, times) ->
-                assertThat(times + tables.reached().get(mark)).as(mark.name()).isPositive());
+                assertThat(needsTables(mark) ? tables.reached().get(mark) : times)
+                    .as(mark.name())
+                    .isPositive());
+  }
+
+  private static boolean needsTables(Enum<?> mark) {
+    return mark instanceof Branch branch
+        && (branch == Branch.INHERITED_FILE_COMMITTED
+            || EnumSet.range(Branch.TWO_TABLES_COMMITTED, Branch.TAKEOVER_STOPPED_A_COMMIT)
+                .contains(branch));
   }
 
   @Test

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fencing and safe resume: compares what the log accepts with what workers really did. */
 public final class AttemptChecks {
+  /** How long a worker may take to find a new leader and save. */
+  private static final long HAND_OFF_MS = 3000;
+
   /** A checkpoint as its task took it, covering the input from {@code from}. */
   private record Save(long from, Checkpoint checkpoint) {}
 
@@ -43,17 +46,19 @@ public final class AttemptChecks {
     final List<Set<String>> inputs;
     final List<Save> saves = new ArrayList<>();
     final long grantedInTerm;
+    final long grantedAtMs;
 
     /** No fault can reach it. */
-    boolean healthy;
+    final boolean healthy;
 
     int accepted;
 
-    Attempt(TaskAccount task, String worker, long grantedInTerm, boolean healthy) {
+    Attempt(TaskAccount task, String worker, long grantedInTerm, World world) {
       this.task = task;
       this.worker = worker;
       this.grantedInTerm = grantedInTerm;
-      this.healthy = healthy;
+      grantedAtMs = world.nowMs();
+      healthy = world.isHealthy();
       head = task.head;
       start = task.start;
       end = task.end;
@@ -71,6 +76,12 @@ public final class AttemptChecks {
 
   /** For each worker whose last attempt ended in a yield, the analyst whom it was working for. */
   private final Map<String, String> yieldedFor = new HashMap<>();
+
+  private final Map<String, Long> deaths = new HashMap<>();
+  private long term;
+  private long termAtKill;
+  private long killedAtMs = -1;
+  private long ledAgainAtMs;
 
   AttemptChecks(World world, Accounts accounts, Bucket bucket) {
     this.world = world;
@@ -100,15 +111,37 @@ public final class AttemptChecks {
     if (task.fruitlessGrants++ == 0) {
       task.fruitlessInStorm = !world.isHealthy();
     }
-    attempts.put(token, new Attempt(task, grant.getWorker(), term, world.isHealthy()));
+    attempts.put(token, new Attempt(task, grant.getWorker(), term, world));
+  }
+
+  /** A worker has started, and the platform will end it at this time. */
+  public void born(String worker, long diesAtMs) {
+    deaths.put(worker, diesAtMs);
   }
 
   /**
-   * An upgrade has killed a member. That is a fault for the attempts under way, also in a run that
-   * has no other: one whose worker's life ends before the next election can't hand off.
+   * An upgrade has killed a member. Even in a run with no other fault, a worker whose life ends
+   * before it has found the next leader can't hand off.
    */
   public void memberKilled() {
-    attempts.values().forEach(attempt -> attempt.healthy = false);
+    killedAtMs = world.nowMs();
+    termAtKill = term;
+    ledAgainAtMs = Long.MAX_VALUE;
+  }
+
+  /** The log has applied a record. */
+  void decidedIn(long itsTerm) {
+    term = itsTerm;
+    if (term > termAtKill) {
+      ledAgainAtMs = Math.min(ledAgainAtMs, world.nowMs());
+    }
+  }
+
+  private boolean diedWithoutALeader(Attempt attempt) {
+    long diesAtMs = Objects.requireNonNull(deaths.get(attempt.worker));
+    return attempt.grantedAtMs <= killedAtMs
+        && term > termAtKill
+        && diesAtMs - HAND_OFF_MS <= ledAgainAtMs;
   }
 
   /** A worker is about to run a grant. */
@@ -221,7 +254,10 @@ public final class AttemptChecks {
         failure.getCause() == Failure.Cause.BAD_INPUT
             || failure.getCause() == Failure.Cause.LOST_OBJECT;
     Invariant.HEALTHY_LEASES_LAST.require(
-        !attempt(token).healthy || findsDamage || end.getEnding() == Ending.RETURNED,
+        !attempt(token).healthy
+            || diedWithoutALeader(attempt(token))
+            || findsDamage
+            || end.getEnding() == Ending.RETURNED,
         () -> "attempt " + token + " ended with no fault at work: " + failure.getMessage());
     switch (end.getEnding()) {
       case EXPIRED -> world.reach(Branch.LEASE_EXPIRED);

@@ -20,9 +20,7 @@ import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.Violation;
 import dev.mayfly.simulation.world.World;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Follows the committed log, and passes each record to the checks that it concerns. */
@@ -30,7 +28,6 @@ public final class Oracle {
   /** No failure but bad input ends a job in fewer tries. */
   private static final int FEWEST_TRIES = 3;
 
-  private final Map<String, String> jobOfTry = new HashMap<>();
   private final World world;
   private final SpendingChecks spending;
   private final ClassChecks classes;
@@ -128,6 +125,7 @@ public final class Oracle {
     LogRecord record = applied.record();
     world.absorb(record.getSerializedSize() ^ record.getAtMs() ^ applied.outcome().ordinal());
     world.note(() -> Trace.of(applied));
+    attempts.decidedIn(term);
     spending.decided(record, applied.outcome() == Outcome.DONE, state);
     for (JobAccount job : accounts.all()) {
       Job held = job.state == JobState.RUNNING ? state.job(job.id) : null;
@@ -135,13 +133,6 @@ public final class Oracle {
         failed(job, record, held);
         return;
       }
-    }
-    if (record.hasReserve()
-        && (applied.outcome() == Outcome.DONE || applied.outcome() == Outcome.REPEAT)) {
-      ReserveJob by = record.getReserve();
-      state
-          .jobOf(by.getAnalyst(), by.getKey())
-          .ifPresent(job -> jobOfTry.putIfAbsent(by.getTryId(), job.id()));
     }
     if (applied.outcome() == Outcome.DONE) {
       accepted(record, applied.token(), term, state);
@@ -177,8 +168,8 @@ public final class Oracle {
     state
         .jobOf(by.getAnalyst(), by.getKey())
         .filter(held -> held.state() == JobState.RESERVED && held.hasInputOf(by))
-        // A late copy of a retry is answered by the job that answered it first.
-        .filter(held -> !by.getRetry() || held.id().equals(jobOfTry.get(by.getTryId())))
+        // A retry that was planned before this job began is answered by an earlier one, or refused.
+        .filter(held -> !by.getRetry() || by.getPlannedAfter().startsWith(held.id() + ":"))
         .map(held -> accounts.job(held.id()))
         .ifPresent(job -> job.judgedVersion = Math.min(job.judgedVersion, by.getJudgedVersion()));
   }
@@ -249,7 +240,6 @@ public final class Oracle {
       case SWEPT -> ended(record.getSwept().getJob()).swept = true;
       case FORGET -> {
         ended(record.getForget().getJob()).forgotten = true;
-        jobOfTry.values().removeIf(record.getForget().getJob()::equals);
         world.reach(Branch.JOB_FORGOTTEN);
       }
       case VOUCH, BILL, SET_CAP, RAISE_LEVEL -> {}

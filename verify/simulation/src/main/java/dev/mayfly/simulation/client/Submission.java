@@ -99,6 +99,7 @@ public final class Submission {
             .tryId(tryId)
             .resumes(resumes)
             .retry(retried)
+            .plannedAfter(retried ? cluster.keyStamp(plan.analyst(), plan.key()) : null)
             .onChange(retried ? OnChange.RERUN : null)
             .inputHash(retried ? "input-" + world.between(1, 2) : null)
             .remove(plan.removes())
@@ -256,7 +257,10 @@ public final class Submission {
         }
       } else if (reply instanceof Effect.Refuse refused) {
         if (!settled && refused.refusal().reason() == Refusal.Reason.OUTDATED) {
-          world.reach(Branch.APPEND_PLANNED_AGAIN);
+          world.reach(
+              refused.refusal().message().startsWith("another try of the key")
+                  ? Branch.OVERTAKEN_TRY_PLANNED_AGAIN
+                  : Branch.APPEND_PLANNED_AGAIN);
           newTry();
         }
         // That refusal is final for this try, so the analyst runs the command again.

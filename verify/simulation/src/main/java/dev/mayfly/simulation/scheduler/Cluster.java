@@ -57,6 +57,11 @@ public final class Cluster {
     return anyLeader().process().status(job);
   }
 
+  /** What a client notes of its key before it plans. The member that tells it may be behind. */
+  public String keyStamp(String analyst, String key) {
+    return anyLeader().process().keyStamp(analyst, key);
+  }
+
   /** The catalog that some member would serve, which may be behind. */
   public Entries anyCatalog() {
     return anyLeader().process().catalog();

@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.simulation.check.Oracle;
 import dev.mayfly.simulation.log.Disk;
@@ -205,6 +206,10 @@ final class Scheduler implements StateMachine {
     if (driver != null) {
       driver.request(number -> upgrade.fromSomeClient(request.apply(number), release), reply);
     }
+  }
+
+  String keyStamp(String analyst, String key) {
+    return core.state().jobOf(analyst, key).map(Job::keyStamp).orElse("");
   }
 
   Entries catalog() {

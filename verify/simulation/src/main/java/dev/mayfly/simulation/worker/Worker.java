@@ -73,6 +73,7 @@ public final class Worker {
     Identity identity = new Identity(payload, ByteString.copyFrom(secret), host, memoryMb);
     id = identity.workerId();
     keeper = new LeaseKeeper(identity, platform.profile.lifetime(), random, this::perform);
+    platform.checks.born(id, startedAtMs + platform.profile.lifetime().toMillis());
     world.after(platform.profile.lifetime().toMillis(), this::reachCap);
     node.after(0, () -> tell(LeaseKeeper::tick));
   }
