@@ -7,7 +7,10 @@ No manifest names it, so no answer changes.
 
 **Cause.** A prune finds files through their manifest, which is gone. The job's last sweep spares what the job published.
 
-**Open.** No fix was built. The last sweep could delete all of a pruned job's files, but the log calls a job pruned before its manifest is deleted, and after
-[a loss](../accepting-a-loss.md) two versions can share its files. A mistake there would lose a result, where this fault costs one file's space. A write that is later than that sweep would stay in any case.
+**Fix.** The last sweep of a job that the log calls pruned deletes all of its files that no manifest names. It looks for the manifest first, since the log says so before the prune begins.
 
-**Test,** expected to fail: `ManifestsTest.aPruneRemovesAFileThatALateWritePutBack`.
+**Still open** for a write that is later than that sweep, and in a cluster that has accepted [a loss](../accepting-a-loss.md). There the log also calls a job pruned if one disk lacked its result.
+
+**Tests.** `SweepOfPrunedFilesTest`, which failed without the fix. `ManifestsTest.aPruneRemovesAFileThatALateWritePutBack` is expected to fail.
+
+**Cost.** None, unless such a file is there.

@@ -12,6 +12,7 @@ package dev.mayfly.operators.reuse;
 public record TableUse(String table, int reused, int read, int dropped, long bytes, String note) {
   /** The same scan, in a refresh that has nothing to do. */
   public TableUse unread() {
-    return new TableUse(table, reused + read, 0, 0, 0, "nothing has changed, so no worker runs");
+    return new TableUse(
+        table, reused + read, 0, 0, 0, "nothing has changed, so nothing is computed");
   }
 }

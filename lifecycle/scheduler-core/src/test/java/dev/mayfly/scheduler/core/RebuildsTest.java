@@ -98,6 +98,27 @@ class RebuildsTest {
   }
 
   @Test
+  void aRebuildDoesNotWaitForEachOfATablesCopiesInTurn() {
+    int commits = 320;
+    IntStream.range(0, commits)
+        .forEach(
+            _ ->
+                tables.define(
+                    ANA, tables.write(Action.ALTER, "t").setHead(creation("t").getHead())));
+    rig.markers.clear();
+    rig.storageIsSilent = true;
+
+    tables.vouch(Kind.ACCEPT_LOSS);
+    int rounds = 0;
+    for (; rig.core.state().catalog().era() == 0 && rounds < 2 * commits; rounds++) {
+      rig.answerLate();
+      rig.handle(new Event.Tick());
+    }
+
+    assertThat(rounds).isLessThan(commits / 2);
+  }
+
+  @Test
   void aRebuildReplaysOnlyTheCopiesSinceTheLastSummaryButOne() {
     byte[] oldLog = rig.core.snapshot();
     IntStream.range(0, 1100).forEach(number -> tables.define(ANA, creation("t" + number)));

@@ -202,13 +202,21 @@ final class Janitor {
         job,
         turn,
         new Effect.ListPage(folder, ""),
-        keys -> job.deadAmong(keys, context.state.lastToken()),
+        keys -> wasPruned(job) ? keys : job.deadAmong(keys, context.state.lastToken()),
         () ->
             chores.run(
                 job,
                 new Effect.AbortUploads(folder, job.writerHasEnded(context.state.lastToken())),
                 turn,
                 _ -> then.run()));
+  }
+
+  /**
+   * A late write may have put back a file that a prune has deleted. An accepted loss also marks
+   * jobs as pruned, though nobody has asked for their files to go.
+   */
+  private boolean wasPruned(Job job) {
+    return job.pruned() && job.state() == JobState.SUCCEEDED && context.state.markers().era() == 0;
   }
 
   private void markSwept(Job job) {

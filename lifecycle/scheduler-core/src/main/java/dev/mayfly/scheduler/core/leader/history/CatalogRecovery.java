@@ -80,6 +80,7 @@ final class CatalogRecovery {
   private final Set<CommitSummary> givenUpOfJobs = new LinkedHashSet<>();
 
   private final GivenUpCommits givenUp = new GivenUpCommits();
+  private final EntryCommits ofEntries = new EntryCommits();
 
   private final Map<String, LostObjects.Lost> damagedEntries = new LinkedHashMap<>();
   private final Set<CommitId> damagedCommits = new LinkedHashSet<>();
@@ -201,6 +202,7 @@ final class CatalogRecovery {
     boolean kept = commit.standing() == Ancestry.Standing.ANCESTOR;
     if (kept) {
       shared.see(commit);
+      commit.copy().ifPresent(ofEntries::note);
     }
     if (kept && commit.copy().isEmpty()) {
       newestGap = Math.max(newestGap, commit.id().getSequence());
@@ -265,16 +267,18 @@ final class CatalogRecovery {
 
   /** No commit from before the start is given up, so what they lack leaves a table damaged. */
   private void checkEarlier(Runnable then) {
-    List<CatalogRecord> entries =
+    Map<Boolean, List<CatalogRecord>> byFewCommits =
         chain.start().getEntriesList().stream()
             .flatMap(entry -> Stream.ofNullable(rebuilt.served().byId(entry.getId())))
             .filter(CatalogRecord::hasHead)
-            .toList();
+            .collect(Collectors.partitioningBy(entry -> ofEntries.manyOf(entry).isEmpty()));
     Steps.inBatches(
-        entries,
+        Objects.requireNonNull(byFewCommits.get(true)),
         CopyChain.READ_AT_ONCE,
         (batch, next) -> Steps.forAll(batch, this::checkEarlierOf, next),
-        then);
+        () ->
+            Steps.inTurn(
+                Objects.requireNonNull(byFewCommits.get(false)), this::checkEarlierOf, then));
   }
 
   private void checkEarlierOf(CatalogRecord entry, Runnable then) {
@@ -287,7 +291,8 @@ final class CatalogRecovery {
             damagedCommits.add(missing.addedBy());
           }
         };
-    new EarlierObjects(witness, entry, chain.start().getLast().getSequence(), note)
+    new EarlierObjects(
+            witness, entry, ofEntries.manyOf(entry), chain.start().getLast().getSequence(), note)
         .check(
             gap -> {
               gap.filter(commit -> commit.getSequence() > chain.start().getEra())

@@ -35,13 +35,18 @@ final class EarlierObjects {
   /** The head that the next commit to be visited made. The rebuild checks the last by itself. */
   private String head;
 
-  /** It reports the newest first. */
-  EarlierObjects(DiskWitness witness, CatalogRecord entry, long upTo, Consumer<Missing> onMissing) {
+  /** It reports the newest first, and reads some commits' copies ahead. */
+  EarlierObjects(
+      DiskWitness witness,
+      CatalogRecord entry,
+      List<CommitId> ahead,
+      long upTo,
+      Consumer<Missing> onMissing) {
     this.witness = witness;
     this.entry = entry;
     this.upTo = upTo;
     this.onMissing = onMissing;
-    copies = new EntryCopies(entry.getId(), witness::run);
+    copies = new EntryCopies(entry.getId(), new CopiesAhead(witness::run, ahead));
     head = entry.getHead().getKey();
   }
 
