@@ -11,6 +11,9 @@ Whoever replaces a view owns it, so a view's new owner was never taken for a sig
 **Fix.** From level 6 a replacement names the first entry of its line, and counts how often the line was given away. A restore follows the line.
 To remember each replaced entry was the other way, but nightly rebuilds would then push the dropped ones out of their 1 MiB.
 
+**Still open.** Nothing follows an entry that was replaced or dropped at level 5, or whose drop the log has since forgotten. It is back without grants, but with its old owner and in its old schema.
+Taking those away too would leave every such table ownerless after a restore. `RestoredLinesTest.anEntryThatLeftNoTraceInTheLogDoesNotGoBackToItsFormerOwner` is expected to fail.
+
 **Test.** `RestoredLinesTest`, in which ten cases failed without the fix.
 
-**Cost.** About 30 bytes for each replaced entry. Nothing follows an entry that was replaced at level 5, or that was dropped and has since been forgotten.
+**Cost.** About 30 bytes for each replaced entry.

@@ -11,6 +11,7 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.proto.WriteSpec.Kind;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.testports.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,22 @@ class RestoredLinesTest {
     restoreAfter(steps, Kind.TABLE);
 
     assertThat(tables.entry("t").getOwner()).isEmpty();
+  }
+
+  @Test
+  void anEntryThatLeftNoTraceInTheLogDoesNotGoBackToItsFormerOwner() {
+    TableRig earlier = TableRig.beforeTheRaise();
+    earlier.define(ANA, creation("t"));
+    Runnable backup = earlier.rig.backUpBucket();
+    earlier.define(ROOT, earlier.write(Action.SET_OWNER, "t").setUser("bo"));
+    earlier.define(ROOT, earlier.write(Action.DROP, "t"));
+    backup.run();
+
+    earlier.vouch(Event.Vouch.Kind.ACCEPT_LOSS);
+
+    String owner = earlier.entry("t").getOwner();
+    KnownBug.shows(
+        "restore-gives-back-a-moved-and-replaced-table", "ana", () -> assertThat(owner).isEmpty());
   }
 
   @Test

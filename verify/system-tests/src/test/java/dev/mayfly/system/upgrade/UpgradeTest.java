@@ -3,9 +3,13 @@ package dev.mayfly.system.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.dataflow.Job;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Ports;
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -181,6 +185,31 @@ class UpgradeTest {
                   "--retry",
                   "--on-change=rerun"))
           .contains("removed/manifest-0000000003-");
+    } finally {
+      Command.run(cluster, "down").assertSucceeded();
+    }
+  }
+
+  @Test
+  void theKeysOfAnOlderReleaseOutliveALogThatIsLostAfterTheUpgrade() throws Exception {
+    unpackReady("0.3.0");
+    Path cluster = folder.resolve("finished");
+    Command.run(cluster, UP).assertSucceeded();
+    try {
+      String marks = KeyMarks.folderOf("ana", "direct/1");
+      try (MayflyClient client = MayflyClient.connect(Profile.read(cluster))) {
+        Eventually.until("the key has its mark", () -> !client.store().list(marks).isEmpty());
+      }
+      List<String> before = lines(download("total"));
+      Command.run(cluster, "stop", "scheduler-1").assertSucceeded();
+      Files.move(cluster.resolve("scheduler-1/raft"), folder.resolve("lost"));
+      Command.run(cluster, "start", "scheduler-1").assertSucceeded();
+      Command.run(cluster, "accept-loss").assertSucceeded();
+
+      retry("direct/1", "add.sql", "--param=day=1", "--output=total")
+          .assertFailedWith("has succeeded under the key 'direct/1'");
+
+      assertThat(lines(download("total"))).isEqualTo(before);
     } finally {
       Command.run(cluster, "down").assertSucceeded();
     }
