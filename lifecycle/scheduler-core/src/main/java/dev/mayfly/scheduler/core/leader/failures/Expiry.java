@@ -16,12 +16,13 @@ public final class Expiry {
   /** Resets in a crowd point at the network, and their redials queue, so each adds to the grace. */
   private static final long GRACE_PER_RESET_MS = 250;
 
-  /** At most this many overdue leases end in a tick, so that their tasks return gradually. */
-  private static final int ENDS_PER_TICK = 25;
+  /** About this many overdue leases end in a second, so that their tasks return gradually. */
+  private static final int ENDS_PER_SECOND = 500;
 
   private final LeaderContext context;
   private final Budgets budgets;
-  private int endsLeft;
+  private long endsLeft;
+  private long tickedAtMs;
 
   /** Disconnected holders, each with the most that have been away together since it left. */
   private final Map<ExecutorProxy, Integer> crowds = new HashMap<>();
@@ -40,7 +41,9 @@ public final class Expiry {
   }
 
   public void startTick() {
-    endsLeft = ENDS_PER_TICK;
+    // A busy leader ticks less often.
+    endsLeft = Math.ceilDiv(ENDS_PER_SECOND * context.since(tickedAtMs), 1000);
+    tickedAtMs = context.nowMs();
     // The first resets of a crowd get the same grace as its last.
     crowds.replaceAll((_, crowd) -> Math.max(crowd, crowds.size()));
   }
