@@ -2,7 +2,6 @@ package dev.mayfly.storage;
 
 import dev.mayfly.storage.environment.Variables;
 import dev.mayfly.storage.http.Tls;
-import dev.mayfly.storage.signing.SigningClock;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package dev.mayfly.scheduler.server.members;
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
 import dev.mayfly.scheduler.core.CommitClock;
-import dev.mayfly.storage.signing.SigningClock;
+import dev.mayfly.storage.SigningClock;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,4 +1,4 @@
-package dev.mayfly.storage.signing;
+package dev.mayfly.storage;
 
 import java.time.Instant;
 import java.time.InstantSource;
