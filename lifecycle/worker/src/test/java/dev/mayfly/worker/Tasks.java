@@ -8,6 +8,7 @@ import dev.mayfly.api.task.TaskContext;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.InputStream;
+import java.io.Serializable;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,10 +43,25 @@ final class Tasks {
         });
   }
 
-  static Scripted takesStepsOf(long millis) {
+  private static final class SlowToRead implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    long millis;
+    int steps;
+
+    private Object readResolve() throws InterruptedException {
+      Thread.sleep(millis);
+      return this;
+    }
+  }
+
+  /** Its second step takes a minute. */
+  static Scripted restoresAndStepsSlowly(long restoreMillis, long stepMillis) {
+    SlowToRead state = new SlowToRead();
+    state.millis = restoreMillis;
     return new Scripted(
         _ -> {
-          Thread.sleep(millis);
+          Thread.sleep(state.steps++ == 0 ? stepMillis : 60_000);
           return true;
         },
         _ -> {});

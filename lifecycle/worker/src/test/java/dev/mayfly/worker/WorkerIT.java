@@ -162,14 +162,13 @@ class WorkerIT {
     }
   }
 
-  /** Its third step would end after the life of 8 s, and begin before the usual hand-off. */
+  /** The first step ends before a periodic checkpoint is due, and the second outlasts the life. */
   @Test
-  void handsOffInsteadOfBeginningAStepThatWouldNotEnd() throws Exception {
+  void savesALongStepBeforeItBeginsAnotherLateInItsLife() throws Exception {
     try (Peer peer = invokeForAShortLife()) {
-      // A backup takes no periodic checkpoints.
-      peer.grant(grant(Tasks.takesStepsOf(2800)).setBackup(true));
+      peer.grant(grant(Tasks.restoresAndStepsSlowly(3000, 2200)));
 
-      assertThat(peer.next().getCommit().getKind()).isEqualTo(Commit.Kind.HANDOFF);
+      assertThat(peer.next().hasCommit()).isTrue();
     }
   }
 

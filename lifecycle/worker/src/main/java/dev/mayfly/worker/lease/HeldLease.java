@@ -143,9 +143,8 @@ final class HeldLease {
   }
 
   private Duration handOffAt() {
-    return stage.closes()
-        ? lifetime.handOffAt()
-        : lifetime.handOffAt(longestStep, pacer.saveTime().plus(turn.backlog()));
+    return lifetime.handOffAt(
+        stage.closes() ? Duration.ZERO : pacer.saveTime().plus(turn.backlog()));
   }
 
   /** Starts the attempt if it is waiting and worth starting. Returns whether it did. */
@@ -368,10 +367,19 @@ final class HeldLease {
     if (wanted != null) {
       return Duration.ZERO;
     }
+    Duration due = DurationMath.min(saveAt, precautionAt());
     // One that would still be uploading at the hand-off would only slow that down.
-    return DurationMath.reached(saveAt.plus(pacer.saveTime()), handOffAt())
-        ? DurationMath.NEVER
-        : saveAt;
+    return DurationMath.reached(due.plus(pacer.saveTime()), handOffAt()) ? DurationMath.NEVER : due;
+  }
+
+  /**
+   * When to save once more, in case the last step is long and the hand-off fails. Handing off then
+   * would leave no time to a task whose only long steps are its first ones.
+   */
+  private Duration precautionAt() {
+    Duration at = handOffAt().minus(longestStep);
+    boolean taken = !askedAt.equals(DurationMath.NEVER) && DurationMath.reached(askedAt, at);
+    return taken || !lifetime.isLong(longestStep) ? DurationMath.NEVER : at;
   }
 
   private void handOff(Duration now) {

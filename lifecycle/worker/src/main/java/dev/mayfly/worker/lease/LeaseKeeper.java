@@ -204,7 +204,7 @@ public final class LeaseKeeper {
     ifHeld(token, held -> held.restored(now));
   }
 
-  /** Takes an attempt's longest step so far, and begins the hand-off if no other such would fit. */
+  /** Takes an attempt's longest step so far, and asks for a checkpoint if no other would fit. */
   public void steppedFor(long token, Duration time, Duration now) {
     ifHeld(token, held -> held.steppedFor(time));
     tick(now);
@@ -293,7 +293,7 @@ public final class LeaseKeeper {
     if (ended) {
       return DurationMath.NEVER;
     }
-    Duration next = lease == null ? lifetime.handOffAt() : lease.nextTick();
+    Duration next = lease == null ? lifetime.handOffAt(Duration.ZERO) : lease.nextTick();
     next = DurationMath.min(next, DurationMath.min(link.nextTick(), giveUpAt()));
     return DurationMath.min(
         next, DurationMath.min(lifetime.endAt(), DurationMath.min(stopBy, exitBy)));
@@ -390,7 +390,7 @@ public final class LeaseKeeper {
     }
     return retired
         ? Duration.ZERO
-        : DurationMath.max(lifetime.handOffAt().minus(now), Duration.ZERO);
+        : DurationMath.max(lifetime.handOffAt(Duration.ZERO).minus(now), Duration.ZERO);
   }
 
   private void ifHeld(long token, Consumer<HeldLease> change) {

@@ -27,14 +27,14 @@ final class Lifetime {
     return cap;
   }
 
-  /** The latest start of any hand-off. */
-  Duration handOffAt() {
-    return handOffAt(Duration.ZERO, Duration.ZERO);
+  /** Whether a hand-off that had to wait for such a step might not be done in time. */
+  boolean isLong(Duration step) {
+    return DurationMath.reached(step, DurationMath.part(baseMargin, 2));
   }
 
-  /** When to start a hand-off, given what the step under way and the checkpoint should take. */
-  Duration handOffAt(Duration step, Duration saveTime) {
-    Duration margin = baseMargin.plus(step).plus(DurationMath.scale(saveTime, 2)).plus(jitter);
+  /** When to start a hand-off whose checkpoint should take {@code saveTime}. */
+  Duration handOffAt(Duration saveTime) {
+    Duration margin = baseMargin.plus(DurationMath.scale(saveTime, 2)).plus(jitter);
     return cap.minus(DurationMath.min(margin, DurationMath.scale(cap, 0.65)));
   }
 

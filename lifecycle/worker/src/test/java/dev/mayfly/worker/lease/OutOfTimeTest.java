@@ -38,14 +38,26 @@ class OutOfTimeTest {
   }
 
   @Test
-  void noStepBeginsThatIsLikelyToOutlastTheLife() {
+  void itSavesBeforeAStepThatMayOutlastTheLife() {
+    Rig rig = restoring();
+    rig.pass(ofSeconds(13));
+    rig.keeper.restored(1, rig.now);
+    rig.pass(ofSeconds(4));
+    rig.keeper.steppedFor(1, ofSeconds(4), rig.now);
+
+    assertThat(rig.await(Action.Save.class).last()).isFalse();
+    assertThat(rig.now.plusSeconds(4)).isLessThan(LIFE.minusSeconds(2));
+  }
+
+  @Test
+  void aLongFirstStepDoesNotShortenTheLife() {
     Rig rig = Rig.working(LIFE, 1);
     rig.pauseSaves(true);
-    rig.pass(ofSeconds(6));
-    rig.keeper.steppedFor(1, ofSeconds(6), rig.now);
+    rig.pass(ofSeconds(12));
+    rig.keeper.steppedFor(1, ofSeconds(12), rig.now);
 
     assertThat(rig.await(Action.Save.class).last()).isTrue();
-    assertThat(rig.now.plusSeconds(6)).isLessThan(LIFE.minusSeconds(2));
+    assertThat(rig.now).isGreaterThanOrEqualTo(ofSeconds(20));
   }
 
   @Test
