@@ -10,6 +10,9 @@ One that read no comment still worked with 150, but with 560 it ran its planner 
 **Fix.** A listing keeps no head, and has comments only if the query reads them. If its rows may pass what one answer holds, a gateway's planner streams them to files, and the
 question becomes an ordinary job with pages. That also serves a catalog that is merely large.
 
+A tester found that a statement which waits for room stored its listing again at every poll, 421 MB in 40 s. Its later plans now find the first folder by a note, which `StoredListingsTest` checks.
+Writing the same files again was the other way, but two planners that saw different catalogs would mix their rows.
+
 | Other way | Why not |
 |---|---|
 | A limit on a comment, or on a table's comments | It refuses what 0.5.0 took, and more tables do the same harm |

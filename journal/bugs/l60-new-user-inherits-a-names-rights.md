@@ -13,7 +13,7 @@ to `users` by hand, so the scheduler gives no rights to a user who has a role's 
 A leaver's name could still be added by hand. So each scheduler now notes which tokens a name had and whether it has left, and refuses any other
 token under such a name unless its line says `# inherits`. An old copy of the file, or half of one, harms nobody, since a known token brings its user back.
 Ids for users lost because every stored owner, grant and key has only the name. A record in the log lost because members judge tokens before they have caught up.
-A line that is replaced in one edit is a change of token.
+A line that is replaced in one edit, or within a second, is a change of token. A malformed line at first kept every removal from being noted, and now shields only the name that it begins with.
 
 Nobody noted who left under 0.5.0. So when a member begins to lead at level 5, and when it applies the record that raises the level, it notes each name that has rights or jobs and that it has never seen with a token.
 Doing so all the time would refuse a new user at a member whose copy of the file came after that user's first grant.

@@ -100,7 +100,9 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
 
   private PlanAnswer run() throws IOException {
     ClientStatement statement = request.statement();
-    var runner = new Statements(client, SystemCatalog.TABLES, new StoredListings(client.store()));
+    var runner =
+        new Statements(
+            client, SystemCatalog.TABLES, new StoredListings(client.store(), request.submitKey()));
     var own =
         new SessionStatements(
             statement, request.user().name(), client.api(), sql -> runner.describe(sql, session()));

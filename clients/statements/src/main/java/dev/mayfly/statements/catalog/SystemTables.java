@@ -132,14 +132,17 @@ public final class SystemTables {
             new CatalogContents(
                 reader, new NameFilter(table, condition), entries, withComments, most);
     try {
-      return rows(table, holding, reader);
+      return rows(table, List.of(table.name(), condition, withComments) + "", holding, reader);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private Plan rows(
-      SystemTable table, Function<Limit, CatalogContents> holding, CatalogReader reader)
+      SystemTable table,
+      String question,
+      Function<Limit, CatalogContents> holding,
+      CatalogReader reader)
       throws IOException {
     try {
       List<Row> rows = table.source().rows(holding.apply(limit)).toList();
@@ -149,7 +152,7 @@ public final class SystemTables {
       if (shelf == null) {
         throw tooLarge;
       }
-      return shelf.store(table.columns(), table.source().rows(holding.apply(Limit.NONE)));
+      return shelf.store(question, table.columns(), table.source().rows(holding.apply(Limit.NONE)));
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
@@ -43,9 +44,9 @@ final class Leavers {
   /**
    * Returns the names, in lower case, that only newcomers have taken from a leaver.
    *
-   * @param whole whether those who have no line have left
+   * @param hasLeft whether a name that has no sound line has left
    */
-  Set<String> takenOverIn(Collection<Line> lines, boolean whole) throws IOException {
+  Set<String> takenOverIn(Collection<Line> lines, Predicate<String> hasLeft) throws IOException {
     reread();
     Set<String> present =
         lines.stream()
@@ -65,7 +66,7 @@ final class Leavers {
       String name = nameIn(fact);
       if (!present.contains(name)) {
         next.add(fact);
-        next.add(whole ? name + LEFT : fact);
+        next.add(hasLeft.test(name) ? name + LEFT : fact);
       }
     }
     keep(next);

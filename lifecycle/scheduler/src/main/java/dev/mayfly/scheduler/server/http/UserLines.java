@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.scheduler.core.Event.Caller;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one reading of the users file says.
  *
+ * @param unclear the first word of each line that has a problem, in lower case
  * @param openEnded the token's hash on a last line that a word of trust may yet follow
  */
 record UserLines(
     Map<String, Access> byTokenHash,
     List<Leavers.Line> sound,
     List<String> problems,
+    Set<String> unclear,
     @Nullable String openEnded) {
   private static final Pattern LINE =
       Pattern.compile(
@@ -33,6 +37,7 @@ record UserLines(
     Map<String, Access> users = new HashMap<>();
     List<String> problems = new ArrayList<>();
     List<Leavers.Line> sound = new ArrayList<>();
+    Set<String> unclear = new HashSet<>();
     String openEnded = null;
     String text = new String(bytes, UTF_8);
     List<String> lines = text.lines().toList();
@@ -44,6 +49,7 @@ record UserLines(
       }
       if (!user.matches() || user.group(1).contains(NOT_UTF_8)) {
         problems.add("line " + (i + 1) + " is not like NAME SHA256_OF_TOKEN [admin|untrusted]");
+        unclear.add(line.split("\\s", 2)[0].toLowerCase(Locale.ROOT));
         continue;
       }
       String hash = user.group(2).toLowerCase(Locale.ROOT);
@@ -51,6 +57,7 @@ record UserLines(
       var caller = new Caller(user.group(1), "admin".equals(trust));
       if (users.putIfAbsent(hash, new Access(caller, !"untrusted".equals(trust), false)) != null) {
         problems.add("line " + (i + 1) + " repeats an earlier line's token");
+        unclear.add(user.group(1).toLowerCase(Locale.ROOT));
         continue;
       }
       sound.add(new Leavers.Line(user.group(1), hash, INHERITS.matcher(line).find()));
@@ -58,6 +65,6 @@ record UserLines(
         openEnded = hash;
       }
     }
-    return new UserLines(users, sound, problems, openEnded);
+    return new UserLines(users, sound, problems, unclear, openEnded);
   }
 }

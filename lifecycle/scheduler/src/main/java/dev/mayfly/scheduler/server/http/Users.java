@@ -217,8 +217,10 @@ public final class Users {
 
   private void load(UserLines lines, Set<String> doubtful) throws IOException {
     Map<String, Access> users = new HashMap<>(lines.byTokenHash());
-    isWellFormed = doubtful.isEmpty() && lines.problems().isEmpty() && !users.isEmpty();
-    Set<String> takenOver = leavers.takenOverIn(lines.sound(), isWellFormed);
+    boolean isWhole = doubtful.isEmpty() && !users.isEmpty();
+    isWellFormed = isWhole && lines.problems().isEmpty();
+    Set<String> takenOver =
+        leavers.takenOverIn(lines.sound(), name -> isWhole && !lines.unclear().contains(name));
     newcomers = new HashMap<>(users);
     newcomers
         .values()

@@ -104,4 +104,18 @@ class LeaversTest {
     assertThat(users.find("second", null)).isPresent();
     assertThat(users.find("b", null)).isPresent();
   }
+
+  @Test
+  void anothersTypoDoesNotHideThatAUserHasLeft() throws IOException {
+    var nanos = new AtomicLong();
+    started(line("sam", "old"));
+    Path file = folder.resolve("users");
+    var users = new Users(file, "secret", () -> nanos.addAndGet(2_000_000_000L));
+    Files.writeString(file, line("root", "r") + " admin\nkim typo\n");
+    assertThat(users.find("r", null)).isPresent();
+    assertThat(users.find("old", null)).isEmpty();
+
+    assertThatThrownBy(() -> started(line("sam", "new")).find("new", null))
+        .hasMessageContaining("was an earlier user's");
+  }
 }
