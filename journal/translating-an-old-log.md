@@ -30,7 +30,8 @@ sequel yet, a loss was accepted, or the entries are older than 0.4.0. A refused 
 
 Members hold the old entries back. The first to lead has them all, wherever each had stopped, and logs the translated snapshot as
 one entry. So one of three members can't decline from its own log alone, which may merely lack a job's end. The packed state must
-fit an entry of 32 MiB; a full history was not measured against that.
+fit an entry of 32 MiB, which only a history of random text has been seen to pass. A larger one is refused with what to do.
+Logging it in parts was not built: the upgraded cluster begins at level 5, and 0.5.0 could not replay such a log.
 
 ## Checked
 

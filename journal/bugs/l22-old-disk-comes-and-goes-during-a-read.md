@@ -9,7 +9,7 @@
 **Fix.** The bundled store states the number of its newest marker in each reply. That never falls on one disk, so a client whose reply has a lower one than an earlier reply reads again.
 A number for each run of the store was the other way, but then every plain restart would fail the puts under way. Having each request name a marker fails once that marker is tidied away.
 
-**Still open.** Other stores state nothing, and Python's own reads don't look at the header. On those this leaves what a healthy store would, so the manual lists it among the faults that can't be noticed.
+**Still open.** Other stores state nothing. On those this leaves what a healthy store would, so the manual lists it among the faults that can't be noticed.
 
 **Test.** `OldDiskClientsTest.aReadIsMadeAgainIfAnOldDiskCameAndWentUnseenButNotAfterARestart`, which failed without the fix.
 

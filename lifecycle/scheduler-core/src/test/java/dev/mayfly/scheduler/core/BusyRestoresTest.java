@@ -14,6 +14,7 @@ import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,23 @@ class BusyRestoresTest {
 
     assertThat(tables.entry("t").getHead()).isEqualTo(head);
     assertThat(tables.entry("u")).isNotNull();
+  }
+
+  @Test
+  void theFilesOfACommitThatWasGivenUpGoWithTheirTable() {
+    List<String> files = tables.insert("t", 2);
+    rig.objects.remove(files.getFirst());
+    rig.loseLog();
+    tables.vouch(Kind.GIVE_UP_COMMITS);
+
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    rig.passSeconds(10);
+
+    assertThat(tables.entry("t")).isNull();
+    KnownBug.shows(
+        "objects-that-no-sweep-finds",
+        "not to contain",
+        () -> assertThat(rig.objects).doesNotContain(files.getLast()));
   }
 
   @Test

@@ -13,8 +13,11 @@ import dev.mayfly.proto.SavedState;
 import dev.mayfly.proto.SealJob;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.testports.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +50,34 @@ class EarlierLogTest {
     assertThat(LogEntry.parseFrom(StateEntry.of(snapshot)).getFormatVersion())
         .isGreaterThan(FORMAT_OF_0_4_0);
     assertThat(header(snapshot).getFormatVersion()).isGreaterThan(FORMAT_OF_0_4_0);
+  }
+
+  @Test
+  void aHistoryThatFitsNoEntryIsRefusedWithWhatToDo() {
+    byte[] snapshot = new byte[ReplicatedLog.MAX_ENTRY_BYTES];
+    new Random(1).nextBytes(snapshot);
+
+    assertThatThrownBy(() -> StateEntry.of(snapshot)).hasMessageContaining("a lower --max-history");
+  }
+
+  @Test
+  void aReservationWithNoSequelStaysKnownSoThatItsUploadsAreSwept() throws IOException {
+    add(
+        LogRecord.newBuilder()
+            .setReserve(
+                ReserveJob.newBuilder()
+                    .setJob("reserved")
+                    .setOutput("out")
+                    .setFirstTriedAtMs(1)
+                    .setMaxJobs(1)
+                    .setMaxJobsPerAnalyst(1)));
+
+    int jobs = header(log.translate()).getJobs();
+
+    KnownBug.shows(
+        "objects-that-no-sweep-finds",
+        "known jobs",
+        () -> assertThat(jobs).as("known jobs").isOne());
   }
 
   private static SavedState header(byte[] snapshot) throws IOException {
