@@ -42,9 +42,10 @@ Storage and the platform refused the signatures of such a leader, and with no jo
 | Give way when the store refuses the time | Nobody would lead if the store's clock were the wrong one, and a leader that is ten minutes wrong would stay |
 | Take the store's time, as AWS's libraries do | One wrong clock, the store's, would then move every wait and deadline |
 | The median of the members' machines | Two wrong followers would stop a leader that is right, and with one member down nobody could decide |
-| **That median, with one more vote for the store** | Chosen. A tie outvotes nobody. It is also [the time of commits](the-time-of-a-commit.md) |
+| That median, with one more vote for the store, for every purpose | Built first. A machine that runs both a scheduler and the store [voted twice](bugs/wrong-machine-with-the-store-misdates-commits.md), and misdated commits |
+| **The store votes only on the time of signatures** | Chosen. A tie outvotes nobody |
 
-The jobs' clock now rests on that time in place of the machine's. Clients still sign by their own clocks, since the wait after an unanswered delete relies on the store to refuse a wrong one.
+The jobs' clock now rests on the members' median, which is also [the time of commits](the-time-of-a-commit.md). Clients still sign by their own clocks, since the wait after an unanswered delete relies on the store to refuse a wrong one.
 
 ## Still open
 

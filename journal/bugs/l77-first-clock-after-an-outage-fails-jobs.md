@@ -16,5 +16,5 @@
 
 The member with the wrong clock led, and signed its requests by its machine's time. The store and the platform refuse one that is over 15 minutes off. Any member with such a clock stopped all jobs once it was elected.
 
-A member now works and signs by [the time of most clocks](../one-clock-for-a-job.md#a-leader-whose-machine-is-wrong). `WrongLeaderTest`, `MajorityTimeTest.theStoreHasOneVote` and
+A member now works and signs by [the time of most clocks](../one-clock-for-a-job.md#a-leader-whose-machine-is-wrong). `WrongLeaderTest`, `MajorityTimeTest.theStoreHasOneVoteOnSignatures` and
 `CloudConditionsTest.requestsAreSignedByTheGivenClockWhichHearsTheStores` cover that. Mayfly's own servers now send a `Date` header, as S3 does.

@@ -227,7 +227,7 @@ final class Scheduler implements AutoCloseable {
         options.invocationType == SchedulerOptions.InvocationType.EVENT,
         platformKeys,
         tls.serviceTrust(),
-        majorityTime);
+        majorityTime.forSigning());
   }
 
   private LogSettings logSettings() throws IOException {

@@ -37,7 +37,8 @@ public final class SchedulerMain {
       }
       Map<String, String> environment = System.getenv();
       var time = new MajorityTime(InstantSource.system(), System::nanoTime, options.members.size());
-      RemoteStore store = Stores.open(StorageSettings.fromEnvironment(environment).withClock(time));
+      RemoteStore store =
+          Stores.open(StorageSettings.fromEnvironment(environment).withClock(time.forSigning()));
       Scheduler scheduler = Scheduler.start(options, environment, time, store, SchedulerMain::halt);
       StuckWatch.start(scheduler.driver());
       System.out.println("ready " + scheduler.url());

@@ -20,15 +20,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time by which a member works and signs its requests. It is that of its machine, unless most
- * clocks are ahead of that or most are behind it. Each member's machine has a vote, and so has the
- * store. Thread-safe.
+ * The time by which a member works. It is that of its machine, unless the machines of most members
+ * are all ahead of that or all behind it. A silent member's vote runs on. Thread-safe.
  */
-public final class MajorityTime implements CommitClock, SigningClock, AutoCloseable {
+public final class MajorityTime implements CommitClock, InstantSource, AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
-
-  /** A member that has just failed, as the last leader may have, still has its vote. */
-  private static final Duration REMEMBERED = Duration.ofMinutes(1);
 
   /** Sound clocks may differ by this much, and an answer may take as long. */
   private static final long NOISE_MS = 1000;
@@ -48,7 +44,6 @@ public final class MajorityTime implements CommitClock, SigningClock, AutoClosea
   private final Map<Integer, Reading> others = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer;
 
-  /** It is never forgotten, since only a leader with work hears the store. */
   private volatile @Nullable Reading store;
 
   public MajorityTime(InstantSource machine, LongSupplier nanos, int members) {
@@ -87,8 +82,26 @@ public final class MajorityTime implements CommitClock, SigningClock, AutoClosea
     }
   }
 
-  @Override
-  public void storeShowed(String date) {
+  /**
+   * The time for signatures, on which the store has a vote too. It has none on any other time,
+   * since it may share a member's machine.
+   */
+  public SigningClock forSigning() {
+    return new SigningClock() {
+      @Override
+      public Instant instant() {
+        long own = machineMs();
+        return Instant.ofEpochMilli(outvoted(own, withTheStores(timesBeside(own))));
+      }
+
+      @Override
+      public void storeShowed(String date) {
+        noteStore(date);
+      }
+    };
+  }
+
+  private void noteStore(String date) {
     try {
       // A date has whole seconds, so the last reading stays while it fits.
       long timeMs = RFC_1123_DATE_TIME.parse(date, Instant::from).toEpochMilli() + NOISE_MS / 2;
@@ -104,7 +117,7 @@ public final class MajorityTime implements CommitClock, SigningClock, AutoClosea
 
   /** Whether it has heard enough clocks to tell if its own is wrong. */
   public boolean isChecked() {
-    return withTheStores(timesBeside(machineMs())).size() > 2;
+    return timesBeside(machineMs()).size() > 2;
   }
 
   @Override
@@ -139,9 +152,8 @@ public final class MajorityTime implements CommitClock, SigningClock, AutoClosea
     if (times.size() <= members / 2) {
       return own;
     }
-    List<Long> votes = withTheStores(times);
     // An even number has two medians, so a tie outvotes nobody.
-    long agreed = Math.clamp(own, votes.get((votes.size() - 1) / 2), votes.get(votes.size() / 2));
+    long agreed = Math.clamp(own, times.get((times.size() - 1) / 2), times.get(times.size() / 2));
     return Math.abs(agreed - own) <= NOISE_MS ? own : agreed;
   }
 
@@ -153,10 +165,7 @@ public final class MajorityTime implements CommitClock, SigningClock, AutoClosea
   /** What the machines' clocks show now, in order. */
   private List<Long> timesBeside(long own) {
     long now = nanos.getAsLong();
-    LongStream known =
-        others.values().stream()
-            .filter(reading -> now - reading.atNanos() <= REMEMBERED.toNanos())
-            .mapToLong(reading -> reading.msAt(now));
+    LongStream known = others.values().stream().mapToLong(reading -> reading.msAt(now));
     return LongStream.concat(known, LongStream.of(own)).sorted().boxed().toList();
   }
 

@@ -45,14 +45,26 @@ class MajorityTimeTest {
   }
 
   @Test
-  void theOthersOutvoteAStepAtOnceUntilTheyAreForgotten() {
+  void theOthersOutvoteAStepAtOnceAndWhileTheyAreSilent() {
     try (MajorityTime time = among(3, "0", "0", "0")) {
       nanos += Duration.ofSeconds(30).toNanos();
       machine = START.plusSeconds(600);
       assertThat(time.nowMs()).isEqualTo(START.plusSeconds(30).toEpochMilli());
 
       nanos += Duration.ofMinutes(1).toNanos();
-      assertThat(time.nowMs()).isEqualTo(machine.toEpochMilli());
+      assertThat(time.nowMs()).isEqualTo(START.plusSeconds(90).toEpochMilli());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600 0 0", "0 600 0", "0 600"})
+  void aStoreOnAWrongMachineDatesNoCommit(String clocks) {
+    try (MajorityTime time = among(3, clocks.split(" "))) {
+      time.forSigning()
+          .storeShowed(RFC_1123_DATE_TIME.format(START.plusSeconds(600).atOffset(ZoneOffset.UTC)));
+
+      assertThat(time.dateMs(machine.toEpochMilli(), 0)).isEqualTo(START.toEpochMilli());
+      assertThat(time.instant()).isEqualTo(START);
     }
   }
 
@@ -63,13 +75,15 @@ class MajorityTimeTest {
     "3, 0 0 0, 7200, 0, the store is fast",
     "1, 0, 7200, 0, the store alone outvotes nobody"
   })
-  void theStoreHasOneVote(int members, String clocks, long store, long now, String situation) {
+  void theStoreHasOneVoteOnSignatures(
+      int members, String clocks, long store, long now, String situation) {
     try (MajorityTime time = among(members, clocks.split(" "))) {
-      time.storeShowed(
-          RFC_1123_DATE_TIME.format(START.plusSeconds(store).atOffset(ZoneOffset.UTC)));
-      time.storeShowed("");
+      time.forSigning()
+          .storeShowed(
+              RFC_1123_DATE_TIME.format(START.plusSeconds(store).atOffset(ZoneOffset.UTC)));
+      time.forSigning().storeShowed("");
 
-      assertThat(time.instant())
+      assertThat(time.forSigning().instant())
           .as(situation)
           .isCloseTo(START.plusSeconds(now), within(1, SECONDS));
     }
