@@ -5,7 +5,6 @@ import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.minio.MinioStore;
-import dev.mayfly.storage.s3.S3Exception;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -28,15 +27,10 @@ final class KeyReach {
         return;
       }
       others = minio.otherBucketsInReach();
-    } catch (IOException e) {
-      boolean isTurnedDown = e instanceof S3Exception answer && !answer.isPassing();
-      if (isPrivate || isTurnedDown) {
-        return;
-      }
-      throw new IOException(
-          "storage could not be asked whether the key in this profile reads other buckets too (%s); start it, or add --all-buckets"
-              .formatted(e.getMessage()),
-          e);
+    } catch (IOException isDownOrIsNotMinio) {
+      // Users are often added before a new store starts, and a store of unknown kind counts as
+      // MinIO.
+      return;
     }
     if (!isPrivate || !others.isEmpty()) {
       throw new IOException(

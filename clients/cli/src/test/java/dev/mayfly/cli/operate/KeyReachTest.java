@@ -1,7 +1,6 @@
 package dev.mayfly.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.Credentials;
@@ -34,9 +33,8 @@ class KeyReachTest {
   }
 
   @Test
-  void aStoreThatGivesNoAnswerMayHaveOtherBuckets() {
-    assertThatThrownBy(() -> ask(503))
-        .hasMessageContainingAll("could not be asked", "--all-buckets");
+  void aUserCanBeAddedBeforeTheStoreAnswers() {
+    assertThatCode(() -> ask(503)).doesNotThrowAnyException();
   }
 
   @Test
