@@ -57,3 +57,7 @@ would have needed a case of its own. Now every try leaves one word, in its sourc
 
 None was timed. `mayfly wait` uses the same rule for a gateway's statement, once its client has had 30 s to ask. Such a client has been killed, and its task has
 often been run again. A detached statement is not checked, since its sender means to wait.
+
+A failed statement of a file also notes the partitioned tables that later statements overwrite, and its retry hands those notes on. Noting every table that they replace would refuse each backfill
+halfway, at the summary that it rebuilds from current rows. So a later `CREATE OR REPLACE TABLE latest` can still put an older day's rows there. A file that is killed between two statements
+has no failed try, and leaves no notes either.

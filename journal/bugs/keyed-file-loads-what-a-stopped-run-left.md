@@ -9,7 +9,7 @@ day to the staging name loaded the next day's table when it was retried.
 
 **Fix.** The renamed table is refused. A first refusal of leftovers was
 [undone](../what-a-keyed-file-may-read.md#a-rule-that-was-undone), because it stopped sound files, and a tester, a model, showed that it missed a file that
-cleans its rows. Now the writer [marks them](../what-a-keyed-file-may-read.md#staged-rows). The mark at first also stopped a file that only leaves a row while it runs, so it is now set only if the file reads that table.
+cleans its rows. Now the writer [marks them](../what-a-keyed-file-may-read.md#staged-rows). The mark at first also stopped a file that only leaves a row while it runs, so it is now set only if the file reads that table. A tester of the mark, a model, showed that it was lost if the file replaced its table with a copy, and missed by a file that reads more than it deletes. Both now count.
 
 A file's own expiry also hid another's overwrite. The check counted a version for a change of columns that had found nothing to do. It now counts
 only statements that always make one.

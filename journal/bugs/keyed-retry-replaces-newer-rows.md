@@ -12,11 +12,16 @@ rows that it finds.
 a statement that read another partition of its table, and a file that read the table later. A tester of that fix, a
 model, found the fifth. [One rule](../keeping-newer-work.md#retries-under-a-key) now covers them all.
 
+A tester of that rule, a model, found three more cases. A file that dropped its table and renamed a copy back was taken for one that removes the rows. An overwrite was not checked if
+its file had failed before it, or had been mended by a statement in front of it, so a file now [passes its notes on](../keeping-newer-work.md#retries-under-a-key). And a roll-back or an expiry stopped
+the retry of a day that had no rows.
+
 **Test.** `NewerWorkTest.aRetryUnderAKeyKeepsNewerRows` and `anOvertakenDeleteAndInsertDoNotBringBackAnOlderTime`. Both were seen
 to fail without the fix.
 
 So were `aRetryKeepsNewerRowsThatItDoesNotRead`, `aMendedOrAColleaguesRetryKeepsNewerRows` and
-`aRetryOfAStatementThatEndedAtAConflictKeepsNewerRows`.
+`aRetryOfAStatementThatEndedAtAConflictKeepsNewerRows`, `anOverwriteThatIsMendedByAStatementBeforeItKeepsNewerRows` and
+`aRetryFillsAnEmptyPartitionAfterARollBackOrAnExpiry`.
 
 **Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. So does that of a file which leaves its staging table
 filled, once another day has run. The check lasts for as long as the failed try is in the history. A scan with no condition on the partitions

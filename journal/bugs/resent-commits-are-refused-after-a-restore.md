@@ -10,6 +10,9 @@ table had "been written since an earlier try of this key failed".
 **Fix.** The leader leaves out the notes of a try that a loss has ended, and of all before it. A first fix compared the job's message in the client, but with that of a lost
 output. It changed nothing, and its test passed without it, since the restored table was the one that the lost statement had found.
 
-**Test.** `CatalogTest.aReplacementThatAnOldBucketLosesRunsAgainUnderItsKey` now sends three statements that build on each other. It was seen to fail without the fix.
+A tester of this fix, also a model, found that a try which had only failed in the lost history was still held against its retry. Each try now notes the catalog's last commit, and counts
+only while that does. A restore also raises every version, which was taken for a write to a view.
 
-**Cost.** None. A try that had simply failed in the lost history keeps its notes, so its retry can need a new key.
+**Test.** `CatalogTest.aReplacementThatAnOldBucketLosesRunsAgainUnderItsKey` now sends three statements that build on each other. It was seen to fail without the fix, as was `aKeyThatHadOnlyFailedInALostHistoryRuns`.
+
+**Cost.** A try of the lost history no longer protects newer rows. The retry of a failed replacement of a materialized view needs a new key after any restore.

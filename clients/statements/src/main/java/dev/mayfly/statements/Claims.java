@@ -74,9 +74,9 @@ record Claims(CatalogReader catalog, Table table) {
   }
 
   /** It has none at present if it names what the file has dropped, or has yet to make. */
-  static Optional<Plan> queryOf(Script delete, CatalogReader catalog) throws IOException {
+  static Optional<Plan> queryOf(Script step, CatalogReader catalog) throws IOException {
     try {
-      return StatementText.plannerOf(delete, catalog).source().map(StatementPlanner.Source::rows);
+      return StatementText.plannerOf(step, catalog).source().map(StatementPlanner.Source::rows);
     } catch (SqlException | BadInputException e) {
       return Optional.empty();
     }

@@ -22,7 +22,6 @@ import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.RowSets;
-import dev.mayfly.tables.Table;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.scan.RowSet;
 import java.io.IOException;
@@ -150,7 +149,8 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
         // A statement works on the rows that it finds.
         List<Plan> queries = text.queries(catalog);
         rows =
-            tableOf(write, catalog)
+            catalog
+                .tableNamed(write.name())
                 .map(table -> RowSets.partitionsReadBy(queries, table))
                 .orElse(RowSet.ALL);
       }
@@ -200,21 +200,17 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
                 change -> change instanceof Statement.Drop && OwnDrops.concerns(change, name));
   }
 
-  /** Comments and upkeep raise a table's version too. */
+  /** Comments, upkeep and a restore raise an entry's version too. */
   private static boolean hasTheRowsFound(
       Found then, Write write, RowSet butFor, CatalogReader catalog) throws IOException {
-    return then.id().equals(write.id())
-        && then.version() < write.version()
-        && tableOf(write, catalog)
-            .filter(table -> table.hasTheRowsOf(then.version(), butFor))
-            .isPresent();
-  }
-
-  private static Optional<Table> tableOf(Write write, CatalogReader catalog) throws IOException {
-    CatalogEntry entry = entryOf(write, catalog).orElse(null);
-    return entry != null && entry.kind() == EntryKind.TABLE
-        ? Optional.of(catalog.table(entry))
-        : Optional.empty();
+    CatalogEntry entry =
+        then.id().equals(write.id()) && then.version() < write.version()
+            ? entryOf(write, catalog).orElse(null)
+            : null;
+    return entry != null
+        && (!entry.kind().hasRows()
+            || (entry.kind() == EntryKind.TABLE
+                && catalog.table(entry).hasTheRowsOf(then.version(), butFor)));
   }
 
   private static Optional<CatalogEntry> entryOf(Write write, CatalogReader catalog)

@@ -20,6 +20,7 @@ import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,7 @@ public final class PreparedChange implements TryPlanner {
   private final Function<EarlierTry, Submission> submissions;
   private final CommitListener committed;
   private final @Nullable OwnDrops drops;
+  private final @Nullable FileNotes file;
 
   /** As {@link SqlFile#sentAt}. */
   private final AtomicReference<@Nullable Instant> sentAt;
@@ -65,11 +67,13 @@ public final class PreparedChange implements TryPlanner {
       @Nullable CommitKey key,
       Function<EarlierTry, Submission> submissions,
       @Nullable OwnDrops drops,
+      @Nullable FileNotes file,
       AtomicReference<@Nullable Instant> sentAt,
       CommitListener committed) {
     this.sentAt = sentAt;
     this.committed = committed;
     this.drops = drops;
+    this.file = file;
     this.client = client;
     this.type = type;
     this.key = key;
@@ -84,6 +88,7 @@ public final class PreparedChange implements TryPlanner {
         key,
         submissions.andThen(plain -> plain.repeatable(declared)),
         drops,
+        file,
         sentAt,
         committed);
   }
@@ -130,14 +135,24 @@ public final class PreparedChange implements TryPlanner {
   private Submission retry(
       CommitKeyStatus known, EarlierTry before, UnaryOperator<Submission> options)
       throws IOException {
+    Map<String, String> found = file == null ? known.found() : file.withEarlier(known.found());
+    Map<String, String> notes = new HashMap<>(file == null ? Map.of() : file.onLaterOverwrites());
+    found.forEach((name, note) -> notes.put(KeyTry.FOUND + name, note));
+    notes.put(KeyTry.SEQUENCE, String.valueOf(known.sequence()));
     EarlierTry earlier =
         before.equals(EarlierTry.NONE)
             ? new EarlierTry(submissions.apply(before).resumption().origin())
-                .sentAgain(sentAt.get(), known.found())
+                .sentAgain(sentAt.get(), isRetry(known, found) ? found : Map.of())
             : before;
     return options
-        .apply(earlier.passOn(submissions.apply(earlier)))
+        .apply(earlier.passOn(submissions.apply(earlier).madeFrom(notes)))
         .resumingIfKept(known.resumable());
+  }
+
+  /** Whether its own key has failed, or an earlier one that has noted a name which it writes. */
+  private boolean isRetry(CommitKeyStatus known, Map<String, String> found) {
+    return !known.found().isEmpty()
+        || targets().stream().map(KeyTry::tagOf).anyMatch(found::containsKey);
   }
 
   /** Leaves what a retry needs to know of a try that has failed with no job. */
@@ -148,7 +163,8 @@ public final class PreparedChange implements TryPlanner {
     Map<String, String> origin = failed.resumption().origin();
     long timeMs = new EarlierTry(origin).clock().orElseThrow().toEpochMilli();
     try {
-      Map<String, String> notes = new HashMap<>(NewerWork.notesOn(targets(), client));
+      // Its own names come first, since a closing has room for only a few.
+      Map<String, String> notes = new LinkedHashMap<>(NewerWork.notesOn(targets(), client));
       notes.putAll(origin);
       String text = KeyTry.of(key, timeMs, notes).text(Closing.MOST_DETAIL);
       var _ =

@@ -41,6 +41,7 @@ public record PreparedJob(
         key,
         earlier -> submission(Submission.NO_OUTPUT, key, earlier),
         null,
+        null,
         new AtomicReference<>(),
         _ -> {});
   }

@@ -255,6 +255,7 @@ public final class PreparedSql {
         key,
         earlier -> submission(change, key, earlier),
         new OwnDrops(file, place),
+        new FileNotes(planningAt(file.received), file, place),
         file.sentAt,
         commit -> {
           new UndoneColumns(planningAt(file.received), file.changesAt(place)).refuse(commit);

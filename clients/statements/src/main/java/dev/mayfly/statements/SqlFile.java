@@ -38,6 +38,9 @@ final class SqlFile {
   /** The earliest clock of the earlier sends that its keys have shown so far. */
   final AtomicReference<@Nullable Instant> sentAt = new AtomicReference<>();
 
+  /** The notes of the failed tries that its keys have shown so far. See {@link FileNotes}. */
+  final Map<String, String> found = new ConcurrentHashMap<>();
+
   private final List<Script> scripts;
   private final Session session;
   private final Map<Integer, CommitStatus> commits = new ConcurrentHashMap<>();

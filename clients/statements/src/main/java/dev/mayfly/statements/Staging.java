@@ -6,6 +6,8 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.KeyTry;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.tables.RowSets;
+import dev.mayfly.tables.Table;
 import dev.mayfly.tables.commit.Commit.Staged;
 import dev.mayfly.tables.scan.RowSet;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -40,19 +43,30 @@ record Staging(Planning planning, SqlFile file, int place) {
     String tag = KeyTry.tagOf(Objects.requireNonNull(file.sessionAt(0).key()));
     Map<EntryName, Staged> staged = new HashMap<>();
     for (EntryName name : names) {
-      RowSet removed =
-          planning.run(
-              storage.aside(),
-              catalog ->
-                  text.readsLater(name, catalog) ? text.removedLater(name, catalog) : RowSet.NONE);
-      if (!removed.parts().isEmpty()) {
-        staged.put(name, new Staged(tag, removed));
-      }
+      planning
+          .run(storage.aside(), catalog -> stagedIn(name, tag, text, catalog))
+          .ifPresent(rows -> staged.put(name, rows));
     }
     return catalog -> {
       staged.forEach((name, rows) -> catalog.guard(name, table -> table.staging(rows)));
       return step.with(catalog);
     };
+  }
+
+  private static Optional<Staged> stagedIn(
+      EntryName name, String tag, StatementText text, CatalogReader catalog) throws IOException {
+    RowSet removed =
+        text.readsLater(name, catalog) ? text.removedLater(name, catalog) : RowSet.NONE;
+    if (removed.isAll()) {
+      return Optional.of(new Staged(tag, RowSet.ALL, RowSet.NONE));
+    }
+    Optional<Table> table = removed.parts().isEmpty() ? Optional.empty() : catalog.tableNamed(name);
+    // A condition on the columns of the table as it is does not suit one that replaces it.
+    if (table.isEmpty() || text.changes().stream().anyMatch(OwnDrops::creates)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Staged(tag, removed, RowSets.readBy(text.laterQueriesOf(name, catalog), table.get())));
   }
 
   /** Whether the file has added rows by the end of the statement. */

@@ -19,7 +19,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,27 +65,55 @@ record StatementText(List<Script> steps, List<Script> later) {
    */
   RowSet removedLater(EntryName name, CatalogReader catalog) throws IOException {
     RowSet rows = RowSet.NONE;
-    for (Script script : laterChangesOf(name)) {
-      switch (script.statement()) {
-        case Statement.Rename _ -> {
-          return rows;
-        }
-        case Statement.Delete delete when delete.where() != null -> {
-          Optional<Plan> query = Claims.queryOf(script, catalog);
-          if (query.isPresent()) {
-            rows = rows.plus(RowSets.surelyDeletedBy(query.get()));
-          }
-        }
-        case Statement.Delete _, Statement.Truncate _, Statement.Drop _ -> {
-          return RowSet.ALL;
-        }
-        case Statement.Change change when OwnDrops.creates(change) -> {
-          return sourceNames(script, catalog).contains(name) ? rows : RowSet.ALL;
-        }
-        default -> {}
+    boolean hasMoved = false;
+    for (Script script : later) {
+      if (!(script.statement() instanceof Statement.Change change)) {
+        continue;
+      } else if (fills(change, name)) {
+        // The rows may come back by way of a copy.
+        rows = RowSet.NONE;
+      } else if (!hasMoved && OwnDrops.concerns(change, name)) {
+        hasMoved = change instanceof Statement.Rename;
+        rows = rows.plus(removedBy(script, catalog));
       }
     }
     return rows;
+  }
+
+  private static boolean fills(Statement.Change change, EntryName name) {
+    return switch (change) {
+      case Statement.Rename rename -> SqlFile.nameOf(rename.to()).equals(name);
+      case Statement.CreateTableAs create -> create.withData() && OwnDrops.concerns(change, name);
+      case Statement.Insert _, Statement.Merge _ -> OwnDrops.concerns(change, name);
+      default -> false;
+    };
+  }
+
+  private static RowSet removedBy(Script step, CatalogReader catalog) throws IOException {
+    return switch ((Statement.Change) step.statement()) {
+      case Statement.Delete delete when delete.where() != null ->
+          Claims.queryOf(step, catalog).map(RowSets::surelyDeletedBy).orElse(RowSet.NONE);
+      case Statement.Delete _, Statement.Truncate _, Statement.Drop _ -> RowSet.ALL;
+      case Statement.Change change -> OwnDrops.creates(change) ? RowSet.ALL : RowSet.NONE;
+    };
+  }
+
+  /**
+   * The queries with which the rest of its file takes a table's rows elsewhere, if they compile.
+   */
+  List<Plan> laterQueriesOf(EntryName name, CatalogReader catalog) throws IOException {
+    List<Plan> plans = new ArrayList<>();
+    for (Script script : later) {
+      if (!changesRowsOf(script, name) && sourceNames(script, catalog).contains(name)) {
+        Claims.queryOf(script, catalog).ifPresent(plans::add);
+      }
+    }
+    return plans;
+  }
+
+  private static boolean changesRowsOf(Script script, EntryName name) {
+    return script.statement() instanceof Statement.RowChange change
+        && OwnDrops.concerns(change, name);
   }
 
   /** Whether the rest of its file may take rows from a table, if only through a view. */
@@ -96,8 +123,7 @@ record StatementText(List<Script> steps, List<Script> later) {
       if (script.statement() instanceof Statement.CreateView
           || script.statement() instanceof Statement.RefreshMaterializedView) {
         return true;
-      } else if (!(script.statement() instanceof Statement.RowChange change
-          && OwnDrops.concerns(change, name))) {
+      } else if (!changesRowsOf(script, name)) {
         names.addAll(sourceNames(script, catalog));
       }
     }

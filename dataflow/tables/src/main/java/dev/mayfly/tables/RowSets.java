@@ -50,6 +50,12 @@ public final class RowSets {
     return new RowSet(parts);
   }
 
+  /** The rows that some queries may read. */
+  public static RowSet readBy(List<Plan> queries, Table table) {
+    return new RowSet(
+        queries.stream().flatMap(query -> table.readsOf(query, _ -> true).stream()).toList());
+  }
+
   /** Those that the query of a DELETE finds, if that depends on nothing but their values. */
   public static RowSet surelyDeletedBy(Plan query) {
     return RowChanges.wholeFilesOf(query) instanceof Commit.Deleted(Wanted rows)

@@ -130,7 +130,19 @@ public final class CatalogReader {
 
   /** A table that is not stored yet. */
   public Table define(TableName name, TableDefinition definition) {
-    return Table.define(name.toString(), definition, bucket);
+    return guards
+        .getOrDefault(new EntryName(name.schema(), name.table()), UnaryOperator.identity())
+        .apply(Table.define(name.toString(), definition, bucket));
+  }
+
+  /** The table that a name stands for, if it does. */
+  public Optional<Table> tableNamed(EntryName name) throws IOException {
+    for (CatalogEntry entry : list(CatalogRequest.named(List.of(name)))) {
+      if (entry.name().equals(name) && entry.kind() == EntryKind.TABLE) {
+        return Optional.of(table(entry));
+      }
+    }
+    return Optional.empty();
   }
 
   public Table table(CatalogEntry entry) throws IOException {

@@ -41,8 +41,9 @@ public record Commit(
    * Says that a write is part of a keyed file which later removes these rows of the table.
    *
    * @param file a tag of the file's key
+   * @param read any others that it reads before then
    */
-  public record Staged(String file, RowSet removed) implements Serializable {}
+  public record Staged(String file, RowSet removed, RowSet read) implements Serializable {}
 
   /** Has a commit fail if rows that it removes have changed since a {@link #VERSION}. */
   public record Spared(long version, RowSet butFor, String refusal) implements Serializable {}

@@ -1,6 +1,7 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.tables.scan.FileChoice;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -24,12 +25,15 @@ public final class SameRows {
     return snapshot != null && !wasRolledBackTo(snapshot, whole);
   }
 
-  /** Whether the history shows that no rows of some files have changed since a version. */
+  /**
+   * Whether no rows of some files have changed since a version. If a roll-back or an expiry hides
+   * that, it is enough that there are none to lose.
+   */
   public static boolean in(FileChoice files, long version) {
-    return !Conflicts.wentBackFrom(version, files.table(), files.storage())
-        && Conflicts.afterVersion(version, files.table(), files.storage())
-            .filter(since -> !since.touch(files))
-            .isPresent();
+    return Conflicts.afterVersion(version, files.table(), files.storage())
+        .filter(_ -> !Conflicts.wentBackFrom(version, files.table(), files.storage()))
+        .map(since -> !since.touch(files))
+        .orElseGet(() -> files.in(files.table().currentSnapshot(), DataFile::location).isEmpty());
   }
 
   /** A roll-back records no version, so any may be the newer work. */

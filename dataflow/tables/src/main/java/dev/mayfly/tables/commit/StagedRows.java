@@ -26,7 +26,7 @@ record StagedRows(NextHead next, String table) {
    * @throws BadInputException if it would stage rows among those of another file
    */
   Map<String, String> summaryOf(Change change, Commit.Staged staged) {
-    FileChoice reach = next.holding(staged.removed().parts());
+    FileChoice reach = next.holding(staged.removed().plus(staged.read()).parts());
     Expression others = next.holding(RowSet.ALL.parts()).butFor(staged.removed()).filter();
     var mayStay = new InclusiveMetricsEvaluator(next.table().schema(), others);
     if (change.added().stream().anyMatch(mayStay::eval)) {

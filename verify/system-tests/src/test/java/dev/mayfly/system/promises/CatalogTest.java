@@ -3,6 +3,7 @@ package dev.mayfly.system.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
@@ -117,6 +118,26 @@ class CatalogTest {
     statements.execute(first, SESSION.withKey("redone/1"));
     assertThat(statements.execute(second, SESSION.withKey("redone/2")).repeat()).isFalse();
     assertThat(sum("redone")).isEqualTo(7L);
+  }
+
+  @Test
+  void aKeyThatHadOnlyFailedInALostHistoryRuns() throws IOException {
+    String replace = "CREATE OR REPLACE TABLE tried AS SELECT * FROM late";
+    String view = "CREATE OR REPLACE VIEW seen AS SELECT * FROM late";
+    statements.execute("CREATE TABLE tried (n BIGINT); CREATE VIEW seen AS SELECT 1 AS n", SESSION);
+    assertThat(catchThrowable(() -> statements.execute(view, SESSION.withKey("seen"))))
+        .hasMessageContaining("late");
+    Folders.copy(kill(STORAGE), folder.resolve("before the try"));
+    cluster.nodes().start(STORAGE);
+    statements.execute("CREATE OR REPLACE TABLE tried (n BIGINT)", SESSION);
+    assertThat(catchThrowable(() -> statements.execute(replace, SESSION.withKey("tried"))))
+        .hasMessageContaining("late");
+    Folders.copy(folder.resolve("before the try"), kill(STORAGE));
+    acceptLossAfterStarting(STORAGE, "bucket is older");
+    statements.execute("CREATE TABLE late (n BIGINT)", SESSION);
+
+    assertThat(statements.execute(replace, SESSION.withKey("tried")).repeat()).isFalse();
+    assertThat(statements.execute(view, SESSION.withKey("seen")).repeat()).isFalse();
   }
 
   @Test

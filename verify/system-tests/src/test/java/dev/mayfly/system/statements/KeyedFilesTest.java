@@ -184,6 +184,8 @@ class KeyedFilesTest {
         "LOAD; TRUNCATE TABLE stage",
         "LOAD; DELETE FROM stage WHERE day > 0",
         "LOAD; DROP TABLE stage",
+        "LOAD; DELETE FROM stage WHERE day = CAST($day AS INT)",
+        "CREATE OR REPLACE TABLE stage AS SELECT DISTINCT * FROM stage; LOAD; TRUNCATE TABLE stage",
         "UPDATE stage SET day = abs(day); LOAD; CREATE OR REPLACE TABLE stage (day INT)"
       })
   void aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft(String rest)

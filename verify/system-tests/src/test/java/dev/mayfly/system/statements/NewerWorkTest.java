@@ -267,6 +267,9 @@ class NewerWorkTest {
         "INSERT OVERWRITE t SELECT 4, r.n + t.n FROM (ROWS) r, t FOR VERSION AS OF FIRST t",
         "CREATE OR REPLACE TABLE t AS SELECT 4 AS day, r.n FROM (ROWS) r, t WHERE t.day = 3",
         "INSERT OVERWRITE t ROWS; CREATE TABLE copied AS SELECT * FROM t",
+        "INSERT OVERWRITE t ROWS; CREATE TABLE u AS SELECT * FROM t; DROP TABLE t; ALTER TABLE u"
+            + " RENAME TO t",
+        "CREATE OR REPLACE TABLE u AS ROWS; INSERT OVERWRITE t SELECT * FROM u; DROP TABLE u",
         "CREATE OR REPLACE TABLE t AS ROWS; CREATE OR REPLACE TABLE t AS SELECT * FROM t"
       })
   void aRetryKeepsNewerRowsThatItDoesNotRead(String outline) throws IOException {
@@ -348,6 +351,57 @@ class NewerWorkTest {
     keyed.assertRefused(overwrite, ".t has been written since");
 
     assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
+  }
+
+  @Test
+  void anOverwriteThatIsMendedByAStatementBeforeItKeepsNewerRows() throws IOException {
+    Analyst sql = withTables();
+    String overwrite = "INSERT OVERWRITE t VALUES (4, 5, 6)";
+    sql.withKey("moved").assertRefused(overwrite, "column");
+    sql.run(NEWER);
+
+    sql.withKey("moved")
+        .assertRefused("ALTER TABLE t ADD COLUMN w INT; " + overwrite, ".t has been written since");
+  }
+
+  @Test
+  void aBackfillLoadsItsDayAndRebuildsItsSummariesAfterALaterDay() throws IOException {
+    Analyst sql = withTables();
+    sql.run("CREATE TABLE sums (n BIGINT); CREATE TABLE copied (n BIGINT)");
+    String rest =
+        """
+        ; INSERT OVERWRITE t SELECT * FROM u; DROP TABLE u;
+        INSERT OVERWRITE sums SELECT sum(n) FROM t; CREATE OR REPLACE TABLE copied AS SELECT * FROM sums
+        """;
+    String stage = "CREATE OR REPLACE TABLE u AS ";
+    sql.withKey("backfill/4").assertRefused(stage + ROWS + rest, "n/a");
+    sql.withKey("backfill/5").run(stage + "SELECT 5 AS day, 50 AS n" + rest);
+    sql.run(MEND);
+
+    sql.withKey("backfill/4").run(stage + ROWS + rest);
+
+    assertThat(sql.rows("SELECT n FROM copied")).containsExactly("56");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetryFillsAnEmptyPartitionAfterARollBackOrAnExpiry(boolean expires) throws IOException {
+    Analyst sql = withTables();
+    sql.run("DELETE FROM t; INSERT INTO t VALUES (3, 30)");
+    String good =
+        sql.rows("SELECT snapshot_id FROM \"t$snapshots\" ORDER BY committed_at").getLast();
+    if (!expires) {
+      sql.run(NEWER + "; ALTER TABLE t EXECUTE rollback_to_snapshot(" + good + ")");
+    }
+    failedAndMended(sql.withKey("empty" + expires), "INSERT OVERWRITE t ROWS");
+    sql.run("INSERT INTO t VALUES (5, 50)");
+    if (expires) {
+      sql.run("ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s')");
+    }
+
+    sql.withKey("empty" + expires).run("INSERT OVERWRITE t " + ROWS);
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("30", "50", "6");
   }
 
   @Test

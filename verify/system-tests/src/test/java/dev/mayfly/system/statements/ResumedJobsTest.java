@@ -19,6 +19,7 @@ import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.Gates;
 import dev.mayfly.system.jobs.RemaindersJob;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -151,6 +152,25 @@ class ResumedJobsTest {
     setRate("upkeep", "3");
     assertThat(PreparedResume.of(cluster.client(), heir).run().resume().from()).isEqualTo(heir);
     assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrderElementsOf(DUE);
+  }
+
+  @Test
+  void anExpiryAfterARollBackLeavesTheWorkOfAJobWhoseSnapshotStays() throws Exception {
+    Analyst sql = withABadRate("undone");
+    String read =
+        sql.rows("SELECT snapshot_id FROM \"uses$snapshots\" ORDER BY committed_at").getLast();
+    String failed = failureOf(sql, "CREATE TABLE due AS " + QUERY);
+    sql.run("INSERT INTO uses VALUES (9, 9)");
+    sql.run("ALTER TABLE uses EXECUTE rollback_to_snapshot(" + read + ")");
+
+    sql.run("ALTER TABLE uses EXECUTE expire_snapshots(retention_threshold => '0s')");
+
+    Eventually.until("the work to be dropped in error", () -> !status(failed).canBeResumed());
+    boolean isKept = status(failed).canBeResumed();
+    KnownBug.shows(
+        "expiry-after-a-roll-back-drops-kept-work",
+        "its work",
+        () -> assertThat(isKept).as("its work").isTrue());
   }
 
   @Test

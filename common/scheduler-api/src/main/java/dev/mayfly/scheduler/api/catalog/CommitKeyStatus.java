@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param resumable the caller's own job that has failed under the key, if its work is kept
  * @param clockMs what the key's last try, by the caller or a colleague, took for the present
  * @param found as {@link KeyTry#found}, from the first such tries that have failed for good
+ * @param sequence that of the catalog's last commit, or zero
  */
 public record CommitKeyStatus(
     @Nullable CommitStatus repeat,
     @Nullable String running,
     @Nullable String resumable,
     @Nullable Long clockMs,
-    Map<String, String> found) {
+    Map<String, String> found,
+    long sequence) {
   /** A scheduler of 0.5.0 keeps no notes. */
   public CommitKeyStatus {
     found = Objects.requireNonNullElse(found, Map.of());
@@ -27,11 +29,15 @@ public record CommitKeyStatus(
 
   public CommitKeyStatus(
       @Nullable CommitStatus repeat, @Nullable String running, @Nullable String resumable) {
-    this(repeat, running, resumable, null, Map.of());
+    this(repeat, running, resumable, null, Map.of(), 0);
   }
 
   public CommitKeyStatus triedAt(long timeMs, Map<String, String> notes) {
-    return new CommitKeyStatus(repeat, running, resumable, timeMs, notes);
+    return new CommitKeyStatus(repeat, running, resumable, timeMs, notes, sequence);
+  }
+
+  public CommitKeyStatus at(long lastCommit) {
+    return new CommitKeyStatus(repeat, running, resumable, clockMs, found, lastCommit);
   }
 
   /** A new key for a whole file or transaction would write the rest of it twice. */

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.api.catalog;
 
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -14,25 +15,30 @@ import java.util.regex.Pattern;
  *
  * @param statement the {@link #tagOf tag} of its statement's hash
  * @param clockMs what it took for the present
+ * @param sequence that of the catalog's last commit before it was planned, or zero
  * @param found by the tag of each name that it writes, what that name meant
  */
-public record KeyTry(String statement, long clockMs, Map<String, String> found) {
+public record KeyTry(String statement, long clockMs, long sequence, Map<String, String> found) {
   /** In an origin, how the key of each entry of {@link #found} starts. */
   public static final String FOUND = "found ";
 
-  private static final Pattern START = Pattern.compile("(\\w+),(\\d{1,15})");
+  /** In an origin, the key of its {@link #sequence}. */
+  public static final String SEQUENCE = "sequence";
+
+  private static final Pattern START = Pattern.compile("(\\w+),(\\d{1,15}),(\\d{1,18})");
   private static final Pattern NOTE = Pattern.compile(",(\\w+)=([\\w-]*@\\d{1,18})");
 
   /** That of a try with this origin. */
   public static KeyTry of(CommitKey key, long clockMs, Map<String, String> origin) {
-    Map<String, String> found = new TreeMap<>();
+    Map<String, String> found = new LinkedHashMap<>();
     origin.forEach(
         (name, note) -> {
           if (name.startsWith(FOUND)) {
             found.put(name.substring(FOUND.length()), note);
           }
         });
-    return new KeyTry(tagOf(key.statementHash()), Math.max(0, clockMs), found);
+    long sequence = Long.parseLong(origin.getOrDefault(SEQUENCE, "0"));
+    return new KeyTry(tagOf(key.statementHash()), Math.max(0, clockMs), sequence, found);
   }
 
   /** A short word that stands for a name. */
@@ -48,7 +54,7 @@ public record KeyTry(String statement, long clockMs, Map<String, String> found) 
 
   /** One word, with as many notes as fit. */
   public String text(int mostCharacters) {
-    StringBuilder text = new StringBuilder(statement + "," + clockMs);
+    StringBuilder text = new StringBuilder(statement + "," + clockMs + "," + sequence);
     found.forEach(
         (name, note) -> {
           String more = "," + name + "=" + note;
@@ -67,6 +73,8 @@ public record KeyTry(String statement, long clockMs, Map<String, String> found) 
     }
     Map<String, String> found = new TreeMap<>();
     NOTE.matcher(text).results().forEach(note -> found.put(note.group(1), note.group(2)));
-    return Optional.of(new KeyTry(start.group(1), Long.parseLong(start.group(2)), found));
+    return Optional.of(
+        new KeyTry(
+            start.group(1), Long.parseLong(start.group(2)), Long.parseLong(start.group(3)), found));
   }
 }

@@ -5,6 +5,7 @@ import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.KeyTry;
+import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,13 +38,17 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
       notes.ifPresent(
           its ->
               sends.add(
-                  new KeySend(job.analyst(), job.reservation.getAdmin(), its, endOf(state, job))));
+                  new KeySend(
+                      job.analyst(), job.reservation.getAdmin(), its, endOf(state, job, its))));
     }
     return sends;
   }
 
-  private static End endOf(State state, Job job) {
-    if (job.state == JobState.SUCCEEDED || CommitRules.wasGivenUp(job)) {
+  private static End endOf(State state, Job job, KeyTry notes) {
+    boolean sawALostCommit =
+        notes.sequence() > 0
+            && state.catalog().eras().stream().noneMatch(era -> Spans.holds(era, notes.sequence()));
+    if (job.state == JobState.SUCCEEDED || CommitRules.wasGivenUp(job) || sawALostCommit) {
       return End.SETTLED;
     }
     return job.state.ended() && !StatementLine.goesOnAfterAConflict(state, job)

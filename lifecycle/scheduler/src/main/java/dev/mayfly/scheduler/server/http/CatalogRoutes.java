@@ -130,7 +130,11 @@ record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, Majo
     SubmittedTransactions.checkKey(key);
     Call.confirmLead(log);
     boolean colleague = call.access().trusted() || mayChange(call.caller(), targets);
-    CommitKeyStatus status = Call.await(driver.askKey(call.caller(), key, colleague));
+    CommitKeyStatus status =
+        Call.await(driver.askKey(call.caller(), key, colleague))
+            .at(
+                Call.await(
+                    driver.query(core -> core.state().catalog().lastServed().getSequence())));
     Set<String> names = targets.stream().map(KeyTry::tagOf).collect(Collectors.toSet());
     String statement = KeyTry.tagOf(key.statementHash());
     // A stranger's try must neither choose the day of this one, nor stop it.
