@@ -23,6 +23,12 @@ So were `aRetryKeepsNewerRowsThatItDoesNotRead`, `aMendedOrAColleaguesRetryKeeps
 `aRetryOfAStatementThatEndedAtAConflictKeepsNewerRows`, `anOverwriteThatIsMendedByAStatementBeforeItKeepsNewerRows` and
 `aRetryFillsAnEmptyPartitionAfterARollBackOrAnExpiry`.
 
+A key could also keep the notes of only one try that had no job, so a denied send hid the next. Each that knows more now leaves its own:
+`aSecondFailedPlanGuardsATableThatTheFirstDidNotName`.
+
+**Still open.** A later statement of a retried file replaces a whole table, newer rows and all. `aRetriedFileKeepsANewerTableThatALaterStatementReplaces` is marked as
+expected to fail. A send that was denied, or killed before it failed, leaves no notes.
+
 **Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. So does that of a file which leaves its staging table
 filled, once another day has run. The check lasts for as long as the failed try is in the history. A scan with no condition on the partitions
 counts as reading them all, even if a join then drops their rows.

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -166,16 +167,19 @@ public final class PreparedChange implements TryPlanner {
       // Its own names come first, since a closing has room for only a few.
       Map<String, String> notes = new LinkedHashMap<>(NewerWork.notesOn(targets(), client));
       notes.putAll(origin);
-      String text = KeyTry.of(key, timeMs, notes).text(Closing.MOST_DETAIL);
+      KeyTry left = KeyTry.of(key, timeMs, notes);
+      // A key is closed once, so a try that knows more than the earlier ones takes another.
+      String closed =
+          JobSource.clockKeyOf(key) + KeyTry.tagOf(new TreeMap<>(left.found()).toString());
       var _ =
           client
               .api()
               .catalog()
               .close(
                   new CloseRequest(
-                      JobSource.clockKeyOf(key),
+                      closed,
                       System.currentTimeMillis(),
-                      Closing.refused(text)));
+                      Closing.refused(left.text(Closing.MOST_DETAIL))));
     } catch (IOException e) {
       failure.addSuppressed(e);
     }

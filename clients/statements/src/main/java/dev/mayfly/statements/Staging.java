@@ -33,7 +33,10 @@ record Staging(Planning planning, SqlFile file, int place) {
     StatementText text = StatementText.at(file, place);
     List<EntryName> names =
         file.targetsAt(place).stream()
-            .filter(name -> isFilled(name) && !text.laterChangesOf(name).isEmpty())
+            .filter(
+                name ->
+                    (isFilled(name) || prepares(name, text))
+                        && !text.laterChangesOf(name).isEmpty())
             .toList();
     if (file.sessionAt(place).key() == null
         || names.isEmpty()
@@ -58,6 +61,10 @@ record Staging(Planning planning, SqlFile file, int place) {
     RowSet removed =
         text.readsLater(name, catalog) ? text.removedLater(name, catalog) : RowSet.NONE;
     if (removed.isAll()) {
+      if (prepares(name, text)) {
+        // Its key must stay unspent, since the other file may drop the table.
+        catalog.tableNamed(name).ifPresent(table -> table.requireNoneStagedByOthers(tag));
+      }
       return Optional.of(new Staged(tag, RowSet.ALL, RowSet.NONE));
     }
     Optional<Table> table = removed.parts().isEmpty() ? Optional.empty() : catalog.tableNamed(name);
@@ -67,6 +74,18 @@ record Staging(Planning planning, SqlFile file, int place) {
     }
     return Optional.of(
         new Staged(tag, removed, RowSets.readBy(text.laterQueriesOf(name, catalog), table.get())));
+  }
+
+  /** Whether a statement creates a table unless it is there, and the next one of it adds rows. */
+  private static boolean prepares(EntryName name, StatementText text) {
+    return text.changes().stream()
+            .allMatch(
+                change -> change instanceof Statement.CreateTable && !OwnDrops.creates(change))
+        && text.laterChangesOf(name).stream()
+            .limit(1)
+            .anyMatch(
+                next ->
+                    next.statement() instanceof Statement.Insert insert && !insert.overwrites());
   }
 
   /** Whether the file has added rows by the end of the statement. */

@@ -69,7 +69,8 @@ record StatementText(List<Script> steps, List<Script> later) {
     for (Script script : later) {
       if (!(script.statement() instanceof Statement.Change change)) {
         continue;
-      } else if (fills(change, name)) {
+      }
+      if (fills(change, name)) {
         // The rows may come back by way of a copy.
         rows = RowSet.NONE;
       } else if (!hasMoved && OwnDrops.concerns(change, name)) {

@@ -12,6 +12,7 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.KeptCommits;
 import dev.mayfly.tables.commit.SameRows;
+import dev.mayfly.tables.commit.StagedRows;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
@@ -108,6 +110,11 @@ public final class Table implements Snapshots {
   /** The same table, for a write that must not remove newer rows. */
   public Table sparing(Commit.Spared rows) {
     return new Table(name, bucket, metadata, storage, new Commit.Guards(rows, guards.staged()));
+  }
+
+  /** Refuses a keyed file, by its tag, if another has rows staged here. */
+  public void requireNoneStagedByOthers(String file) {
+    StagedRows.requireNoneOfOthers(holding(RowSet.ALL.parts()), Set.of(), file, name);
   }
 
   /** The same table, for a write whose file removes its rows again. */

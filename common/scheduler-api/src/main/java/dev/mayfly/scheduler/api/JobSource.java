@@ -52,11 +52,11 @@ public record JobSource(String text, boolean cut, String recipe) {
   }
 
   /**
-   * The submit key that a keyed change closes if it fails with no job. The detail is a {@link
-   * KeyTry#text}.
+   * How the submit keys start that a keyed change closes if it fails with no job. The detail is a
+   * {@link KeyTry#text}.
    */
   public static String clockKeyOf(CommitKey key) {
-    return CLOCK_KEYS + tagOf(key);
+    return CLOCK_KEYS + tagOf(key) + " ";
   }
 
   private static String tagOf(CommitKey key) {

@@ -109,7 +109,7 @@ final class Committer {
         summary.putAll(KeptCommits.ofEarlierInGroup(change.added()));
       }
       if (at == 0 && staged != null) {
-        summary.putAll(new StagedRows(next, commit.table()).summaryOf(change, staged));
+        summary.putAll(StagedRows.summaryOf(change, staged, next, commit.table()));
       }
       next.change(change, summary);
     }

@@ -2,6 +2,7 @@ package dev.mayfly.system.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
@@ -14,6 +15,7 @@ import dev.mayfly.statements.Statements;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -199,7 +201,6 @@ class KeyedFilesTest {
     assertThat(sql.rows("SELECT * FROM total")).isEmpty();
 
     on(sql, 4).run(file);
-    sql.run(file("STAGE"));
     on(sql, 5).run(file);
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
   }
@@ -219,6 +220,47 @@ class KeyedFilesTest {
     on(sql, 5).run(file);
 
     assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
+  }
+
+  @Test
+  void aFileThatOverlapsAnotherGoesOnOnceThatHasDroppedItsTable() throws IOException {
+    Analyst sql = withATotal();
+    String file = file("STAGE; INSERT INTO stage DAY; LOAD; DROP TABLE stage");
+    sql.run(file("STAGE"));
+    sql.statements().prepareAll(file, on(sql, 5).session()).getFirst().asChange().commit();
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+    on(sql, 5).assertRefused(file, "another run's rows");
+    on(sql, 4).run(file);
+
+    Throwable refusal = catchThrowable(() -> on(sql, 5).run(file));
+
+    KnownBug.shows(
+        "keyed-file-loads-what-a-stopped-run-left",
+        "does not exist",
+        () -> assertThat(refusal).isNull());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LOAD; DELETE FROM stage WHERE day IN (SELECT day FROM total)",
+        "COMMENT ON TABLE gate IS 'passed'; ALTER TABLE stage RENAME TO taken; INSERT INTO total"
+            + " SELECT * FROM taken; DROP TABLE taken"
+      })
+  void aFileThatIsNotSureToRemoveItsRowsDoesNotLoadAStoppedRuns(String rest) throws IOException {
+    Analyst sql = withATotal();
+    String file = file("STAGE; INSERT INTO stage DAY; " + rest);
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 5).run(file);
+
+    List<String> days = sql.rows("SELECT * FROM total");
+    KnownBug.shows(
+        "keyed-file-loads-what-a-stopped-run-left",
+        "loaded days",
+        () -> assertThat(days).as("loaded days").doesNotContain("4"));
   }
 
   @Test

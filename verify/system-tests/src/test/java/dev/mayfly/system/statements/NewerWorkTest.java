@@ -14,8 +14,10 @@ import dev.mayfly.statements.StatementFailedException;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -351,6 +353,33 @@ class NewerWorkTest {
     keyed.assertRefused(overwrite, ".t has been written since");
 
     assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
+  }
+
+  @Test
+  void aSecondFailedPlanGuardsATableThatTheFirstDidNotName() throws IOException {
+    Analyst sql = withTables();
+    sql.withKey("twice").assertRefused("INSERT OVERWRITE typo VALUES (4, 5)", "typo");
+    sql.withKey("twice").assertRefused("INSERT OVERWRITE t SELECT * FROM missing", "missing");
+    sql.run(NEWER);
+
+    sql.withKey("twice")
+        .assertRefused("INSERT OVERWRITE t VALUES (4, 5)", ".t has been written since");
+  }
+
+  @Test
+  void aRetriedFileKeepsANewerTableThatALaterStatementReplaces() throws IOException {
+    Analyst sql = withTables();
+    String file = "CREATE TABLE u AS ROWS; CREATE OR REPLACE TABLE t AS SELECT * FROM u";
+    failedAndMended(sql.withKey("latest"), file);
+    sql.run(NEWER);
+
+    sql.withKey("latest").run(file.replace("ROWS", ROWS));
+
+    List<String> rows = sql.rows("SELECT n FROM t");
+    KnownBug.shows(
+        "keyed-retry-replaces-newer-rows",
+        "t has [6]",
+        () -> assertThat(rows).as("t has %s", rows).contains("777"));
   }
 
   @Test

@@ -32,7 +32,7 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
     List<KeySend> sends = new ArrayList<>();
     for (Job job : state.jobs()) {
       Optional<KeyTry> notes =
-          job.reservation.getKey().equals(closed)
+          job.reservation.getKey().startsWith(closed)
               ? Closing.parse(job.requestHash()).map(Closing::detail).flatMap(KeyTry::parse)
               : inSource.apply(job.spec().getSource());
       notes.ifPresent(
