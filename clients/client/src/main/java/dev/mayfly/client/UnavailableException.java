@@ -1,6 +1,6 @@
 package dev.mayfly.client;
 
-import dev.mayfly.storage.StorageDownException;
+import dev.mayfly.storage.http.StorageDownException;
 import java.io.IOException;
 
 /** No leader answered in time. A write may or may not have happened, and is safe to repeat. */

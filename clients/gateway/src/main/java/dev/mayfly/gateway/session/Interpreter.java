@@ -37,7 +37,7 @@ import dev.mayfly.statements.QueryOutput;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.statements.Statements;
-import dev.mayfly.storage.StorageDownException;
+import dev.mayfly.storage.http.StorageDownException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;

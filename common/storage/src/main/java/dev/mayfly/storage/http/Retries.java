@@ -1,6 +1,5 @@
 package dev.mayfly.storage.http;
 
-import dev.mayfly.storage.StorageDownException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;

@@ -9,7 +9,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.statements.StatementDriver;
 import dev.mayfly.statements.TryPlanner;
-import dev.mayfly.storage.StorageDownException;
+import dev.mayfly.storage.http.StorageDownException;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;

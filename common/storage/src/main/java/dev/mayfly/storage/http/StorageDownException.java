@@ -1,4 +1,4 @@
-package dev.mayfly.storage;
+package dev.mayfly.storage.http;
 
 import java.io.IOException;
 import java.util.Objects;
