@@ -79,7 +79,8 @@ cold JVMs on four cores can't keep up with this rate.
 
 The 29.7 s are probably not the slots' doing. A cluster that had just started, with TLS and no nightly job, had a p95 of 33 s at only 5 queries a second, and 0.24 s in the next 20 s.
 Its jobs took under a second on average, but the first was submitted over 10 s late. At 20 a second that was about 30 s, and the p95 was 85 s. A gateway starts its planners only
-when the first statement comes, and they then warm up beside every waiting client's polls. Starting them with the gateway was not tried.
+when the first statement comes, and they then warm up beside every waiting client's polls. They now start with the gateway, and the wait still shows. At 5 queries a second from the moment of a gateway's restart, on four cores of a busy machine,
+the p95 of the first 15 s was 20.8 s, and 24.1 s on 0.5.0. That of the next 15 s was 0.26 and 0.37 s. Each is one run, so the gain is within the noise.
 
 The first version failed for two reasons. The stream needs 1.7 slots, and a tenth of four is one. And by the rule for loans, an analyst who holds over half an even share soon has no head starts left.
 My rule about slots that come free had a flaw too: it counted the small queries' own ends, and so withheld the yield that they needed.

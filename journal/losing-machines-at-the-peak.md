@@ -33,7 +33,7 @@ A fourth start of 10,000 met no fault and made no second attempt. Its answer was
 descriptors, so the 10,000 were invoked as events. A partition reached the machines over several seconds, and a first
 packet to a machine could be late by as much, so the seconds are rough.
 
-- All 292 zombies of the first run were fenced. None of the second run's was counted as fenced, and I don't know why.
+- All 292 zombies of the first run were fenced. None of the second run's was counted as fenced, probably since [they had ended themselves](#zombies-that-were-never-fenced).
 - The first run's backups were made just before the leader changed, probably as the partition spread. Most of the later
   ones came 10 s into the start, when each one-core host was starting 21 JVMs.
 - In the last run the log had a new leader within a second. The rest of the 5.9 s is unexplained.
@@ -70,7 +70,7 @@ and a stage that can't be split gets no forecast. The figures are the processor 
 | 1,000, in a stage that can't be split | 264 to 315 | 46 to 90 |
 | 5,000, in a stage that can | 11,618 to 29,174 | 587 to 1,492 |
 
-The first row is the fleet's case, and a quarter of a second does not explain its 70 to 100 leases a second. So that rate stays unexplained.
+The first row is the fleet's case, and a quarter of a second does not explain its 70 to 100 leases a second. That rate has [another cause](bugs/busy-leader-ends-lost-leases-slowly.md).
 
 ### The tick
 
@@ -97,6 +97,12 @@ No healthy worker had a second attempt in these runs. The goal of 3 s is still m
 A follower could rehearse: take over a made-up job of 1,000 workers, on a core whose effects go nowhere. In a new JVM, that took the takeover of 10,000 leases from 510 to 780 processor
 milliseconds to 255 to 260, in three alternate runs. It costs each scheduler 0.6 to 1 s and a hundred lines, and would not have brought the fleet to its goal, so it was dropped.
 
+### Zombies that were never fenced
+
+A worker that no member answers ends itself after 15 s, or after as long as its unsaved work took. The first run's lost tasks were granted again after 13.5 s, and the second's after 24.9 s.
+Six real workers on one machine were cut off silently for about those times. After 13 s all six were fenced. After 25 s none was, and that job succeeded too.
+How long the fleet's partitions lasted was not recorded.
+
 ### Why thousands of simulated workers lose their leases
 
 At 10,000, four cores lost 6,650 to 7,316 healthy leases in three runs, before and after the change. In a fourth, whose metrics were watched, this began before any fault.
@@ -107,3 +113,15 @@ On those cores `--parts capacity --workers 10000 --tasks 20000` also lost leases
 
 The benchmarks now report the dials that had no socket, and how late the workers' timers ran. The same cause would fit the stalls at 18,000, and
 [the burst that lost 2,693 leases](a-fair-queue.md#what-the-burst-costs), but that burst lost none when it was run again.
+
+A later control supports that cause. These are runs of `--parts losses` on four busy cores.
+
+| Workers | Dials at once | Dials with no socket | Healthy leases lost |
+|---|---|---|---|
+| 3,000 | Up to five | 0 | 0 |
+| 6,000, in two runs | Up to five | 17,086 and 19,473 | 4,094 and 3,850 |
+| 10,000 | Up to five | 225,513 | 6,432 |
+| 6,000 | Two, as a trial | 0 | 0 |
+
+Two more runs of 6,000 ended with no figures, one of them seen to fail for want of descriptors, and both left their clusters running. One of those idle clusters stood beside the two runs in the second row.
+The limit of two dials was not kept. A real worker has descriptors of its own, and with two silent members it would wait 3 s before it tried a third.

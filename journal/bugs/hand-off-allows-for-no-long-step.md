@@ -11,18 +11,24 @@ Two jobs over the same rows as CSV, and two that made a table of them, succeeded
   After a restore of 5 s there had been no periodic checkpoint either.
 - By reading, the hand-off assumed 40 MB/s for uploads until some worker had timed a large one, whatever the stated link. That was my first guess, and mending it alone saved neither of two jobs.
 
-**Fix.** The margin grows by the attempt's longest step, which the lease keeper hears before the next step begins. Uploads are assumed to be no faster than the stated link.
+**Fix.** An attempt that has had a long step takes one more checkpoint, by that much before its hand-off. Its last step may still outlast the life, but the work before it is kept.
+Uploads are assumed to be no faster than the stated link.
 
-These are single runs, with 12 to 18 workers on four cores.
+The first fix handed off at that moment instead. A tester of it, a model, showed that a function whose first call takes 45% of a life then got one step in each life, and never finished.
+With the checkpoint, that job takes 54 s, against 50 s on 0.5.0.
 
-| Life | Before | After |
-|---|---|---|
-| 8 s | All four fail as above | The join succeeds. Three fail at one row, with "restoring took 5.2 s and left no time to work" or the like |
-| 10 s | The window succeeds, with 5 failed attempts. The copy and the sort fail within a minute | The window succeeds, with none. The sort's scan is at 98% when the run's deadline of 400 s ends it. The copy fails as before, after two minutes |
+These are single runs on lives of 8 s, with 12 workers on four busy cores.
 
-**Test.** `WorkerIT.handsOffInsteadOfBeginningAStepThatWouldNotEnd`, and `OutOfTimeTest.noStepBeginsThatIsLikelyToOutlastTheLife` and `theHandOffAllowsForTheStatedLinkBeforeAWriteIsTimed`.
+| | Join | Copy and sort | Window |
+|---|---|---|---|
+| Before | Fails as above | Fail as above, within a minute | Fails as above |
+| An earlier hand-off | 262 s | Fail after two minutes, since "restoring took 5.2 s and left no time to work" | Fails in that way |
+| **One more checkpoint** | 148 s | The same, after 2.5 to 3 minutes | At 94% when the run was ended, after 279 s |
 
-**Cost.** A worker hands off earlier by its longest step, also if that step only waited through a fault.
+**Test.** `WorkerIT.savesALongStepBeforeItBeginsAnotherLateInItsLife`, and in `OutOfTimeTest`: `itSavesBeforeAStepThatMayOutlastTheLife`, `aLongFirstStepDoesNotShortenTheLife` and
+`theHandOffAllowsForTheStatedLinkBeforeAWriteIsTimed`.
 
-**What remains.** A successor must fetch a dictionary and a page of each column, which here is up to 10 MB of the 16 to 20 MB that a life carries. A step and a save then barely fit, or don't.
+**Cost.** One more checkpoint in a life that has had a step of over half the usual margin, which is 5 s at full size.
+
+**What remains.** A successor must fetch a dictionary and a page of each column, which here is up to 10 MB of the 16 MB that a life carries. A step and a save then barely fit, or don't.
 Saving after the first step of a try that follows such a failure would get more of these jobs through. It was not built, since each life would then advance a task whose later step never ends, and renew its tries.
