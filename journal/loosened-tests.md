@@ -472,3 +472,44 @@ Tests with a star were found by name, and not read. Those in bold failed with a 
 | `SimulationTest` | A branch counted if either range of seeds reached it | Each range must reach its own |
 | `TableLosses` | A lost grant was excused whenever the log had no dropped entry of that name | The run's own history must show a drop or a replacement below level 6, or a later table of that name that was dropped without the grant. A revocation on a replacement must hold |
 | `Restores` | It required a grant to stay although it was revoked, its table dropped, and a new table of that name given one. That was wrong, and failed one seed of 2,500 | That grant must be gone |
+
+## Changed after `e5a8f0bb`
+
+A model that wrote none of these read each changed or deleted line of a test, oracle or checker up to `10f01e78`. Another model judged the rows with a star. No recording changed.
+
+| Test or oracle | What changed | Verdict | Why |
+|---|---|---|---|
+| `OutsideTablesTest.everySnapshotIsReadWithoutATotal` | A snapshot with no totals is read, where it was refused | **Weaker**, and mended | It compared counts of files, where the old test compared rows. It now does both, and passes. Cut lists are still refused, now also without totals |
+| Simulation, `TableLosses`, the grants | A drop no longer counts as a revocation | **Weaker**, slightly | The old rule was the bug, but it was exact. Either outcome now passes in two cases: a table that was dropped or replaced below level 6, and one whose name a later table took and left with no grant. So nothing checks a revocation on a replacement from below level 6 that was then dropped |
+| `Inserts`, of the upgrade tests | A statement whose first request fails is sent again | **Weaker**, with the promise | [The old test asked what no stopped gateway can give](bugs/jdbc-insert-meets-a-stopped-gateway.md). Each number must still be stored once, and other errors fail. But a gateway that drops first requests while it runs would now pass |
+| Simulation, `TableLosses`, the copies | A spare counts as a copy, and goes with it four times in five. An unknown marker shows a commit | As strict | The refusal is still an equality. Without the new draw hardly any copy would be lost. It shifts each seed's later draws |
+| Simulation, `Restores` | A grant that was given again before a drop may come back. One that was revoked before a drop must not | As strict | Each case still has one right answer |
+| Simulation, `AttemptChecks`, `ReleaseChecks`, `ResumeChecks`, `SimulationTest` | Their excuses are narrower | Stricter | Each new excuse lies within the old one |
+| Simulation, `Oracle.takenOver`, `Submission` | Retries send their key's stamp, and a takeover is known by it | As strict | The oracle reads the request, and not the product's verdict. Retries with no stamp are no longer drawn |
+| Simulation, `OutputChecks` | Spares may be put | As strict | They are held to the rule for copies |
+| `RestoresTest`, `RebuildsTest`, `ReleasesTest` | A copy that is to be lost for good goes with its spare | As strict | The assertions are the same. New cases lose the copy alone, and require that nothing is lost |
+| `MisleadingFilesTest.aLineOfCodes…` | `h2,E404,E500` is refused, where it was a row | As strict | The answer is reversed on purpose, and the changelog has the step. The old rows are still required with `repeated_headers 'data'` |
+| `AssignmentsTest`, `ExactWritesTest` | The refusal names the column and the rounded number | As strict | The same writes must be refused |
+| `KeyedFilesTest.twoDaysThatOverlap…` | Both days must be refused. The file that empties its table last has left this test | As strict | That file has a test of its own, in which the second day is refused and the total is exact |
+| `LargePlansTest.rowsWithNullsAfter…` | It has no mark, and many rows under the class's time limit in place of a ratio of times | As strict | The ratio was expected to fail. It moved to a marked test of what is left |
+| `ForgottenReplyTest` | It reads reports in the process, and its stand-in answers calls back | As strict | Its faults and assertions are the same |
+| `GivingWayTest` | It first waits for the old leader to name its fault | As strict | All the old assertions follow. It no longer shows that the reason is there as soon as a successor is, [which was never so](bugs/election-before-a-hung-disk-is-noticed.md) |
+| `GatewayFaultsTest`\* | No statement begins at a dead gateway, and a fourth kill meets a query | As strict | Neither version asserts that a kill hit a statement |
+| `DamageTest`\* | The error may come as the read opens | As strict | A new case keeps the client's own check |
+| The four tests of the users file\* | A removed user may get 503 before 401 | As strict on safety | Only `LeaversTest` bounds the second that this may take |
+| `OpenQueryBugsTest`, and a marked test of `PassedOnGrantsTest` | They were deleted | Stricter | Each case is required without a mark in `TrinoScopesTest`, `MisspelledFieldsTest`, `AssignmentsTest`, `GuardsTest` or `EarlierGrantsTest` |
+| `TwoMajoritiesTest`, `MemberTest`, `ReleasesTest`, `RestoresTest` | Marks were removed | Stricter | What was expected to fail must hold |
+| `TrinoDialectTest` | A failure is no longer excused where Trino gave null | Stricter | An excuse has gone |
+| The dbt example's `check_killed_runs` | It holds the workers, and asserts that the two runs overlap | Stricter | That is the mend which an earlier reading asked for |
+| `GatewaySqlIT`, `HeadsTest`, `MisbehavingServerTest`, `MinioNodesTest`, `LostHistoryTest`, `UpgradeTest`, `OffersTest`, `EqualValuesTest`, `NestedSqlTest`, the core's `Rig`, the models | They have more cases or assertions | Stricter | The old ones stay, except that a user with a token cancels in the administrator's place |
+| `CleanUpTest`, `NewerWorkTest`, `StatementLineTest`, `CommitsTest`, `RetriedKeyTest`, `SharedKeysTest`, `PeerRequestsTest`, `InvokerTest` and helpers | They follow new signatures, or change their set-up | As strict | No expected value or limit changed |
+
+### The table checker's excuse for a refused retry
+
+The other model found that `would_undo` excused a refusal after a write to any partition, a rename or a change of columns. It now follows [the rule](keeping-newer-work.md#retries-under-a-key):
+since another try failed, rows must have changed in a partition that the retry replaces and does not read. By that rule it also gained three excuses. A try with no job counts, so does an
+earlier statement of the file, and all rows are newer if the failed try found the name free.
+
+No real record has such a refusal, so eight were planted in one. The old judge passed them all, and the new one passes only the four that are fair. Two of the others are now planted in every run.
+
+Nobody else has read this change, or that to [the checker's old marks](bugs/old-marks-stall-the-table-checker.md).

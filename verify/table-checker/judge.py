@@ -16,9 +16,7 @@ import model
 from model import Fields, Row
 
 SLACK = 1.0  # Seconds by which a fault's effect may precede or follow its note.
-REPLACING = {"overwrite", "rewrite", "partition", "truncate", "replace"}
 MISSING = "NOT_FOUND|does not exist|not found|created, replaced or dropped"
-KEEPING_ROWS = {"comment", "layout", "optimize", "expire", "grant", "revoke"}
 DEFINITIONS = ("add", "remove", "layout", "comment", "replace", "away", "back")
 
 
@@ -448,7 +446,7 @@ class Judge:
                 ),
             )
         elif "since an earlier try of this key failed" in why:
-            promise, fair = "KY3", self.would_undo(event, s, rivals)
+            promise, fair = "KY3", self.would_undo(event, first, rivals)
         elif "can't be resumed" in why or event.get("verb") == "resume" and re.search("resum", why):
             # A resume starts nothing while its table has another name, so a later one may commit.
             was_away = (
@@ -567,23 +565,43 @@ class Judge:
                 self.show(event),
             )
 
-    def would_undo(self, event: Fields, s: Fields, rivals: list[Fields]) -> bool:
-        """Whether a keyed statement replaces a table that was written since a failed try began."""
-        tags = {other["tag"] for other in rivals}
-        failed = [
-            self.writes[tag]["start"]
+    def would_undo(self, event: Fields, first: Fields, rivals: list[Fields]) -> bool:
+        """Whether a retry replaces, unread, a partition whose rows have changed since another try failed."""
+        ended = {
+            tag
             for job, tag in self.tag_of.items()
-            if tag in tags and self.ends.get(job, {}).get("state") in ("FAILED", "CANCELLED")
+            if self.ends.get(job, {}).get("state") in ("FAILED", "CANCELLED")
+        }
+        failed = [
+            other
+            for other in rivals
+            if other is not event
+            and other["start"] < event["end"]
+            and (other["tag"] in ended or other["outcome"] == "failed")
         ]
-        ops = collections.defaultdict(set)
-        for step in model.steps(s):
-            ops[step.get("t")].add(step["op"])
-        replaced = {t for t, own in ops.items() if own & REPLACING or {"delete", "insert"} <= own}
-        return bool(failed) and any(
-            step.get("t") in replaced and step["op"] not in KEEPING_ROWS
-            for c in self.commits[self.floor(min(failed)) : bisect.bisect(self.born, event["end"])]
-            for step in model.steps(c["s"])
+        window = self.window(event)
+        unspent = [
+            s
+            for s in [*first["file"], first["s"]]
+            if s["key"] not in self.of_key or self.of_key[s["key"]]["at"] > window[0]
+        ]
+        return any(
+            model.replaces_unread(s, t, self.states[at][t]["by"], row)
+            for other in failed
+            for t in model.LAYOUT
+            for row in self.rows_changed(t, other, window[-1])
+            for s in unspent
+            for at in window
         )
+
+    def rows_changed(self, t: str, since: Fields, last: int) -> set[Row]:
+        """The rows that came to a name or left it, from when a try was planned up to a state."""
+        planned, changed = self.window(since), set()
+        was_away = any(self.states[at][t]["away"] for at in planned)
+        for at in range(planned[0], last):
+            old, new = (set(base(state[t]["rows"])) for state in self.states[at : at + 2])
+            changed |= old | new if was_away else old ^ new
+        return changed
 
     @staticmethod
     def refuses(s: Fields, state: Fields) -> bool:

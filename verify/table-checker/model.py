@@ -159,8 +159,28 @@ def sql(s: Fields) -> str:
             return f"REVOKE {s['right']}{' ON e' * s['right'].isupper()} FROM {s['to']}"
 
 
-def steps(s: Fields) -> None:
+def steps(s: Fields) -> list[Fields]:
     return s.get("steps", [s])
+
+
+def replaces_unread(s: Fields, t: str, by: Sequence[str], row: Row) -> bool:
+    """Whether a statement fills a row's partition anew, whatever that holds. Every other change here works on the rows that it finds."""
+
+    def part(r: Row) -> Row:
+        return tuple(r[" pk".index(name)] for name in by)
+
+    own = [step for step in steps(s) if step.get("t") == t]
+    for at, step in enumerate(own):
+        match step["op"]:
+            case "truncate":
+                return True
+            case "overwrite" if part(row) in map(part, step["rows"]):
+                return True
+            case "delete" if any(later["op"] == "insert" for later in own[at:]):
+                kind, *operands = step["w"]
+                if "p" not in by or kind not in ("p", "pk", "rare") or row[1] == operands[0]:
+                    return True
+    return False
 
 
 def apply(

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import os
 import random
 import select
@@ -19,6 +20,7 @@ FRONT, BACK = (
     "127.0.0.1",
     "127.0.0.2",
 )  # Relays listen on FRONT, and the roles on the same port of BACK.
+SPARED = 5  # Seconds for which a rewritten mark is read from the right disk.
 SLOT = 7  # One cut is [how, pid, with children, port, port, port, port]. How 1 holds bytes and delivers them late, and 2 resets.
 
 
@@ -36,6 +38,21 @@ def relays(
 ) -> None:
     """lossy = [requests in 1,000 that go wrong, replies lost, requests late, requests doubled, the port of an old store, its answers]."""
     seen, lock, looks = {}, threading.Lock(), itertools.count()
+    rewritten: dict[bytes, float] = {}
+
+    def goes_to_old_disk(request: bytes) -> bool:
+        """The leader writes a round's marks again until it finds them all at once, so a mark that it has just written again is spared."""
+        if b"keys/tables/" not in request[:400].replace(b"%2F", b"/"):
+            return False
+        method, _, rest = request.partition(b" /")
+        mark = rest.partition(b" ")[0].partition(b"?")[0]
+        if method == b"PUT":
+            rewritten[mark] = now() if mark in rewritten else -math.inf
+        return (
+            method in (b"GET", b"HEAD")
+            and now() - rewritten.get(mark, -math.inf) > SPARED
+            and next(looks) % 7 < 4
+        )
 
     def sources(pid: int, children: bool, since: float) -> set[int]:
         with lock:
@@ -101,13 +118,7 @@ def relays(
                         return target.shutdown(socket.SHUT_WR)
                     if source is not near and lose:
                         raise OSError
-                    if (
-                        source is near
-                        and lossy[4]
-                        and data.startswith((b"GET /", b"HEAD /"))
-                        and b"keys/tables/" in data[:400].replace(b"%2F", b"/")
-                        and next(looks) % 7 < 4
-                    ):
+                    if source is near and lossy[4] and goes_to_old_disk(data):
                         with socket.create_connection((BACK, lossy[4]), 10) as old:
                             old.sendall(whole(near, data))
                             answer = old.recv(1 << 18)

@@ -163,6 +163,7 @@ class Cluster:
         self, trusted: Sequence[str] = ("ana", "bo"), untrusted: Sequence[str] = ("cy", "eve")
     ) -> None:
         self.must("admin", "init", "--scheduler", self.all, "--storage", self.urls["store"])
+        self.start("store", "platform")
         for user in (*trusted, *untrusted):
             self.must(
                 "admin",
@@ -189,7 +190,6 @@ class Cluster:
             read("admin"),
             {user: read(user)["token"] for user in ("admin", *trusted, *untrusted)},
         )
-        self.start("store", "platform")
         self.start(*self.hosts, *self.members, *self.gateways)
         self.leader()
 

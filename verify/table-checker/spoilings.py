@@ -11,6 +11,22 @@ from model import Fields, Row
 Spoiler = Callable[[Fields], object]
 
 
+def refused_retry(s: Fields, time: float) -> list[Fields]:
+    """A try that failed before the first commit, and a retry that is refused for newer work."""
+    send = dict(kind="write", user="ana", via="gateway", outcome="failed", file=[])
+    send.update(s=dict(s, n=0, key="key/0"), options={"deadline": "1ms"})
+    return [
+        dict(send, tag=10**9, start=0, end=1, why="deadline"),
+        dict(
+            send,
+            tag=10**9 + 1,
+            start=time,
+            end=time + 1,
+            why="since an earlier try of this key failed",
+        ),
+    ]
+
+
 def spoilings(judge: Judge) -> Iterator[tuple[str, str, Spoiler]]:
     """Each yields the promises of which one must break, and a function that spoils a copy of the record."""
     record, commits = judge.record, judge.commits
@@ -212,6 +228,11 @@ def spoilings(judge: Judge) -> Iterator[tuple[str, str, Spoiler]]:
         c for c in sure if "key" in c["s"] and any(surely for _, surely in judge.undoings(c))
     ):
         yield "a repeat of undone rows", "KY5", later(c["send"], repeat=True)
+    for name, s in {
+        "another partition": dict(op="overwrite", t="a", rows=[[1, 99, 0, 0]]),
+        "rows that it reads": dict(op="rewrite", t="a", w=["all"]),
+    }.items():
+        yield f"a retry refused for {name}", "KY3", add(*refused_retry(s, last))
     yield "a wrong view", "MV1", add(read(last, last + 1, ma=[(1, 0, 0, -1)]))
     yield (
         "a wrong snapshot",

@@ -338,6 +338,7 @@ class OutsideTablesTest {
     for (String name : List.of("evolved", "positions", "equality", "nested_key", "adopted")) {
       OutsideTable counted = spark.table(name);
       change(name, total, "unknown");
+      assertThat(spark.rows(spark.table(name).scan())).isEqualTo(spark.rows(counted.scan()));
       for (Snapshot each : TableMetadataParser.fromJson(spark.metadata(name)).snapshots()) {
         assertThat(filesOf(spark.table(name).scanVersion(each.snapshotId())))
             .hasSameSizeAs(filesOf(counted.scanVersion(each.snapshotId())));
