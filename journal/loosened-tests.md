@@ -475,13 +475,16 @@ Tests with a star were found by name, and not read. Those in bold failed with a 
 
 ## Changed after `e5a8f0bb`
 
-A model that wrote none of these read each changed or deleted line of a test, oracle or checker up to `10f01e78`. Another model judged the rows with a star. No recording changed.
+A model that wrote none of these read each changed or deleted line of a test, oracle or checker up to `0a39b110`. Another model judged the rows with a star. No recording changed.
 
 | Test or oracle | What changed | Verdict | Why |
 |---|---|---|---|
 | `OutsideTablesTest.everySnapshotIsReadWithoutATotal` | A snapshot with no totals is read, where it was refused | **Weaker**, and mended | It compared counts of files, where the old test compared rows. It now does both, and passes. Cut lists are still refused, now also without totals |
 | Simulation, `TableLosses`, the grants | A drop no longer counts as a revocation | **Weaker**, slightly | The old rule was the bug, but it was exact. Either outcome now passes in two cases: a table that was dropped or replaced below level 6, and one whose name a later table took and left with no grant. So nothing checks a revocation on a replacement from below level 6 that was then dropped |
 | `Inserts`, of the upgrade tests | A statement whose first request fails is sent again | **Weaker**, with the promise | [The old test asked what no stopped gateway can give](bugs/jdbc-insert-meets-a-stopped-gateway.md). Each number must still be stored once, and other errors fail. But a gateway that drops first requests while it runs would now pass |
+| `KeyReachTest` | A trusted user may be added while the store gives no answer, where that was refused | **Weaker**, by design | The refusal stopped the set-up of a new cluster, and was undone. The new test pins [what is still open](bugs/l62-a-profiles-key-reads-every-bucket.md) as if it were right, and no marked test shows it |
+| `MajorityTimeTest` | A silent member keeps its vote, and the store votes only on signatures | As strict | The old answer let one machine's step through. The times are still exact, and the store's cases are the same |
+| `KeyedFilesTest.aFileThatEmptiesItsTableAfterwards…`, `NewerWorkTest.aRetryKeepsNewerRows…` | They have more cases, and the first no longer makes the table again by hand | Stricter | The assertions are the same |
 | Simulation, `TableLosses`, the copies | A spare counts as a copy, and goes with it four times in five. An unknown marker shows a commit | As strict | The refusal is still an equality. Without the new draw hardly any copy would be lost. It shifts each seed's later draws |
 | Simulation, `Restores` | A grant that was given again before a drop may come back. One that was revoked before a drop must not | As strict | Each case still has one right answer |
 | Simulation, `AttemptChecks`, `ReleaseChecks`, `ResumeChecks`, `SimulationTest` | Their excuses are narrower | Stricter | Each new excuse lies within the old one |
