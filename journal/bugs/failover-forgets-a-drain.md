@@ -9,6 +9,8 @@
 **Fix.** The leader logs a `DrainHost` before it answers, and a new leader starts with the drains that have not ended. Telling the followers in place of the log would have
 worked at level 5 too, but a member that restarts would forget it.
 
-**Test.** `DrainTest` and `TwoReleasesTest.aDrainOutlastsAFailover`.
+A tester of that fix, a model, showed that an ended drain came back once a fast clock was put right. A later record now drops it, and a new leader keeps none for longer than its period.
+
+**Test.** `DrainTest`, and `TwoReleasesTest.aDrainOutlastsAFailover` and `aClockThatIsSetBackRevivesNoDrainAndKeepsNoneBeyondItsPeriod`.
 
 **Cost.** A new record, written for each look of the command, and so only from level 6. During the upgrade from 0.5.0, a failover still forgets a drain.

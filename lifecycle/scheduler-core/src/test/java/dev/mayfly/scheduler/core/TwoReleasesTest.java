@@ -130,6 +130,24 @@ class TwoReleasesTest {
   }
 
   @Test
+  void aClockThatIsSetBackRevivesNoDrainAndKeepsNoneBeyondItsPeriod() {
+    rig.apply(
+        LogRecord.newBuilder().setDrainHost(DrainHost.newBuilder().setHost("a").setSeconds(30)));
+    rig.passSeconds(31);
+    rig.submit(ANA, stage(2));
+    rig.now = rig.now.minusSeconds(600);
+    rig.failOver();
+    assertThat(rig.dial("a").working).as("a drain that had ended").isTrue();
+
+    rig.apply(
+        LogRecord.newBuilder().setDrainHost(DrainHost.newBuilder().setHost("b").setSeconds(30)));
+    rig.now = rig.now.minusSeconds(600);
+    rig.failOver();
+    rig.passSeconds(31);
+    assertThat(rig.dial("b").working).as("a drain whose period has passed").isTrue();
+  }
+
+  @Test
   void aFunctionIsCalledByItsLevelsAliasUnlessItNamesAnother() {
     String arn = "arn:aws:lambda:us-east-1:123456789012:function:f";
 

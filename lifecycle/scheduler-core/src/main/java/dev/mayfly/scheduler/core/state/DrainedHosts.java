@@ -17,12 +17,24 @@ public final class DrainedHosts {
 
   Verdict drain(DrainHost drain, long at) {
     long untilMs = at + drain.getSeconds() * 1000L;
-    add(SavedDrain.newBuilder().setHost(drain.getHost()).setUntilMs(untilMs).build());
+    add(
+        SavedDrain.newBuilder()
+            .setHost(drain.getHost())
+            .setUntilMs(untilMs)
+            .setSeconds(drain.getSeconds())
+            .build());
     byHost.values().removeIf(each -> each.getUntilMs() <= at);
     if (byHost.size() > MOST) {
       byHost.pollFirstEntry();
     }
     return Verdict.DONE;
+  }
+
+  /** Forgets the oldest while they have ended, so that no clock that goes back revives them. */
+  void advance(long at) {
+    while (!byHost.isEmpty() && byHost.firstEntry().getValue().getUntilMs() <= at) {
+      byHost.pollFirstEntry();
+    }
   }
 
   void add(SavedDrain drain) {

@@ -45,6 +45,7 @@ public final class Rules {
   public Verdict apply(LogRecord record) {
     long at = record.getAtMs();
     state.spending().advance(at);
+    state.drains().advance(at);
     return switch (record.getChangeCase()) {
       case SET_CAP -> state.spending().set(record.getSetCap());
       case DRAIN_HOST -> state.drains().drain(record.getDrainHost(), at);

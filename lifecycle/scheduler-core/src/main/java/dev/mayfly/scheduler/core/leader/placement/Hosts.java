@@ -54,8 +54,10 @@ public final class Hosts {
   public Hosts(LeaderContext context) {
     this.context = context;
     for (SavedDrain drain : context.state.drains().all()) {
-      if (drain.getUntilMs() > context.wallMs()) {
-        drain(drain.getHost(), Duration.ofMillis(drain.getUntilMs() - context.wallMs()));
+      // The clock that dated it may have been ahead.
+      long leftMs = Math.min(drain.getUntilMs() - context.wallMs(), drain.getSeconds() * 1000L);
+      if (leftMs > 0) {
+        drain(drain.getHost(), Duration.ofMillis(leftMs));
       }
     }
   }
