@@ -104,16 +104,6 @@ public final class CatalogView implements Rights.Catalog {
         .toList();
   }
 
-  /** The same as {@link #read}, for a user who must not learn which other names exist. */
-  public static Answer readConcealed(Catalog catalog, Event.Caller caller, CatalogRequest request) {
-    Rights rights = new CatalogView(catalog.served()).rightsOf(caller);
-    Optional<String> denial =
-        request.names().stream().flatMap(name -> rights.denialToGuess(name).stream()).findFirst();
-    return denial.isPresent()
-        ? new Answer(new CatalogListing(catalog.lastServed().getSequence(), List.of()), denial)
-        : read(catalog, caller, request);
-  }
-
   /** Answers one user from the commits that have been served. */
   public static Answer read(Catalog catalog, Event.Caller caller, CatalogRequest request) {
     CatalogView view = new CatalogView(catalog.served());

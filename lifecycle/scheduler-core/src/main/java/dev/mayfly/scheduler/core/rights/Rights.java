@@ -77,22 +77,6 @@ public final class Rights {
         : denialOfName().or(() -> denied("has no privilege on " + entry.name()));
   }
 
-  /**
-   * Denies a name that the user can't see, in the same words whether or not anything has it. That
-   * is no use where they see every name, or may try to take one.
-   */
-  public Optional<String> denialToGuess(EntryName name) {
-    CatalogEntry schema = catalog.byName(EntryName.ofSchema(name.schema()));
-    CatalogEntry entry = catalog.byName(name);
-    return schema == null
-            || name.schema().isEmpty()
-            || (entry != null && sees(entry))
-            || user.hasAnyRightOn(schema)
-            || user.has(Privilege.CREATE, schema, false)
-        ? Optional.empty()
-        : denialOfName().or(() -> denied("has no privilege on " + name + ", or it does not exist"));
-  }
-
   /** Why the user may not run a transaction, if they may not. */
   public Optional<String> denial(Transaction transaction) {
     List<Write> writes = transaction.writes();

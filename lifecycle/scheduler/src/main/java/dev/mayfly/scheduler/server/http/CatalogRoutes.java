@@ -109,12 +109,7 @@ record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, Majo
     Call.confirmLead(log);
     CatalogView.Answer answer =
         Call.await(
-            driver.query(
-                core ->
-                    call.access().trusted()
-                        ? CatalogView.read(core.state().catalog(), call.caller(), request)
-                        : CatalogView.readConcealed(
-                            core.state().catalog(), call.caller(), request)));
+            driver.query(core -> CatalogView.read(core.state().catalog(), call.caller(), request)));
     if (answer.denial().isPresent()) {
       throw new RefusedException(Refusal.Reason.FORBIDDEN, answer.denial().get());
     }
