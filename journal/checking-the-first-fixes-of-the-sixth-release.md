@@ -36,9 +36,7 @@ Two shorter runs on earlier commits also left one report unexplained: a `resume`
 
 The testers, which are models, left these.
 
-- A restore drops a right that was passed on in the backup, and has since become a direct grant.
 - `SET SESSION mayfly.max_cost = .5` is refused.
 - On MinIO, commits stalled for over 50 s while single nodes were killed in turn. One later run did not repeat it: with eight kills among four nodes, the slowest of 115 inserts from one client took 10 s.
 - By reading, a plain `up` after a reboot drops `--set` and `--worker-sizes`, only the leader's disk reserve refuses jobs, and an emptied disk may block the repeat of `member grow`.
 - By reading, a plan's lists of equality deletes grow with the square of the commits.
-- No tester reached bundles, deletion vectors, the join of hot keys or an early merge for certain.

@@ -21,32 +21,31 @@ was sending the first request of the next statement, which that driver never rep
 
 At a73c3fae, 138 of the 142 were right. `date_diff` differs because Trino is wrong. One needs an unpacked release, the killed dbt run has a replacement, and the job of the first clock waits.
 
-## Fixes that wait for a full run of the tests
+## What testers of fixes found
 
-Testers of the fixes, which are models, found regressions in keyed files and retries. These commits are in the history, but their changes are not in the tree.
+Testers, which are models, read each batch of fixes and tried to break it. In the second batch, 11 of 27 finds were regressions. Four commits that mended some of them had no time for a full run of the tests, and landed with the third batch.
+One of those four did nothing, and its test passed without it. It was [fixed anew](bugs/resent-commits-are-refused-after-a-restore.md).
 
-| Commit | What it does |
+In the third batch, three new testers made 8 finds, and four testers of fixes made 16. Most of those 16 were regressions, and nearly all were new refusals or waits. Each find's script passes now, but some have a part that is left.
+
+| Report | What it was |
 |---|---|
-| 5f3e9ead | Lets a retry past its own result, and past upkeep |
-| 383d7583 | Stops a file that deletes after its insert from loading another day, and undoes the refusal of leftovers, which stopped sound files |
-| 30727654 | Runs a lost commit again under its key. Its test has not been seen to fail |
-| 68c6f218 | Adds marked tests for open bugs |
-
-Three finds have no fix yet. A read under a fast clock raises `pastMs` for the whole cluster, where it could be kept for each table. A retry that reads its table skips the check for newer rows.
-A restore misses the move of a table that was then replaced.
-
-A second reader found four checks too loose. `DamageTest` no longer reaches the client's check of a put's checksums. `TableLosses.doubtful` holds for an empty stream.
-The table checker's `would_undo` accepts any step on the table, and its `was_away` does not read the refusal.
+| The first form of the table checker said that a snapshot had rows which its table never had | It held the first and third of three inserts that committed in one group. That checker takes their order from the log, which gives none |
+| `GrowthTest` passed its limit of 120 s once | Its thread was in `fsync` when it was stopped, 95 s after it began to restart a member. The machine's disk had probably stalled. Nothing was changed |
+| Hiding whether a table exists, by denying what was "not found" | The first form of the checker then reported four denials with no cause, so it was undone |
+| Refusing a trusted user while the store is down | It stopped `user add` after `init`, which the manual allows, so it was undone |
 
 ## Leads that nobody has followed
 
 The testers, which are models, left these.
 
-- Four jobs on lives of 8 s failed because a step and its checkpoint did not fit, with a link of 16 Mbit/s that `--link-mbit` stated rightly. The machine was overloaded, and there was no control.
-- Instants as the keys of a map print other digits in different clients, and Python raises `OverflowError` outside the years 1 to 9999.
-- In dbt, widening a sort or partition column fails, as does a snapshot with `hard_deletes` and a `DATE` as its `updated_at`.
-- `mayfly wait` on the queued statement of a killed dbt run may overwrite the retry's rows.
-- By reading, `OtherManifests` may refuse a sound table with an expired parent and an older tagged snapshot.
-- By reading, an expiry after a roll-back may drop kept work whose snapshot stays, and `Secrets.generate` leaves `users-seen` behind.
-- By reading, a restore may return a view that was given away and then replaced to its former owner.
-- The tester of the engine found no wrong rows in 975 queries of other engines' tables, or in 26 with hot keys. It reached no bundle and confirmed no spill.
+- A table that is dropped and made again under its name was restored without its owner's or readers' access, though the manual promises the grants that it had.
+- `accept-loss` describes a lost statement of the command as only "query".
+- A retry whose only read of its table is `WHERE false` replaced newer rows once. Rolling forward to an abandoned snapshot may not count as newer work.
+- `Expiry.staying` goes by the worker's clock, and not by most schedulers'.
+- A paused gateway or store may use up the minute for planning, and so fail an accepted write.
+- A manifest whose `equality_ids` are longs, as pyiceberg's writer makes them, fails with a class cast.
+- A failover between the copies of `users` may skip the cancel of a removed user's jobs, and a scheduler that was down notes no leaver.
+- A user who had grants in advance, and was added after going back to 0.5.0, may be locked out by the next upgrade.
+- Writes stalled once for 31 s after an upgrade, on a loaded machine.
+- A tester of the engine saw bundles in the log, but did not confirm that a merge read one. It did not try deletion vectors or name mapping.

@@ -26,16 +26,20 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A retry returns its old job although its input was corrected from its result](l3-retry-ignores-a-corrected-input.md) | `RetriedAppendTest` |
 | [A change of rows that others keep changing uses up its ten tries](l79-a-busy-table-uses-up-the-tries.md) | `ExactWritesTest.aChangeThatIsAlwaysOvertakenStillCommits` |
 | [A binary file of a few dozen bytes counts as a record](few-binary-bytes-count-as-a-record.md) | `DriftingFilesTest.aFewBinaryBytesAreNoRecord` |
-| [Trino's Python client, and so dbt, drop the warnings of a write](l10-trinos-client-drops-warnings.md) | `test_trinos_client_has_the_warning_of_a_repeat` |
+| [Trino's Python client drops the warning of bad records](l10-trinos-client-drops-warnings.md) | `test_trinos_client_has_the_warning_of_bad_records` |
 | [A user can learn that a hidden table's name exists](l65-names-of-hidden-tables-can-be-guessed.md) | `HiddenValuesTest.aHiddenTableIsLikeNone` |
-| [A few users can fill the catalog](l68-a-few-users-fill-the-catalog.md) | `CommitsTest.sixteenUsersCannotFillItEither` |
-| [A commit's copy landed on a restored backup, and ruined a table](late-copy-ruins-a-restored-table.md) | `BusyRestoresTest.whatTheLeaderStillWritesThereDoesNotCount` |
 | [Late steps on outputs that look like sound ones](late-steps-that-look-sound.md) | `OpenRetryBugsTest` |
-| [A view that 0.6.0 made is stale after going back to 0.5.0](new-view-is-stale-after-going-back.md) | None |
 | [A scan of many small tasks pays for finding the store's rate](scan-of-many-tasks-pays-for-finding-the-rate.md) | `ReadBudgetTest.aScanOfManyTasksFindsTheRateWithinTheSameBill` |
 | [Sound retries of outputs are refused](sound-retries-that-are-refused.md) | `OpenRetryBugsTest` |
-| [A statement that meets a conflict with no client stays queued](statement-with-no-client-stays-queued.md) | `StatementLineTest.aStatementThatNobodyPlansAgainEnds` |
-| [One wrong clock failed waiting jobs if its scheduler started first](l77-first-clock-after-an-outage-fails-jobs.md) | `SkewedClocksTest.oneWrongClockIsOutvotedAlthoughItsMemberStartsFirst` |
+| [An expiry after a roll-back drops work whose snapshot stays](expiry-after-a-roll-back-drops-kept-work.md) | `ResumedJobsTest.anExpiryAfterARollBackLeavesTheWorkOfAJobWhoseSnapshotStays` |
+| [Some objects stay in the bucket for good](objects-that-no-sweep-finds.md) | `BusyRestoresTest.theFilesOfACommitThatWasGivenUpGoWithTheirTable` |
+| [A task could not resume inside a file that is not UTF-8](l89-a-task-cannot-resume-inside-some-files.md) | `EncodedFilesTest` |
+| [A sound snapshot without totals was refused as cut off](sound-snapshot-without-totals-is-refused.md) | `OddOutsideTablesTest` |
+| [A restore gave back rights on a table that was moved, or a view that was given away, and then replaced](restore-gives-back-a-moved-and-replaced-table.md) | `RestoredLinesTest` |
+| [A keyed retry, or a `DELETE` and `INSERT` by the clock, replaced newer rows](keyed-retry-replaces-newer-rows.md) | `NewerWorkTest.aRetriedFileKeepsANewerTableThatALaterStatementReplaces` |
+| [A keyed file loaded a stopped run's rows, or another day's renamed table](keyed-file-loads-what-a-stopped-run-left.md) | `KeyedFilesTest.aFileThatIsNotSureToRemoveItsRowsDoesNotLoadAStoppedRuns` |
+| [A client's read counted although an old disk came and went during it](l22-old-disk-comes-and-goes-during-a-read.md) | None, for S3 and MinIO |
+| [A hand-off allowed no time for a step that waits for a slow link](hand-off-allows-for-no-long-step.md) | None, for the part that is left |
 
 ### Beyond any engine
 
@@ -57,7 +61,7 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A CSV row with words in all typed columns is refused as a header](two-missing-words-fail-as-a-header.md) | Common words for a missing value are excepted | `DriftingFilesTest.aRowWithOtherWordsInAllTypedColumnsIsNoHeader` |
 | [So is a row whose values name half of the columns](row-that-names-other-columns-fails-as-a-header.md) | A fix let a real header through, and was undone | `DriftingFilesTest.aRowThatNamesHalfOfTheColumnsIsNoHeader` |
 | [`CASE` does not guard subqueries past 256 stages](case-does-not-guard-a-subquery.md) | Every guard that fits is kept. Carrying a failure with its row was weighed | `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` |
-| [`IN` compares rows in pairs if they have a null after the sixth column](not-in-of-two-columns-compares-every-pair.md) | Later columns are keys wherever they have no null | `LargePlansTest.rowsWithNullsAfterTheirSixthColumnAreNotComparedInPairs` |
+| [`IN` compares rows in pairs if they have a null after the sixth column](not-in-of-two-columns-compares-every-pair.md) | Later columns are keys wherever they have no null | `LargePlansTest` |
 | [A grouping fails if `--link-mbit` is many times too high](short-lives-on-a-slow-link.md) | Steps are sized by that option | `DoomedTest.aGroupingThatOutgrowsWhatALifeCanRestoreSucceeds` |
 | [A task that keeps over about 300,000 objects fails](large-window-partition-overflows-checkpoint.md) | The limit rose from 768 KiB to 24 MiB, which is about one entry of the log | `TaskAttemptTest.aCheckpointMayKeepHalfAMillionObjects` |
 | [On a very slow store, a step that can't end waits for its deadline](k21-endless-small-reads-blamed-on-storage.md) | No rule tells it from a store that will recover | `StorageDelayTest.aStoreThatAlwaysTakesFiveSecondsWastesNothing` |
@@ -65,15 +69,15 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [Several erasure sets can list a deleted file just after a start](k2-k30-several-erasure-sets.md) | A key for each set was weighed, and not built | `SeveralSetsTest` |
 | [A frozen MinIO node holds up a large write for 2 minutes](k16-frozen-minio-node-stops-every-job.md) | The node is avoided and named. MinIO keeps the key locked | `MinioNodesTest.writesGoOnBesideAFrozenNode` |
 | [A MinIO node that dies as it starts holds up the others for 2 minutes](minio-node-killed-as-it-starts.md) | It is MinIO's own lock. A staged kill misses one time in three | None |
-| [`prune` and `rm` may fail on a full MinIO](full-store-cannot-be-freed.md) | The bundled store is mended. MinIO was not tried | None |
-| [An old bucket that comes and goes twice fails a job](k43-old-bucket-comes-and-goes-twice.md) | The leader sees the same as for an input that is gone | `FailureOwnerTest.aJobOutlastsAnOldBucketThatComesAndGoesTwiceBetweenTheLeadersLooks` |
+| [`prune` and `rm` may fail on a full MinIO](full-store-cannot-be-freed.md) | The bundled store is mended. On MinIO a reserve could not be deleted | `FullDiskTest.whatADeleteMustWriteFirstFitsAFullMinio` |
+| [An old bucket that comes and goes twice fails a job](k43-old-bucket-comes-and-goes-twice.md) | The leader sees the same as for an input that is gone | `FailureOwnerTest.soItDoesOnAStoreThatSaysNothingOfItsDisk` |
 
 ### Leftovers, and figures
 
 | What is left | What was tried | Test |
 |---|---|---|
 | [A file that job code writes outside `/tmp` stays on the host](k40-fixed-path-files-reach-the-next-job.md) | A read-only sandbox was built, and broke jobs that 0.3.0 runs | `InvokeTest.aFileInAnotherFolderOfTheHostEndsWithItsSandbox` |
-| [A late write puts back a pruned file](k29-late-write-puts-back-a-pruned-file.md) | Nothing was built, since a wrong sweep would lose a result | `ManifestsTest.aPruneRemovesAFileThatALateWritePutBack` |
+| [A late write puts back a pruned file](k29-late-write-puts-back-a-pruned-file.md) | The job's last sweep deletes it, unless it comes later still | `ManifestsTest.aPruneRemovesAFileThatALateWritePutBack` |
 | [On Lambda, an exit after job code counts as an error](k46-exit-after-job-code-counts-as-an-error.md) | Nothing was built, since only a run on AWS can check it | `WorkerIT.theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles` |
 | [A benchmark stood still on a fleet](k35-storm-stood-still-after-the-large-run.md) | It did not repeat on one machine, or on 500 | None |
 | [Healthy workers were given up as 3,000 started](k36-healthy-workers-given-up-in-a-storm.md) | It did not repeat with 10,000, though a few got needless backups | None |
@@ -680,7 +684,7 @@ An entry may name more tests than this one.
 | [A fixed(n) column makes another engine's table look damaged](fixed-column-makes-a-sound-table-look-damaged.md) | `OddOutsideTablesTest.aFixedColumnIsReadAsBytes` |
 | [After going back to 0.5.0, a roll-back into a group left keys spent without their rows](going-back-repeats-a-rolled-back-key.md) | `OffersTest.oneHeadTakesEveryOfferThatStillSuitsTheTable` |
 | [A group whose only key was -0.0 showed 0.0](group-of-negative-zeros-shows-zero.md) | `EqualValuesTest.eachRowKeepsItsOwnValue` |
-| [Huge comments on public tables broke other users' questions about the catalog](huge-comments-break-listings.md) | `HiddenValuesTest.anothersHugeCommentsFailOnlyTheQuestionsThatAskForThemAll` |
+| [Huge comments on public tables broke other users' questions about the catalog](huge-comments-break-listings.md) | `HiddenValuesTest.anothersHugeCommentsFailNoQuestion` |
 | [An INSERT of an UNNEST gained rows](insert-of-an-unnest-gains-rows.md) | `AssignmentsTest.theCheckAddsNoRowToAnUnnest` |
 | [A write of the elements of an UNNEST failed](insert-of-unnested-elements-is-refused.md) | `StoredQueriesTest` |
 | [An `accept-loss` that was cut short named no lost commit, and left erased rows](interrupted-accept-loss-keeps-erased-rows.md) | `BusyRestoresTest.theNextLeaderNamesWhatWasGivenUp` |
@@ -721,6 +725,43 @@ An entry may name more tests than this one.
 | [A refresh failed on a product that its CASE leaves out](view-fails-on-a-product-that-its-case-guards.md) | `RefreshTest.unlessAConditionLeavesItOut` |
 | [A materialized view summed products that overflow in its query](view-hides-the-overflow-of-a-product.md) | `RefreshTest.aProductThatOverflowsFailsARefreshAsItDoesTheQuery` |
 | [A window that picks several nulls lost its array](window-max-by-of-nulls-loses-its-array.md) | `TrinoScopesTest.aWindowThatPicksSeveralNullsGivesAnArray` |
+| [After an accepted loss, a direct grant counted as passed on](accept-loss-makes-an-owners-grant-a-passed-on-one.md) | `EarlierGrantsTest.aLossDoesNotHaveThemTracedAgain` |
+| [A better backup lost a grant after two accepted losses](better-backup-loses-a-grant-after-two-restores.md) | `RestoredLinesTest.aBetterBackupKeepsAGrantThatTwoAcceptancesGaveUp` |
+| [A busy leader ended lost leases at a fifth of the allowed rate](busy-leader-ends-lost-leases-slowly.md) | `ExpiryRateTest` |
+| [A `CASE` on a long array crashed its task](case-on-a-long-array-crashes-its-task.md) | `LongValuesTest.longArraysCostAboutAsMuchAsShortOnes` |
+| [Copying the `users` file failed other users' writes, which then committed](copying-the-users-file-fails-writes-that-commit.md) | `LeaversTest.aFileThatIsCutAnywhereWhileItIsCopiedRemovesAndPromotesNobody` |
+| [A dbt snapshot with `hard_deletes` failed if its `updated_at` was a date](dbt-snapshot-of-dates-cannot-delete.md) | `verify/examples/run` |
+| [A dropped role's grants and tables went to whoever had or took its name](dropped-roles-rights-go-to-its-names-next-holder.md) | `RoleNamesTest` |
+| [A test of a hung disk failed if an election came first](election-before-a-hung-disk-is-noticed.md) | `GivingWayTest.oneWhoseDiskHangs` |
+| [A failover forgot a `drain`](failover-forgets-a-drain.md) | `DrainTest` |
+| [An instant that was a map's key printed other digits through a gateway](instant-as-a-map-key-prints-other-digits.md) | `GatewaySqlIT.rowsArePrintedAlike` |
+| [An upgrade test failed if its gateway stopped between two inserts](jdbc-insert-meets-a-stopped-gateway.md) | `LastReleaseTest` |
+| [A keyed file that deleted other days after its insert loaded a later day](keyed-file-that-deletes-after-its-insert-loads-another-day.md) | `KeyedFilesTest.aFileThatDeletesOtherDaysAfterItsInsertDoesNotLoadALaterOne` |
+| [Sound keyed files were refused halfway on their first run](keyed-rebuild-is-refused-after-its-rename.md) | `KeyedFilesTest.aFileThatHasNotEmptiedItsTableReadsTheRowsThatWereThere` |
+| [`accept-loss` waited for each of a table's copies in turn](l111-accept-loss-waits-for-each-copy.md) | `RebuildsTest.aRebuildDoesNotWaitForEachOfATablesCopiesInTurn` |
+| [All recorded comparisons with Trino drew on the same values and tiny tables](l152-comparisons-with-trino-share-their-values.md) | `TrinoDialectTest.theDigitsOfAnyScriptCastToADecimal` |
+| [A few users could fill the catalog](l68-a-few-users-fill-the-catalog.md) | `CommitsTest.sixteenUsersCannotFillItEither` |
+| [One wrong clock failed waiting jobs if its scheduler started first](l77-first-clock-after-an-outage-fails-jobs.md) | `SkewedClocksTest.oneWrongClockIsOutvotedAlthoughItsMemberStartsFirst` |
+| [dbt tried for minutes before it said that the certificate was refused](l94-dbt-hides-a-refused-certificate.md) | `verify/examples/run` |
+| [A commit's copy landed on a restored backup, and ruined a table](late-copy-ruins-a-restored-table.md) | `BusyRestoresTest.whatTheLeaderStillWritesThereDoesNotCount` |
+| [`least` stored a rounded number that tied with a `DOUBLE`](least-stores-a-rounded-number-that-ties.md) | `AssignmentsTest.aRoundedExtremeDoesNotHideBehindADoubleThatItTiesWith` |
+| [A `MERGE` into a wide table filled a worker's heap](merge-of-a-wide-table-runs-out-of-memory.md) | `WholeVectorsTest.aBranchMakesNoVectorForAColumnThatItDoesNotRead` |
+| [A new cluster in an old folder kept the old one's leavers](new-cluster-keeps-the-old-ones-leavers.md) | `FolderTest.aNewClusterInAnOldFolderKnowsNoLeavers` |
+| [A view that 0.6.0 made was stale after going back to 0.5.0](new-view-is-stale-after-going-back.md) | `TrinoDialectTest.aViewCanBeSpelledSoThatBothReleasesGiveItTheSameColumns` |
+| [The table checker's old marks stopped every commit](old-marks-stall-the-table-checker.md) | None |
+| [One read under a fast clock had every table's later commits dated in the future](one-read-under-a-fast-clock-misdates-every-table.md) | `MajorityTimeTest` |
+| [A refresh failed where its query did not, once a partial sum passed 38 digits](partial-sum-fails-only-the-refresh.md) | `RefreshTest.aPartialSumMayPassTheDigitsOfTheTotal` |
+| [A refresh said that no worker runs, after workers had listed its files](refresh-says-no-worker-runs.md) | None |
+| [After a restore, lost commits that replace anything were refused under their keys](resent-commits-are-refused-after-a-restore.md) | `CatalogTest.aReplacementThatAnOldBucketLosesRunsAgainUnderItsKey` |
+| [The retry of a failed replacement was refused after upkeep](retry-is-refused-after-mere-upkeep.md) | `SoundRetriesTest.aFailedReplacementIsRetriedAfterUpkeep` |
+| [The retry of a file took its own result for a change](retry-of-a-file-takes-its-own-result-for-a-change.md) | `SoundRetriesTest.anAppendIsARepeatThoughAnEarlierStatementReadsItsOutput` |
+| [A roll-back kept a resumed insert's rows, but refused its key](roll-back-refuses-a-kept-resumed-insert.md) | `GroupsTest.aRollBackSparesAResumedJobByItsFolderAndOneThatAddedNothing` |
+| [A schema's owner was denied a refresh if nothing had changed](schema-owners-refresh-is-denied-if-nothing-changed.md) | `RightsTest.aSchemasOwnerMayRefreshAViewThatHasNotChanged` |
+| [Storage that was away for 11 s failed a gateway's write for good](short-storage-outage-fails-a-gateways-write.md) | `StorageOutageTest` |
+| [A statement that meets a conflict with no client stayed queued](statement-with-no-client-stays-queued.md) | `StatementLineTest.aStatementThatNobodyPlansAgainEndsAtItsDeadline` |
+| [A view with a parameter was refused in Trino's dialect](trino-view-with-a-parameter-is-refused.md) | `TrinoDialectTest.suchAViewKeepsItsParameters` |
+| [A query was refused for a JSON field that it did not use](unused-json-field-fails-a-top-n-subquery.md) | `MisspelledFieldsTest.soMayOneWhoseRowIsOnlyCountedOrCarried` |
+| [One wrong machine misdated commits if it also ran the store](wrong-machine-with-the-store-misdates-commits.md) | `MajorityTimeTest.aStoreOnAWrongMachineDatesNoCommit` |
 
 ## The 39 wrong answers of 0.4.0
 
