@@ -26,7 +26,7 @@ At a73c3fae, 138 of the 142 were right. `date_diff` differs because Trino is wro
 Testers, which are models, read each batch of fixes and tried to break it. In the second batch, 11 of 27 finds were regressions. Four commits that mended some of them had no time for a full run of the tests, and landed with the third batch.
 One of those four did nothing, and its test passed without it. It was [fixed anew](bugs/resent-commits-are-refused-after-a-restore.md).
 
-In the third batch, three new testers made 8 finds, and four testers of fixes made 16. Most of those 16 were regressions, and nearly all were new refusals or waits. Each find's script passes now, but some have a part that is left.
+In the third batch, three new testers made 8 finds, and four testers of fixes made 16. Of those 16, 11 were regressions, mostly new refusals or waits. Each find's script passes now, but some have a part that is left.
 
 | Report | What it was |
 |---|---|

@@ -515,6 +515,4 @@ earlier statement of the file, and all rows are newer if the failed try found th
 
 No real record has such a refusal, so eight were planted in one. The old judge passed them all, and the new one passes only the four that are fair. Two of the others are now planted in every run.
 
-Nobody else has read this change, or that to [the checker's old marks](bugs/old-marks-stall-the-table-checker.md).
-
-A further model read the checker's last changes. `would_undo` is stricter on partitions, and its three new excuses follow the rule. The relay's fault is **milder**, since a mark that is written a second time is spared for 5 s. First looks still reach the old disk.
+A further model read this change, and that to [the checker's old marks](bugs/old-marks-stall-the-table-checker.md). `would_undo` is stricter on partitions, and its three new excuses follow the rule. The relay's fault is **milder**, since a mark that is written a second time is spared for 5 s. First looks still reach the old disk.
