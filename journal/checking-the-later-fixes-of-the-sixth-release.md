@@ -19,7 +19,19 @@ was sending the first request of the next statement, which that driver never rep
 
 ## The testers' scripts
 
-At a73c3fae, 138 of the 142 were right. `date_diff` differs because Trino is wrong. One needs an unpacked release, the killed dbt run has a replacement, and the job of the first clock waits.
+At b732f9a6, 139 of the 142 were right in one run, without their controls. `date_diff` differs because Trino is wrong. One needs an unpacked release, and the killed dbt run has a replacement.
+
+## What the fixes cost
+
+5d22c275 and b732f9a6 ran alternately, [as before](checking-the-first-fixes-of-the-sixth-release.md#what-they-cost).
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| `bench full-size --size 10GB`, s | 13.9, 12.2, 10.8 | 12.7, 11.8, 12.2 |
+| A one-row `INSERT`, ms | 1,043, 1,043, 1,085 | 1,265, 1,252, 1,114 |
+| A sum of those rows, ms | 1,738, 1,674, 1,646 | 1,832, 1,679, 1,676 |
+
+The insert's median is 20% slower, which is about what the first fixes cost alone.
 
 ## What testers of fixes found
 
