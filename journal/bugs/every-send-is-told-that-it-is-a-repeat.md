@@ -13,3 +13,6 @@ send's job, which then meets a conflict. A late copy starts a job of its own, wh
 In a later run on two gateways, four sends of each of 53 keyed `MERGE`s overlapped while rivals caused 174 conflicts. Each time exactly one was told that it was no repeat.
 
 **Cost.** One or two more requests for a repeat that had followed a job.
+
+**Still open,** with no test. In seed 9403 of the table checker, one user sent a keyed `MERGE` twice within 50 ms. The first send's job met a conflict, and the job that committed had the second send's text.
+Yet the second was told that it was a repeat, and the first was not. It committed once, and both got the right count. The cause has not been traced.
