@@ -13,5 +13,5 @@ jobs, so only a removal that the member has seen counts.
 
 **Test.** `UsersFileTest.theJobsOfAUserWhoIsDemotedOrRemovedEnd`.
 
-**Cost.** A demoted user also loses jobs that their grants would allow. A job can still commit in those two seconds, or if its user was
-removed while no scheduler led.
+**Cost.** A demoted user also loses jobs that their grants would allow. A job can still commit in those two seconds. A removal while no
+scheduler led [was fixed later](failover-skips-the-cancel-of-a-removed-users-jobs.md).

@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
 import dev.mayfly.scheduler.server.http.DemotedUsers;
+import dev.mayfly.scheduler.server.http.LeaverWatch;
 import dev.mayfly.scheduler.server.http.RequestLog;
 import dev.mayfly.scheduler.server.http.Users;
 import dev.mayfly.scheduler.server.incidents.IncidentBook;
@@ -166,6 +167,7 @@ final class Scheduler implements AutoCloseable {
     var time = new LeadersTime(clock, peers, options.dir.resolve("clock-offset"));
     List<String> others = directory.configuredUrlsOfOthers();
     if (!others.isEmpty()) {
+      own(new LeaverWatch(users, peers, others, tickets.gatewaySecret()));
       time.recall(others);
       driver.beforeLeading(() -> time.settle(others));
     }

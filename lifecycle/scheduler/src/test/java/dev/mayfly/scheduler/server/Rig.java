@@ -52,8 +52,10 @@ final class Rig implements AutoCloseable {
   final MemoryStore store = new MemoryStore();
   final ScriptedPlatform platform = new ScriptedPlatform();
   final Map<String, String> environment = new HashMap<>();
-  final Path users;
   final Map<Integer, Duration> clockErrors = new ConcurrentHashMap<>();
+
+  /** The file of the members that start from now on. */
+  Path users;
 
   /** While this is false, the schedulers' calls to storage hang. */
   volatile boolean storageAnswers = true;

@@ -57,6 +57,16 @@ class UsersFileTest {
   }
 
   @Test
+  void anothersTypoKeepsNoRemovedUsersJob() throws Exception {
+    String cleos = api.as("token-of-cleo").submit("out-of-cleo/a", 1);
+
+    Files.writeString(rig.users, original + "kim typo\n");
+
+    assertThat(api.get("/v1/jobs/" + cleos + "?wait=30000", JobStatus.class).cancelledBy())
+        .isEqualTo("a change of the users file");
+  }
+
+  @Test
   void besideACommentInAnotherEncoding() throws Exception {
     Files.writeString(rig.users, original + "# Zoë left\n", ISO_8859_1);
     assertThat(api.as("token-of-cleo").statusOnceAvailable("/v1/me")).isEqualTo(401);

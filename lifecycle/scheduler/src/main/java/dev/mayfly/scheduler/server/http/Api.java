@@ -276,8 +276,25 @@ public final class Api implements RequestHandler, AutoCloseable {
           Json.ok(member.status())
               .withHeader(Peers.OWN_TIME_HEADER, String.valueOf(ownTime.getAsBoolean()))
               .withHeader(Peers.MACHINE_TIME_HEADER, Long.toString(services.time().machineMs())));
+    } else if (get && exchange.path().equals(LeaverWatch.PATH)) {
+      respond(exchange, leavers(exchange));
     } else {
       admit(exchange).ifPresent(Body::finish);
+    }
+  }
+
+  /** This is no route, since the member that asks must not count as a client of its release. */
+  private Response leavers(Exchange exchange) {
+    try {
+      if (!authenticate(exchange).equals(Access.GATEWAY)) {
+        throw new RefusedException(Reason.FORBIDDEN, "only a scheduler may ask who has left");
+      }
+      return Response.of(
+          200,
+          "text/plain; charset=utf-8",
+          String.join("\n", users.ofLeavers()).getBytes(StandardCharsets.UTF_8));
+    } catch (RefusedException e) {
+      return Json.refusal(e.refusal());
     }
   }
 

@@ -2,7 +2,9 @@ package dev.mayfly.scheduler.server.http;
 
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.server.loop.Driver;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -14,14 +16,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Cancels the jobs of users who are removed or trusted less, since a job keeps the standing with
  * which it was admitted. A user who is merely missing from this member's file keeps their jobs: the
- * file may be an old copy.
+ * file may be an old copy. A member that does not lead keeps what it has seen until it does.
  */
 public final class DemotedUsers implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final Event.Caller CANCELLER =
       new Event.Caller("a change of the users file", true);
 
-  private record Active(String job, String user, boolean byAdmin) {}
+  /**
+   * @param withoutTrust whether its record shows that, as that of a statement on tables does from
+   *     level 6
+   */
+  private record Active(String job, String user, boolean byAdmin, boolean withoutTrust) {}
 
   private final Driver driver;
   private final Users users;
@@ -44,39 +50,47 @@ public final class DemotedUsers implements AutoCloseable {
     suspects = Set.of();
     try {
       Set<String> demoted = users.demoted();
-      suspects =
-          jobs().stream()
-              .filter(
-                  job ->
-                      demoted.contains(job.user())
-                          || (job.byAdmin() && users.isOrdinary(job.user())))
-              .collect(Collectors.toSet());
-      for (Active job : suspects) {
-        if (before.contains(job)) {
-          var _ = driver.request(number -> new Event.Cancel(number, CANCELLER, job.job()));
-        }
+      if (!driver.leads()) {
+        return;
       }
-      demoted.stream()
-          .filter(
-              user ->
-                  before.stream().anyMatch(job -> job.user().equals(user))
-                      || suspects.stream().noneMatch(job -> job.user().equals(user)))
-          .forEach(users::settle);
-    } catch (RuntimeException e) {
+      suspects = jobs().stream().filter(job -> mustEnd(job, demoted)).collect(Collectors.toSet());
+      Set<String> settled = new HashSet<>(demoted);
+      suspects.forEach(job -> settled.remove(Leavers.lower(job.user())));
+      List<Active> due = suspects.stream().filter(before::contains).toList();
+      due.stream()
+          .map(job -> driver.request(number -> new Event.Cancel(number, CANCELLER, job.job())))
+          .toList()
+          .forEach(Call::await);
+      due.stream()
+          .map(job -> Leavers.lower(job.user()))
+          .filter(demoted::contains)
+          .forEach(settled::add);
+      users.settle(settled);
+    } catch (IOException | RuntimeException e) {
       LoggerFactory.getLogger(DemotedUsers.class)
           .debug("the users or the jobs can't be read now", e);
     }
   }
 
+  private boolean mustEnd(Active job, Set<String> demoted) {
+    return demoted.contains(Leavers.lower(job.user()))
+        ? !job.withoutTrust() || !users.has(job.user())
+        : job.byAdmin() && users.isOrdinary(job.user());
+  }
+
   private List<Active> jobs() {
-    return !driver.leads()
-        ? List.of()
-        : Call.await(
-            driver.query(
-                core ->
-                    core.state().activeJobs().stream()
-                        .map(job -> new Active(job.id(), job.analyst(), job.byAdmin()))
-                        .toList()));
+    return Call.await(
+        driver.query(
+            core ->
+                core.state().activeJobs().stream()
+                    .map(
+                        job ->
+                            new Active(
+                                job.id(),
+                                job.analyst(),
+                                job.byAdmin(),
+                                job.transaction().getUntrusted()))
+                    .toList()));
   }
 
   @Override

@@ -19,13 +19,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +46,7 @@ public final class Users {
   private Map<String, Access> newcomers = Map.of();
   private final byte[] gatewaySecret;
   private Map<String, Access> byTokenHash = Map.of();
-  private boolean isWellFormed;
+  private Set<String> unclear = Set.of();
   private byte @Nullable [] loaded;
   private final LongSupplier nanos;
   private long changedAt;
@@ -53,8 +54,8 @@ public final class Users {
   /** Tokens that are neither served nor refused until the file has settled. */
   private Set<String> inDoubt = Set.of();
 
-  /** The most that each user has been trusted, since {@link #settle} was last called for them. */
-  private final Map<String, Integer> highest = new HashMap<>();
+  /** What each other member says of leavers, by its URL. */
+  private final Map<String, Set<String>> heard = new HashMap<>();
 
   /** Reads the file, which must be there and well formed. */
   public Users(Path file, String gatewaySecret) throws IOException {
@@ -115,29 +116,46 @@ public final class Users {
     }
   }
 
-  /** The users whom this process has seen removed or trusted less. A bad line removes nobody. */
-  synchronized Set<String> demoted() {
+  /** The names, in lower case, that were removed or have lost trust. A bad line removes nobody. */
+  synchronized Set<String> demoted() throws IOException {
     reread();
-    Map<String, Integer> now = trust();
-    return highest.entrySet().stream()
-        .filter(user -> isWellFormed && now.getOrDefault(user.getKey(), 0) < user.getValue())
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+    Set<String> names = new HashSet<>(leavers.onceTrusted());
+    trusted().forEach(names::remove);
+    names.removeAll(unclear);
+    names.retainAll(names(_ -> true).collect(Collectors.toSet()));
+    names.addAll(leavers.removed());
+    return names;
+  }
+
+  /** Forgets that these users, who have no such job left, were once trusted. */
+  synchronized void settle(Set<String> names) throws IOException {
+    Set<String> settled = new HashSet<>(names);
+    trusted().forEach(settled::remove);
+    leavers.forgetTrust(settled);
   }
 
   /** Nobody noted who left before level 6, but such a name still has its rights and jobs. */
-  public synchronized void noteLeaversAmong(Set<String> names) {
+  public synchronized void noteLeaversAmong(Set<String> names, boolean isForGood) {
     try {
       loadIfChanged().forEach(LOG::warn);
-      leavers.noteLeaversAmong(names);
+      leavers.noteLeaversAmong(names, isForGood);
     } catch (IOException e) {
       LOG.warn("the users who left before the level was raised are not noted: {}", e.toString());
     }
   }
 
-  /** Forgets that a user was once trusted more. */
-  synchronized void settle(String name) {
-    highest.compute(name, (_, _) -> trust().get(name));
+  /** What this member tells the others of leavers. */
+  synchronized List<String> ofLeavers() {
+    return leavers.ofLeavers();
+  }
+
+  /** Takes what another member tells, in place of what it told before. */
+  synchronized void hear(String member, Set<String> facts) throws IOException {
+    if (!facts.equals(heard.getOrDefault(member, Set.of()))) {
+      heard.put(member, facts);
+      reread();
+      load(UserLines.of(Objects.requireNonNull(loaded)), inDoubt);
+    }
   }
 
   /** Whether a user is there, and is no administrator. */
@@ -155,13 +173,14 @@ public final class Users {
         .toList();
   }
 
-  private Map<String, Integer> trust() {
+  private Stream<String> trusted() {
+    return names(Access::trusted);
+  }
+
+  private Stream<String> names(Predicate<Access> which) {
     return byTokenHash.values().stream()
-        .collect(
-            Collectors.toMap(
-                user -> user.caller().analyst(),
-                user -> user.caller().admin() ? 3 : user.trusted() ? 2 : 1,
-                Math::max));
+        .filter(which)
+        .map(user -> Leavers.lower(user.caller().analyst()));
   }
 
   /** As of the last request. */
@@ -218,17 +237,20 @@ public final class Users {
   private void load(UserLines lines, Set<String> doubtful) throws IOException {
     Map<String, Access> users = new HashMap<>(lines.byTokenHash());
     boolean isWhole = doubtful.isEmpty() && !users.isEmpty();
-    isWellFormed = isWhole && lines.problems().isEmpty();
+    unclear = lines.unclear();
     Set<String> takenOver =
-        leavers.takenOverIn(lines.sound(), name -> isWhole && !lines.unclear().contains(name));
+        leavers.takenOverIn(
+            lines.sound(),
+            name -> isWhole && !unclear.contains(name),
+            heard.values().stream().flatMap(Set::stream).collect(Collectors.toSet()));
     newcomers = new HashMap<>(users);
     newcomers
         .values()
-        .removeIf(user -> !takenOver.contains(user.caller().analyst().toLowerCase(Locale.ROOT)));
+        .removeIf(user -> !takenOver.contains(Leavers.lower(user.caller().analyst())));
     users.keySet().removeAll(newcomers.keySet());
     doubtful.forEach(hash -> users.compute(hash, (_, _) -> byTokenHash.get(hash)));
     byTokenHash = users;
     inDoubt = doubtful;
-    trust().forEach((name, now) -> highest.merge(name, now, Math::max));
+    leavers.noteTrusted(trusted());
   }
 }

@@ -39,6 +39,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -85,7 +86,7 @@ public final class Driver implements AutoCloseable {
   private final List<String> endedJobs = new ArrayList<>();
   private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
   private @Nullable Leading leading;
-  private Consumer<Set<String>> earlierUsers = _ -> {};
+  private BiConsumer<Set<String>, Boolean> earlierUsers = (_, _) -> {};
   private long ticks;
   private volatile boolean runsJobs;
   private volatile boolean leadsNoJob;
@@ -134,9 +135,9 @@ public final class Driver implements AutoCloseable {
 
   /**
    * Sets who is told of the users that an earlier release's state names. That happens when the
-   * level is raised, and until then whenever this member begins to lead.
+   * level is raised, with true, and until then whenever this member begins to lead.
    */
-  public void tellOfEarlierUsers(Consumer<Set<String>> listener) {
+  public void tellOfEarlierUsers(BiConsumer<Set<String>, Boolean> listener) {
     loop.post(() -> earlierUsers = listener);
   }
 
@@ -343,7 +344,7 @@ public final class Driver implements AutoCloseable {
 
     leading = new Leading(term, new Proposals(), new Links(), new Waiters());
     if (core.state().level() < Release.CURRENT.level()) {
-      earlierUsers.accept(NamedUsers.in(core.state()));
+      earlierUsers.accept(NamedUsers.in(core.state()), false);
     }
     guarded(() -> core.lead(clock.instant()));
   }
@@ -419,7 +420,7 @@ public final class Driver implements AutoCloseable {
           audit.add(applied);
         }
         if (applied.record().hasRaiseLevel() && applied.outcome() == Outcome.DONE) {
-          earlierUsers.accept(NamedUsers.in(core.state()));
+          earlierUsers.accept(NamedUsers.in(core.state()), true);
         }
         if (applied.record().hasSeal() && applied.outcome() == Outcome.DONE) {
           sealedJobs.add(applied.record().getSeal().getJob());

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -96,13 +98,62 @@ class LeaversTest {
 
   @Test
   void aNameThatHasRightsAndNoLineAtTheRaiseHasLeft() throws IOException {
-    started(line("ana", "first")).noteLeaversAmong(Set.of("Sam", "ana"));
+    started(line("ana", "first")).noteLeaversAmong(Set.of("Sam", "ana"), true);
 
     Users users = started(line("sam", "new"), line("ana", "second"), line("bo", "b"));
 
     assertThatThrownBy(() -> users.find("new", null)).hasMessageContaining("an earlier user's");
     assertThat(users.find("second", null)).isPresent();
     assertThat(users.find("b", null)).isPresent();
+  }
+
+  @Test
+  void aUserWhomTheLastReleaseHasServedSinceIsNoNewcomer() throws IOException {
+    started().noteLeaversAmong(Set.of("sam"), false);
+    started().noteLeaversAmong(Set.of("sam"), false);
+
+    Users users = started(line("sam", "new"), "");
+    users.noteLeaversAmong(Set.of("sam"), true);
+
+    assertThat(users.find("new", null)).isPresent();
+    assertThat(started(line("sam", "new")).find("new", null)).isPresent();
+  }
+
+  @Test
+  void aLineThatWasRefusedBeforeTheRaiseStaysRefused() throws IOException {
+    Users users = started();
+    users.noteLeaversAmong(Set.of("sam"), false);
+    Files.writeString(folder.resolve("users"), line("sam", "new") + "\n", APPEND);
+
+    assertThatThrownBy(() -> users.find("new", null)).hasMessageContaining("an earlier user's");
+    assertThatThrownBy(() -> started(line("sam", "new")).find("new", null))
+        .hasMessageContaining("an earlier user's");
+  }
+
+  @Test
+  void anotherMembersOldCopyLocksNobodyOut() throws IOException {
+    started(line("sam", "first"));
+    Users stale = started();
+    stale.noteLeaversAmong(Set.of("bo"), true);
+    Files.delete(folder.resolve("users-seen"));
+    Users users = started(line("sam", "first"), line("sam", "second"), line("bo", "b"), "");
+
+    users.hear("the other", Set.copyOf(stale.ofLeavers()));
+
+    assertThat(List.of("first", "second", "b"))
+        .allMatch(token -> users.find(token, null).isPresent());
+    assertThat(users.demoted()).isEmpty();
+  }
+
+  @Test
+  void aLossOfTrustIsKeptUntilItIsSettled() throws IOException {
+    started(line("Sam", "s"));
+    String untrusted = line("Sam", "s") + " untrusted";
+    assertThat(started(untrusted).demoted()).containsExactly("sam");
+
+    started(untrusted).settle(Set.of("sam"));
+
+    assertThat(started(untrusted).demoted()).isEmpty();
   }
 
   @Test
