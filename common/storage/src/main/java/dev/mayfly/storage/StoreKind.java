@@ -16,7 +16,8 @@ public enum StoreKind {
   /** Mayfly's own server. */
   BUNDLED;
 
-  static final String VARIABLE = StorageSettings.PREFIX + "_KIND";
+  /** The variable that states the kind. */
+  public static final String VARIABLE = StorageSettings.PREFIX + "_KIND";
 
   /** Reads {@code MAYFLY_STORAGE_KIND}. */
   public static StoreKind fromEnvironment(Map<String, String> environment) {

@@ -7,6 +7,7 @@ import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.minio.StorageNodes;
 import java.io.IOException;
+import java.nio.file.Files;
 import picocli.CommandLine.Command;
 
 /** {@code mayfly create-bucket}. */
@@ -19,7 +20,10 @@ public final class CreateBucketCommand extends Subcommand {
     try (RemoteStore store = Stores.open(settings)) {
       store.ensureBucket();
     }
-    var _ = StorageNodes.requireSyncing(settings);
+    boolean isMinio = StorageNodes.requireSyncing(settings);
+    if (isMinio) {
+      Files.deleteIfExists(KeyReach.noteOfANewStore(folder()));
+    }
     terminal().print("the bucket " + settings.bucket() + " is ready");
     return true;
   }

@@ -68,6 +68,11 @@ public final class InitCommand extends Subcommand {
       hosts.addAll(otherHosts);
     }
     Secrets.generate(folder(), schedulers, storage, hosts);
+    if (!ownStore.isEmpty() && System.getenv().getOrDefault(StoreKind.VARIABLE, "").isEmpty()) {
+      Files.write(KeyReach.noteOfANewStore(folder()), new byte[0]);
+    } else {
+      Files.deleteIfExists(KeyReach.noteOfANewStore(folder()));
+    }
     terminal().print("wrote " + folder() + "; copy it to each machine that runs a role");
     return true;
   }

@@ -124,6 +124,7 @@ public final class UserCommand {
       }
       if ((admin || trusted) && profileFolder != null && own.hasStorage() && !allBuckets) {
         KeyReach.requireOneBucket(
+            folder(),
             StorageSettings.fromEnvironment(own.environment()),
             LocalCluster.find(folder())
                 .filter(local -> local.spec().externalStore() == null)
