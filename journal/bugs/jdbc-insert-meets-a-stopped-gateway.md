@@ -1,13 +1,17 @@
-# An upgrade test failed if its gateway stopped between two inserts
+# A new JDBC statement fails while its only gateway restarts
 
-**Found by** a model, once, when `LastReleaseTest` shared four cores with another run of itself.
+This is **open**. **Found by** a model, once, when `LastReleaseTest` shared four cores with another run of itself.
 
-**How it showed.** `Inserts` got a `ConnectException` during an upgrade. `RollingUpgradeTest` has the same helper.
+**How it shows.** A statement that begins while nothing listens at the gateway's address fails at once with a `ConnectException`. It has not run. The manual of 0.5.0 promised that JDBC asks again for two minutes, and that
+drivers wait for a gateway that restarts. A statement that has begun does go on.
 
-**Cause.** Trino's JDBC driver repeats a statement's later requests for two minutes, but its first only after a timeout. At a closed port, version 484 failed in 117 ms.
-The helper passed only because the gateway nearly always stops in the middle of a statement. The manual promised as much as the helper assumed.
+**Cause.** Trino's JDBC driver repeats a statement's later requests after any failure. In version 484, `StatementClientV1.isTransient` lets it repeat the first only after a timeout or a `ProtocolException`.
+At a closed port it failed in 117 ms. The upgrade tests passed only because the gateway nearly always stops in the middle of a statement.
 
-**Fix.** The first request starts nothing, so the helper repeats a statement whose first request failed. Any other error still fails the test, and the table must still hold each number once.
-The manual says that a new statement fails at once, and may be sent again.
+**Why Mayfly can't fix it.** The kernel refuses the connection, so none of Mayfly's code takes part, and drivers must work unchanged. Only a process that outlives the gateway could answer. That is the load balancer
+that the manual describes, and its own death has the same effect. A planned restart could overlap two gateways on one port, but both must ask to share it, which that of 0.5.0 does not.
 
-**Cost.** None. The product is unchanged, since no process can answer for a gateway that is down.
+**Test.** `GatewayFaultsTest.aNewStatementOfJdbcWaitsForAGatewayThatRestarts` is marked as expected to fail. It also requires that the statement has not run.
+
+The upgrade tests' `Inserts` at first sent a statement again after any failure of its first request, and the manual was narrowed to match. A second reader saw that a running gateway which drops requests would then pass.
+Now only a refused connection is excused, which is this bug, and the manual calls it one.

@@ -3,6 +3,7 @@ package dev.mayfly.system.gateway;
 import static dev.mayfly.system.gateway.Analyst.rows;
 import static dev.mayfly.system.gateway.RawClient.errorOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -292,6 +295,30 @@ class GatewayFaultsTest {
     for (String member : TestCluster.MEMBERS) {
       assertLoggedOnce(member, last, acknowledged.get());
     }
+  }
+
+  @Test
+  void aNewStatementOfJdbcWaitsForAGatewayThatRestarts() throws Exception {
+    ana.run("CREATE TABLE s.waited (n integer)");
+    try (Connection connection = ana.connect();
+        Statement statement = connection.createStatement();
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.nodes().kill("gateway-1");
+      Future<Long> insert =
+          threads.submit(() -> statement.executeLargeUpdate("INSERT INTO s.waited VALUES 1"));
+      try {
+        // The driver should still be asking. It gives up as soon as its connection is refused.
+        KnownBug.shows(
+            "jdbc-insert-meets-a-stopped-gateway",
+            "ConnectException",
+            () ->
+                assertThatThrownBy(() -> insert.get(30, SECONDS))
+                    .isInstanceOf(TimeoutException.class));
+      } finally {
+        cluster.nodes().start("gateway-1");
+      }
+    }
+    assertThat(ana.query("SELECT n FROM s.waited")).isEmpty();
   }
 
   /** The member that was killed has replayed its log since. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.system.fixture.Eventually;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -49,15 +50,17 @@ final class Inserts implements AutoCloseable {
   }
 
   /**
-   * Returns false if no gateway took the statement. The driver repeats every request but the first,
-   * which starts nothing, and only that one's failure reaches us unwrapped.
+   * Returns false only if nothing listened for the statement's first request. That the driver then
+   * gives up is a known bug, which {@code GatewayFaultsTest} shows. Any other failure counts, as
+   * does a request that a running gateway drops.
    */
   private boolean offer(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
       return true;
     } catch (SQLException e) {
-      if (e.getCause() instanceof UncheckedIOException) {
+      if (e.getCause() instanceof UncheckedIOException first
+          && first.getCause() instanceof ConnectException) {
         return false;
       }
       throw e;
