@@ -56,4 +56,4 @@ Rights change, so they alone can't say who shares the work. The same statement i
 repeat at a later turn wins over a refusal at an earlier one.
 
 A job can't just go on to the next turn while a stranger's job holds its key. That would leave a hole if the stranger's failed, and a retry would take the hole and commit twice. So it takes the key
-itself, by a record, and the stranger's job looks for its turn again before it seals.
+itself, by a record, and the stranger's job looks for its turn again before it seals. It [may then find the key spent](bugs/l74-anyone-spends-anothers-key.md).

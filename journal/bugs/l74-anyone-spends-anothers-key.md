@@ -9,14 +9,18 @@
 **Fix.** An untrusted user's commit binds only those who share its work. For anyone else the key has a next turn, with a mark of its own.
 [The options are with the design](../rights-over-time.md).
 
-A statement then still waited while a stranger's job ran under its key. Now it takes the key, if neither job's commit would bind the other.
+A statement then still waited while a stranger's job ran under its key. Now it takes the key, unless the stranger's commit would count for it.
 
-**Still open.** It waits if its own commit would bind the stranger, as that of a trusted user or of the owner of the stranger's schema would.
-Taking the key there too was built, and a test showed that it fails the stranger's job, which had come first and was sound.
-No order avoids both: if that statement commits first, the stranger's is another write under a spent key, which must be refused.
-`SharedKeysTest.aStrangersRunningJobDoesNotDelayAStatement` shows this, and is marked as expected to fail.
+At first it also waited if its own commit would bind the stranger, as that of a trusted user or of the owner of the stranger's schema does, since the stranger's job is then refused. But that let anyone hold up a nightly load.
+There are only three ways:
 
-**Test.** `SharedKeysTest`.
+| Way | |
+|---|---|
+| The statement waits | A user with no part in the work decides when it runs |
+| It commits, and so does the stranger's job, at the key's next turn | That is another write under a key that is spent for everyone |
+| **It commits, and the stranger's job is refused** | Chosen. The two overlap, so either order is right, and the stranger would get the same answer had he come a moment later. If the statement fails, his job goes on |
 
-**Cost.** It needs level 6. A lookup takes one more mark for each stranger. A colleague's retry of a statement that had nothing to do, and
+**Test.** `SharedKeysTest`. Its two tests of overtaking were seen to fail without the last change.
+
+**Cost.** It needs level 6. A job that is overtaken and refused loses its work. A lookup takes one more mark for each stranger. A colleague's retry of a statement that had nothing to do, and
 again has nothing to do, is not called a repeat the first time.

@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.catalog.CommitStatus.Outcome;
-import dev.mayfly.testports.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +25,7 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom the key of a user who is not trusted binds. */
 class SharedKeysTest {
@@ -74,24 +75,52 @@ class SharedKeysTest {
     assertThat(send(ANA, "edited", "t")).isEqualTo(Outcome.KEY_SPENT);
   }
 
-  @Test
-  void aStrangersRunningJobDoesNotDelayAStatement() {
+  /** The owner of the stranger's schema, or a trusted user, whose key counts for him. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStrangersRunningJobDoesNotDelayAStatement(boolean isTrusted) {
     String strangers = start(CY, "other", "cys");
-    String own =
-        sql.tables.submit(
-            ANA, sql.reading().setKey("day").setStatementHash("load").addWrites(creation("u")));
-    sql.rig.passSeconds(10);
-    assertThat(sql.outcomeOf(strangers)).isNull();
-    Outcome meanwhile = sql.outcomeOf(own);
-
-    sql.tables.commit(strangers, 1, List.of());
+    String own = sql.tables.submit(ANA, load(creation("u")).setUntrusted(!isTrusted));
     sql.rig.passSeconds(10);
 
     assertThat(sql.outcomeOf(own)).isEqualTo(Outcome.COMMITTED);
-    KnownBug.shows(
-        "l74-anyone-spends-anothers-key",
-        "but was: null",
-        () -> assertThat(meanwhile).isEqualTo(Outcome.COMMITTED));
+    assertThat(sql.outcomeOf(strangers)).isEqualTo(Outcome.KEY_SPENT);
+    assertThat(send(CY, "other", "cys")).isEqualTo(Outcome.KEY_SPENT);
+    assertThat(sql.rig.objects).filteredOn(key -> key.startsWith(CatalogObjects.MARKS)).hasSize(1);
+  }
+
+  @Test
+  void theStrangersJobCommitsIfTheStatementThatOvertookItFails() {
+    String strangers = start(CY, "other", "cys");
+    String own = sql.tables.submit(ANA, load(sql.write(COMMIT, "t")).setUntrusted(false));
+    sql.rig.passSeconds(2);
+    sql.tables.commit(strangers, 1, List.of());
+    sql.rig.passSeconds(10);
+    assertThat(sql.outcomeOf(strangers)).isNull();
+
+    sql.rig.request(number -> new Event.Cancel(number, ANA, own));
+    for (int task = 0; task < 3; task++) {
+      finishAnyTask(new Random(1));
+    }
+
+    assertThat(sql.outcomeOf(strangers)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void aStrangerOvertakesNobodyWhoseKeyCountsForHim() {
+    String own = sql.tables.submit(ANA, load(sql.write(COMMIT, "t")).setUntrusted(false));
+    String strangers = start(CY, "other", "");
+    sql.rig.passSeconds(10);
+    assertThat(sql.outcomeOf(strangers)).isNull();
+
+    sql.tables.commit(own, 1, List.of());
+
+    assertThat(sql.outcomeOf(own)).isEqualTo(Outcome.COMMITTED);
+    assertThat(sql.outcomeOf(strangers)).isEqualTo(Outcome.KEY_SPENT);
+  }
+
+  private TransactionSpec.Builder load(WriteSpec.Builder write) {
+    return sql.reading().setKey("day").setStatementHash("load").addWrites(write);
   }
 
   @Test

@@ -102,7 +102,8 @@ public final class Transactions {
     turns.review(context.nowMs()).forEach(proceed);
     holds.forEachNeedlessWait(
         (job, holder) -> {
-          if (!asServed().wouldBind(holder, job) && !asServed().wouldBind(job, holder)) {
+          // The two overlap, so either may come first, even if that spends the key for the holder.
+          if (!asServed().wouldBind(holder, job)) {
             propose(job, CatalogStep.newBuilder().setTakeKeyFrom(holder.id()));
           }
         });
