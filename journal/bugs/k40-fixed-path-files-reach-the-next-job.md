@@ -32,3 +32,7 @@ was dropped. Covering every folder would also cut the system tests off from thei
 writable. The tester's script then passed, since all three of its jobs were refused with "Read-only file system". But so is every job that runs on 0.3.0 and writes to a folder of its host. The scripts for
 [K25](k25-twenty-lost-workers-fail-a-sound-job.md) and for [background programs](background-child-outlives-its-worker.md) both broke in that way, and would need the option.
 It would also put a mount command for each file system into every cold start, where a hung network volume could stop them all.
+
+**An overlay over the whole machine was built and not kept either.** It refuses no write: each sandbox changes its root to a copy-on-write view of `/`, with only its own folder, `/proc`, `/dev` and `/sys` bound back. The tester's script passed, with `x` from all
+three jobs. But the same two other scripts could not run, since the files through which their jobs report never reached the host. A job of an earlier release that leaves a file for its operator would lose it in the same way, with no error.
+Those scripts and this one make the same write in the same place and need opposite results, so no default can pass all three.

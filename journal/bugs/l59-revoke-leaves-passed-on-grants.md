@@ -15,8 +15,14 @@ has found who made each, and the next seal records that.
 
 A tester's lead was that the trace missed a grantor whose option had since moved to a role. It now also counts a later option that stands without the grant in question.
 
-**Still open.** A grant stays if its maker lost the option before the raise, as it did under the release that stored it. Ending it at the raise would take stored rights away
-unasked, and a copy does not say whether its maker was an administrator. `EarlierGrantsTest.aRevokeEndsWhatWasPassedOnWithAnOptionThatWasLostBeforeTheRaise` is marked as expected to fail.
+**Still open.** A grant stays if its maker lost the option before the raise, as it did under the release that stored it. Ending it at the raise would take stored rights away unasked.
+
+A prototype kept such a grant, with its maker's name, until a later `REVOKE` from that maker. The marked test then passed, but it was not kept:
+
+- It also ended an administrator's own grant, if he had held and lost an option that he did not need. No trace can tell the two: `anAdministratorsGrantStaysIfHeLostAnOptionThatHeDidNotNeed` shows that both histories store the same bytes.
+- An option that nobody holds any more may be behind any grant, so every cluster with a grant would read its copies back. With one owner's grant and 300 later commits, it made 303 reads, and changes of rights wait for those.
+
+`EarlierGrantsTest.aRevokeEndsWhatWasPassedOnWithAnOptionThatWasLostBeforeTheRaise` is marked as expected to fail.
 
 **Test.** `PassedOnGrantsTest` and `EarlierGrantsTest`.
 

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core;
 
-import static dev.mayfly.proto.WriteSpec.Action.CREATE;
 import static dev.mayfly.proto.WriteSpec.Action.GRANT;
 import static dev.mayfly.proto.WriteSpec.Action.REVOKE;
 import static dev.mayfly.scheduler.core.Rig.ANA;
@@ -17,32 +16,17 @@ import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.core.state.catalog.GrantLists;
 import dev.mayfly.testports.KnownBug;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grants that were passed on before level 6, when none named its grantor. */
 class EarlierGrantsTest {
-  private final RightsRig sql = new RightsRig(TableRig.beforeTheRaise());
-
-  @BeforeEach
-  void create() {
-    sql.run(ANA, creation("t"));
-    sql.run(ROOT, sql.write(CREATE, "@team"));
-    sql.run(ANA, sql.right(GRANT, "t", "team").setGrantOption(true));
-  }
+  private final RightsRig sql = RightsRig.withATeam(TableRig.beforeTheRaise());
 
   @ParameterizedTest
-  @CsvSource({
-    "t, t, public",
-    "t, t, cy",
-    "'', '', public",
-    "'', t, cy",
-    "@team, t, public",
-    "@team, @team, cy"
-  })
+  @MethodSource("dev.mayfly.scheduler.core.RightsRig#waysToPassOn")
   void theyEndWithTheirGrantorsRight(String held, String passed, String to) {
     sql.run(ROOT, sql.right(GRANT, held, "bo").setGrantOption(true));
     sql.run(BO, sql.right(GRANT, passed, to).setGrantOption(true));
@@ -99,9 +83,7 @@ class EarlierGrantsTest {
 
   @Test
   void aRevokeEndsWhatWasPassedOnWithAnOptionThatWasLostBeforeTheRaise() {
-    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
-    sql.run(BO, sql.right(GRANT, "t", "public"));
-    sql.run(ANA, sql.right(REVOKE, "t", "bo").setGrantOption(true));
+    grantAndLoseTheOption(sql, BO);
 
     raiseAndRevokeFromBo();
 
@@ -109,6 +91,25 @@ class EarlierGrantsTest {
         "l59-revoke-leaves-passed-on-grants",
         "Expecting empty",
         () -> assertThat(readers()).isEmpty());
+  }
+
+  /** Its copies are those of the history above, so no trace can end only one of the two grants. */
+  @Test
+  void anAdministratorsGrantStaysIfHeLostAnOptionThatHeDidNotNeed() {
+    RightsRig twin = RightsRig.withATeam(TableRig.beforeTheRaise());
+    grantAndLoseTheOption(twin, BO);
+    grantAndLoseTheOption(sql, new Event.Caller("bo", true));
+    assertThat(sql.rig.written).isNotEmpty().isEqualTo(twin.rig.written);
+
+    raiseAndRevokeFromBo();
+
+    assertThat(readers()).contains("cy", "di");
+  }
+
+  private static void grantAndLoseTheOption(RightsRig sql, Event.Caller bo) {
+    sql.run(ANA, sql.right(GRANT, "t", "bo").setGrantOption(true));
+    sql.run(bo, sql.right(GRANT, "t", "public"));
+    sql.run(ANA, sql.right(REVOKE, "t", "bo").setGrantOption(true));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core;
 
-import static dev.mayfly.proto.WriteSpec.Action.CREATE;
 import static dev.mayfly.proto.WriteSpec.Action.GRANT;
 import static dev.mayfly.proto.WriteSpec.Action.REVOKE;
 import static dev.mayfly.scheduler.core.Rig.ANA;
@@ -12,31 +11,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.scheduler.api.catalog.CommitStatus.Outcome;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A grant stands only while the user who passed it on could make it again. */
 class PassedOnGrantsTest {
-  private final RightsRig sql = new RightsRig();
-
-  @BeforeEach
-  void create() {
-    sql.run(ANA, creation("t"));
-    sql.run(ROOT, sql.write(CREATE, "@team"));
-    sql.run(ANA, sql.right(GRANT, "t", "team").setGrantOption(true));
-  }
+  private final RightsRig sql = RightsRig.withATeam(new TableRig());
 
   @ParameterizedTest
-  @CsvSource({
-    "t, t, public",
-    "t, t, cy",
-    "'', '', public",
-    "'', t, cy",
-    "@team, t, public",
-    "@team, @team, cy"
-  })
+  @MethodSource("dev.mayfly.scheduler.core.RightsRig#waysToPassOn")
   void aRevokeTakesAwayWhatWasPassedOnForGood(String held, String passed, String to) {
     sql.run(ROOT, sql.right(GRANT, held, "bo").setGrantOption(true));
     sql.run(BO, sql.right(GRANT, passed, to).setGrantOption(true));

@@ -17,6 +17,7 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
 import java.util.List;
+import org.junit.jupiter.params.provider.Arguments;
 
 /** Sends several users' statements to a {@link TableRig}, as a gateway would plan them. */
 final class RightsRig {
@@ -32,6 +33,26 @@ final class RightsRig {
   RightsRig(TableRig tables) {
     this.tables = tables;
     this.rig = tables.rig;
+  }
+
+  /** With ana's table {@code t}, which the role {@code team} may pass on. */
+  static RightsRig withATeam(TableRig tables) {
+    RightsRig sql = new RightsRig(tables);
+    sql.run(Rig.ANA, TableRig.creation("t"));
+    sql.run(TableRig.ROOT, sql.write(Action.CREATE, "@team"));
+    sql.run(Rig.ANA, sql.right(Action.GRANT, "t", "team").setGrantOption(true));
+    return sql;
+  }
+
+  /** The entry on which a user holds the option, the one that he grants, and to whom. */
+  static List<Arguments> waysToPassOn() {
+    return List.of(
+        Arguments.of("t", "t", "public"),
+        Arguments.of("t", "t", "cy"),
+        Arguments.of("", "", "public"),
+        Arguments.of("", "t", "cy"),
+        Arguments.of("@team", "t", "public"),
+        Arguments.of("@team", "@team", "cy"));
   }
 
   /** A name with {@code @} is a role's, and the empty one is the schema's. */
