@@ -136,7 +136,7 @@ public final class UpCommand extends ReportingCommand {
       throw Parallel.interrupted();
     }
     cluster.detach();
-    Files.write(mark, new byte[0]);
+    letOptionsStand(folder());
     if (cluster.storageIsOneProcess()) {
       terminal()
           .note(
@@ -154,6 +154,10 @@ public final class UpCommand extends ReportingCommand {
     cluster.requireNotShutDown();
     report(nodes, lines);
     return true;
+  }
+
+  static void letOptionsStand(Path folder) throws IOException {
+    Files.write(folder.resolve(OPTIONS_STAND), new byte[0]);
   }
 
   /** A cluster that has lost history stays up, since it must run for the loss to be accepted. */

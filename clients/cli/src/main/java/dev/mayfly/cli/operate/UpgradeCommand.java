@@ -16,6 +16,10 @@ public final class UpgradeCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     LocalCluster cluster = LocalCluster.open(folder());
+    if (!LocalCluster.isShutDown(folder())) {
+      // The 'up' of 0.5.0 has not said so.
+      UpCommand.letOptionsStand(folder());
+    }
     cluster.upgrade(terminal()::note);
     LevelStatus status = api().level();
     report(status, LevelCommand.describe(status));
