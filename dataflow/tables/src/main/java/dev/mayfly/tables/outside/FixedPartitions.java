@@ -1,7 +1,6 @@
 package dev.mayfly.tables.outside;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileStream;
-import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericFixed;
@@ -84,16 +82,6 @@ final class FixedPartitions {
             super.writeFixed(type, value, out);
           }
         };
-    var bytes = new ByteArrayOutputStream();
-    try (var out = new DataFileWriter<>(encoding)) {
-      head.getMetaKeys().stream()
-          .filter(key -> !DataFileWriter.isReservedMeta(key))
-          .forEach(key -> out.setMeta(key, head.getMeta(key)));
-      out.create(head.getSchema(), bytes);
-      for (GenericRecord entry : entries) {
-        out.append(entry);
-      }
-    }
-    return bytes.toByteArray();
+    return AvroCopy.of(head, head.getSchema(), entries, encoding);
   }
 }

@@ -8,8 +8,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.file.SeekableByteArrayInput;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.ManifestFile;
@@ -122,14 +124,21 @@ public final class OutsideFiles implements FileIO {
 
   /** Avro's reader would take a file that is cut off for one with fewer entries. */
   byte[] readAvro(String location, long leastLength) {
+    byte[] bytes;
     try {
-      byte[] bytes = read(location);
-      if (bytes.length < leastLength || !endsWithABlock(bytes)) {
-        throw new BadInputException(location + " is damaged: it is cut off, or is not Avro.");
-      }
-      return bytes;
+      bytes = read(location);
     } catch (IOException e) {
       throw new StorageFault(e);
+    }
+    if (bytes.length < leastLength || !endsWithABlock(bytes)) {
+      throw new BadInputException(location + " is damaged: it is cut off, or is not Avro.");
+    }
+    try {
+      return IntegerWidths.asSpecified(bytes);
+    } catch (DataFileWriter.AppendWriteException e) {
+      throw new BadInputException(location + " has a number that is too large for its field.", e);
+    } catch (IOException | AvroRuntimeException e) {
+      throw new BadInputException(location + " is damaged.", e);
     }
   }
 
