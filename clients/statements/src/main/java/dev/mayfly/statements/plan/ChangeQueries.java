@@ -1,6 +1,7 @@
 package dev.mayfly.statements.plan;
 
 import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.SharedValue;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.script.Target;
@@ -52,11 +53,12 @@ final class ChangeQueries {
     List<Statement.MergeCase> cases = merge.cases();
     QueryText number = caseNumber(merge);
     List<Object> parts =
-        new ArrayList<>(List.of("SELECT", Tokens.quoteName(merge.alias()) + ".*,", number));
+        new ArrayList<>(
+            List.of("SELECT", Tokens.quoteName(merge.alias()) + ".*,", SharedValue.item(number)));
     for (int at = 0; at < cases.size(); at++) {
       for (QueryText value : cases.get(at).values()) {
         // A value may fail on the rows of other cases.
-        parts.addAll(List.of(", CASE WHEN", number, "=", at, "THEN (", value, ") END"));
+        parts.addAll(List.of(", CASE WHEN", SharedValue.USE, "=", at, "THEN (", value, ") END"));
       }
     }
     String join = cases.stream().allMatch(Statement.MergeCase::matched) ? "JOIN" : "LEFT JOIN";

@@ -10,6 +10,7 @@ import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.WindowFunctions;
 import dev.mayfly.sql.script.Respellings;
+import dev.mayfly.sql.script.SharedValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -270,6 +271,9 @@ final class ExpressionMask {
       return aggregates.aggregate(call);
     } else if (name.equals(Lambdas.AS_CALL) && call.operandCount() > 1) {
       return nested.lambda(call);
+    } else if (name.equals(SharedValue.FUNCTION)) {
+      return new Opaque("shared value", new Meaning.Shared(), call.getParserPosition())
+          .of(mask(call.getOperandList()));
     } else if (call.getKind() == SqlKind.OTHER
         && name.equals(Respellings.AS_WRITTEN)
         && !call.operand(0).isA(SqlKind.QUERY)) {

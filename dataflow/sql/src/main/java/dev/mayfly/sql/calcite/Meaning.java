@@ -16,6 +16,9 @@ public sealed interface Meaning {
   /** Trino's {@code CASE x}. Its operands are x, each WHEN, each THEN, and the ELSE. */
   record SimpleCase() implements Meaning {}
 
+  /** The item that others read, which is its operand. With no operand, it reads that item. */
+  record Shared() implements Meaning {}
+
   /** The column that USING makes of two, by a function of both. */
   record Merged(String function) implements Meaning {}
 

@@ -53,6 +53,9 @@ final class Expressions {
   /** The window calls that the input already has as columns. */
   private final IdentityHashMap<RexNode, Expr> computed = new IdentityHashMap<>();
 
+  /** The column of the item that other items read, once the input has it. */
+  private @Nullable Expr shared;
+
   private List<Ordering> inputOrder = List.of();
 
   /** The values of the parameters of the lambdas around what is being translated. */
@@ -82,6 +85,13 @@ final class Expressions {
     Windows found = new Windows();
     windows = found;
     inputOrder = order;
+    for (RexNode node : nodes) {
+      if (shared == null && meaning(node) instanceof Meaning.Shared) {
+        Expressions after = after(((RexCall) node).getOperands(), found);
+        after.shared = after.columns.getLast();
+        return after.project(nodes, order);
+      }
+    }
     if (computed.isEmpty() && nodes.stream().anyMatch(Expressions::mixesWindowAndSubquery)) {
       return afterWindows(nodes, found).project(nodes, order);
     }
@@ -113,12 +123,19 @@ final class Expressions {
   /** Computes the windows first, so that a subquery can depend on them. */
   private Expressions afterWindows(List<RexNode> nodes, Windows found) {
     List<RexNode> calls = nodes.stream().flatMap(node -> windowsIn(node).stream()).toList();
-    List<Expr> results = calls.stream().map(this::translate).toList();
-    Plan wide = found.project(subqueries.plan(), Relations.concat(readings, results));
-    Expressions after = new Expressions(subqueries.over(wide), arguments, inside, dialect);
+    Expressions after = after(calls, found);
     for (int call = 0; call < calls.size(); call++) {
       after.computed.put(calls.get(call), after.columns.get(columns.size() + call));
     }
+    return after;
+  }
+
+  /** Goes on over an input that has these values as further columns. */
+  private Expressions after(List<RexNode> values, Windows found) {
+    List<Expr> results = values.stream().map(this::translate).toList();
+    Plan wide = found.project(subqueries.plan(), Relations.concat(readings, results));
+    Expressions after = new Expressions(subqueries.over(wide), arguments, inside, dialect);
+    after.shared = shared;
     return after;
   }
 
@@ -462,6 +479,7 @@ final class Expressions {
     return switch (operator.meaning()) {
       case Meaning.Constant(Expr value) -> value;
       case Meaning.Parameter(int index) -> arguments.get(index);
+      case Meaning.Shared() -> Objects.requireNonNull(shared);
       case Meaning.Condition() -> condition(call.getOperands().getFirst(), call);
       case Meaning.Variable(int index) -> variables.get(index);
       case Meaning.Lambda _ ->

@@ -64,6 +64,10 @@ class RowChangesTest {
         WHEN NOT MATCHED AND n = 0 THEN INSERT (note, id) VALUES (CASE WHEN n = 0 THEN 'zero' END, s.id) \
         WHEN NOT MATCHED THEN INSERT VALUES (s.id, NULL, n, NULL)
         MERGE INTO t AS a USING (SELECT min(id) AS id FROM t) b ON a.id = b.id WHEN MATCHED THEN UPDATE SET note = 'least'
+        MERGE INTO t USING (VALUES (3, 0), (7, 2), (8, 5), (20, 0), (21, 4)) AS s (id, n) ON t.id = s.id \
+        WHEN MATCHED AND n IN (SELECT count(*) - count(*) FROM t) THEN UPDATE SET note = NULL \
+        WHEN MATCHED AND n = 2 THEN UPDATE SET price = (SELECT max(u.id) % s.n FROM t u WHERE u.id <= s.id) \
+        WHEN NOT MATCHED AND n > 0 THEN INSERT (id, price) VALUES (s.id, (SELECT count(*) FROM t) % n)
         DELETE FROM t WHERE id NOT IN (SELECT min(id) FROM t GROUP BY day)
         DELETE FROM t
         """;
