@@ -36,3 +36,12 @@ Marking such folders at an upgrade would not help. One that has lost its files c
 
 Three more ways were weighed, and none was built. The journal of `put` is forgotten soon after a put has ended, so it can't show that a folder once had files. Refusing every folder that has only outputs from before 0.5.0
 would stop the readers of all old daily results. A mark by the reader that is refused helps only a user who has been warned already, and would refuse a folder of outputs for good once it had had a stray file.
+
+**No fix is possible for those old folders.** On the real 0.4.0, I published `SELECT 100 AS n` at `files/summary` and at `outs/summary`. An S3 client had first stored `files/a.csv`, and later deleted it.
+
+| Folder | Sum while the file was there | Right answer afterwards | What it holds afterwards |
+|---|---|---|---|
+| `files` | 1 | A refusal, since it has no file | One manifest |
+| `outs` | 100 | 100 | One manifest |
+
+The two manifests differed only in their paths, random ids and times. The file came and went without any command of Mayfly, so nothing records it as a fact of the folder.

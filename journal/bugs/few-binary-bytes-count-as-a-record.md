@@ -17,3 +17,12 @@ This bug is open. It was noted when [the test for binary files](../what-a-file-s
 So even the strictest limit leaves the bug, and it would refuse Hive's files in Latin-1. What is left is byte for byte a line of Latin-1, and a column that a job does not read may hold that.
 
 **Test.** `DriftingFilesTest.aFewBinaryBytesAreNoRecord` is expected to fail.
+
+**No fix is possible.** These two programs write the same eight bytes, and `count(*)` gives 1 for them:
+
+| Writer | Right answer |
+|---|---|
+| `struct.pack("<q", 4050765991979987505)`, a binary counter | A refusal |
+| `b"12345678"`, an export of one id | One row |
+
+Those bytes are even valid UTF-8, so no stricter test of the encoding closes the bug. Among those that are not, `Göteborg` in Latin-1 is also a big-endian double.

@@ -20,3 +20,12 @@ Ignoring every line that ends in a separator would be simpler. But `1001,` is a 
 **Cost.** Rows of those three kinds go unnoticed between two stray quotes if a bad line lies among them, as in 0.3.0. So do rows of only text if the bad line is the first or the last. With no bad line they are still refused.
 Such a file is also sound CSV with one long value. `DriftingFilesTest.strayQuotesHideNoRowsOfTextWhenTheLineThatOpensThemIsBadToo` is marked as expected to fail.
 A list of numbers with no indent, after a column of numbers, has the same bytes as rows, and needs `quote` to be set.
+
+**No fix is possible for what is left.** Two writers gave the same bytes, `c,query⏎a,"red, shoes⏎b,socks⏎d,tv 55"⏎`, and Mayfly counts one row in them.
+
+| Writer | What it was given | Right answer |
+|---|---|---|
+| `",".join`, which quotes nothing | Three rows, whose queries are `"red, shoes`, `socks` and `tv 55"` | A refusal |
+| Python's `csv.writer` | One row, whose query is `red, shoes⏎b,socks⏎d,tv 55` | That row |
+
+The second is plain RFC 4180, which the manual promises to read. Making line breaks in values opt-in would refuse it, and every sound export of addresses or comments with it.

@@ -74,3 +74,12 @@ Each other sign that was weighed is also found in ordinary files:
 | A text or undeclared column had only numbers until then | Postcodes that are numbers until the first British row |
 | A number is in one text column before it, and in another after it | Pairs of search terms. If one term in twenty is a number, about one line in 500 has such neighbours. It would also miss a swap of two texts, such as `src` and `dst` |
 | A member of a gzip file starts there | A log whose writer appends a member for each batch of rows |
+
+**Two writers, one file.** Python's `csv.writer` gave the same bytes for both inputs of each row. So any rule is wrong for one of them.
+
+| Bytes | As two joined exports | As one export | Mayfly counts |
+|---|---|---|---|
+| `src,dst⏎oslo,rome⏎to,from⏎bern,riga⏎` | Two trips, the second from `riga` | Three pairs of words | 3 |
+| `name,qty⏎bob,1⏎customer,amount⏎cy,2⏎`, with `max_bad_records 1` | A refusal, since the columns may have moved | Two rows and a bad record | 3, since a count reads no `qty` |
+
+Refusing both would refuse every table of text that has a row of different words.

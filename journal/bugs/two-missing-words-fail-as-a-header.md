@@ -53,3 +53,8 @@ and each task that meets such a line would have to read the whole file, for the 
 ## Cost
 
 The row `h2,E404,E500` under `host,p50,p99` needs `repeated_headers 'data'`.
+
+## Why the refusal stays
+
+Python's `csv.writer` gave `host,p50,p99⏎h1,1,2⏎h2,E404,E500⏎h3,3,4⏎` both for one export of three rows, and for two exports of one row each, of which the second has the columns `h2`, `E404` and `E500`.
+The count of hosts is 3 for one and 2 for the other, so no reader can be right for both. Mayfly refuses line 3, and names the option that settles it.
