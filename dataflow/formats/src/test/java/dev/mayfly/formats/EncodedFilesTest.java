@@ -83,6 +83,9 @@ final class EncodedFilesTest {
     "t.csv, UTF-16, UTF-16BE, \ufeff😀",
     "t.csv, ISO-8859-1, X-UTF-32LE-BOM, \ufeff😀",
     "t.csv, Shift_JIS, Shift_JIS, 表ソ",
+    "t.csv, ISO-2022-JP, ISO-2022-JP, 表表表表表表表表表表表表表表表表",
+    "t.csv.gz, ISO-2022-KR, ISO-2022-KR, 한한한한한한한한한한한한한한한한",
+    "t.csv, x-IBM939, x-IBM939, 表表表表表表表表表表表表表表表表",
     "t.csv.gz, UTF-16, UTF-16, é😀",
     "t.csv.zst, GB18030, GB18030, 表😀"
   })
@@ -93,7 +96,7 @@ final class EncodedFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"t.csv, ISO-2022-JP", "whole.csv.zst, UTF-8", "whole.csv.zst, UTF-16"})
+  @CsvSource({"t.csv, x-ISO-2022-CN-GB", "whole.csv.zst, UTF-8", "whole.csv.zst, UTF-16"})
   void soShouldOneWhoseDecoderHasAStateThatCannotBeSaved(String name, String charset)
       throws IOException {
     double share = shareOfLastAttempt(table(name, charset, charset, "表"), "表");

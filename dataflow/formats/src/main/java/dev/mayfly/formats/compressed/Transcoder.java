@@ -1,5 +1,6 @@
 package dev.mayfly.formats.compressed;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
 import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
@@ -20,13 +21,13 @@ import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.CodingErrorAction;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
 /**
  * Turns a file in another encoding into UTF-8. A mark's state has the encoding, the offset of a
- * character in the encoded bytes, and a mark of their decompressor that lies a little before it.
+ * character in the encoded bytes, the shifts that hold there, and a mark of their decompressor that
+ * lies a little before it.
  */
 public final class Transcoder extends Decompressor {
   private static final int BUFFER_BYTES = 32 << 10;
@@ -34,16 +35,12 @@ public final class Transcoder extends Decompressor {
   /** The most encoded bytes that a resume passes over, which it does in one step. */
   private static final int MOST_SKIPPED = 4 << 20;
 
-  /** The encodings of several bytes in which no character depends on an earlier one. */
-  private static final Pattern WITHOUT_SHIFTS =
-      Pattern.compile(
-          "UTF-.*|EUC-..|GB.*|Big5.*|Shift_JIS|windows-31j|x-windows-9(49|50)|x-mswin-936");
-
   private final InputStream source;
   private final InputStream encoded;
   private final CharsetDecoder decoder;
   private final CharsetEncoder encoder =
       UTF_8.newEncoder().onMalformedInput(CodingErrorAction.REPLACE);
+  private final Shifts shifts;
   private final boolean leavesMarks;
   private final ByteBuffer in = ByteBuffer.allocate(BUFFER_BYTES).limit(0);
   private final CharBuffer chars = CharBuffer.allocate(2 * BUFFER_BYTES);
@@ -62,6 +59,7 @@ public final class Transcoder extends Decompressor {
     this.encoded = encoded;
     this.fetchedEnd = offset;
     this.decoder = charset.newDecoder();
+    this.shifts = new Shifts(charset);
     this.leavesMarks = canResumeIn(charset);
   }
 
@@ -76,10 +74,14 @@ public final class Transcoder extends Decompressor {
       var state = new DataInputStream(new ByteArrayInputStream(from.state()));
       Charset charset = Charset.forName(state.readUTF());
       long offset = state.readLong();
+      byte[] replay = state.readUTF().getBytes(ISO_8859_1);
       Mark below = Mark.read(state);
       InputStream source = decompressed.apply(below);
       source.skipNBytes(offset - below.text());
-      return new Transcoder(source, source, offset, charset, from);
+      var resumed = new Transcoder(source, source, offset, charset, from);
+      var _ = resumed.decoder.decode(ByteBuffer.wrap(replay), resumed.chars, false);
+      resumed.shifts.follow(replay, replay.length);
+      return resumed;
     }
     InputStream source = decompressed.apply(from);
     BOMInputStream unmarked =
@@ -96,8 +98,7 @@ public final class Transcoder extends Decompressor {
 
   /** Whether a new decoder can start at any character. */
   public static boolean canResumeIn(Charset charset) {
-    return WITHOUT_SHIFTS.matcher(charset.name()).matches()
-        || (charset.canEncode() && charset.newEncoder().maxBytesPerChar() == 1);
+    return Shifts.areKnownIn(charset);
   }
 
   @Override
@@ -128,6 +129,7 @@ public final class Transcoder extends Decompressor {
       decoder.flush(chars);
     }
     markIfDue(start);
+    shifts.follow(in.array(), in.position());
     encoder.encode(chars.flip(), out.clear(), ended);
     chars.compact();
     out.flip();
@@ -146,6 +148,7 @@ public final class Transcoder extends Decompressor {
       var state = new DataOutputStream(bytes);
       state.writeUTF(decoder.charset().name());
       state.writeLong(offset);
+      state.writeUTF(shifts.replay());
       below.write(state);
       leaveMark(below.stored(), bytes.toByteArray());
     }
