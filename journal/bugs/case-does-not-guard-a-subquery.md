@@ -51,6 +51,9 @@ Treating the aggregate itself as a step that can fail was the other way. It woul
 and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 90 subqueries, marked as expected to fail.
 A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. Gathering the notes of all subqueries in one union would save none, since each of its inputs is a stage too.
 
+**A higher limit was tried, and undone.** With the planner's limits on stages and guards at 1,024, that test's query gave the right rows, after 25 s of processor time. With 150 subqueries it took 81 s, and with 250 it had not ended when the run was stopped at 280 s.
+So the cost grows faster than the square, and a gateway's minute for planning would be the next limit, at not many more subqueries than today. The scheduler also checks its limit as it applies a record, and bounds its memory by it, so a higher one would need a new kind of record.
+
 **Test.** `GuardsTest.caseGuardsASubquery` runs each query in both ways, and `aSubqueryStillFailsWhereItsBranchIsPicked` shows that no failure is lost.
 `caseGuardsAnyNumberOfSubqueries` runs up to 80, and `aDeferredFailureReachesOnlyTheOuterRowsThatDependOnIt` follows a note through each kind of step.
 

@@ -17,4 +17,4 @@ Moving it below the `UNNEST` in the plan was the other option. It would not reac
 
 **Cost.** A batch ends with each row that has a long value. A function of the array and of the element, such as a lambda that reads both or a search for a nested key, still goes through the array for each element,
 which `soShouldAFunctionThatAlsoReadsTheElement` shows, marked as expected to fail.
-A join or an exchange between `UNNEST` and the lookup still copies the array.
+A join or an exchange between `UNNEST` and the lookup can still copy the array, as the marked `soShouldASubscriptAfterAJoin` shows.

@@ -11,3 +11,5 @@
 **Test.** `AssignmentsTest.aRoundedExtremeDoesNotHideBehindADoubleThatItTiesWith`. All eight forms failed before the fix.
 
 **Cost.** A third copy of each column that such a number can reach, in a write alone. It was not timed.
+
+**Still open.** A write fails needlessly if the `DOUBLE` is the true extreme, and the number that lost was rounded to it, since the witness that steps from zero then wins. `AssignmentsTest.norShouldOneThatLosesATie` is marked as expected to fail.

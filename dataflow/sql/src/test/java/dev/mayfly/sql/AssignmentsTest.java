@@ -313,4 +313,19 @@ class AssignmentsTest {
             assertThat(stored(query, "9007199254740993", "BIGINT", Dialect.MAYFLY))
                 .containsExactly("1"));
   }
+
+  /** The integer rounds to the DOUBLE, which is the true result and is exact. */
+  @ParameterizedTest
+  @ValueSource(strings = {"greatest(n, 9007199254740996e0)", "least(-n, -9007199254740996e0)"})
+  void norShouldOneThatLosesATie(String value) {
+    String query = "SELECT " + value + " FROM t WHERE n > 0";
+    KnownBug.shows(
+        "least-stores-a-rounded-number-that-ties",
+        "would be rounded",
+        () ->
+            assertThat(stored(query, "9007199254740995", "BIGINT", Dialect.MAYFLY))
+                .singleElement()
+                .asString()
+                .endsWith("9007199254740996"));
+  }
 }

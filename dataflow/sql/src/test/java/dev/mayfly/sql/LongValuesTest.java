@@ -2,6 +2,7 @@ package dev.mayfly.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.testkit.JobTester;
 import dev.mayfly.testports.KnownBug;
@@ -51,6 +52,32 @@ final class LongValuesTest {
         "element-of-a-long-array-costs-its-length",
         "time for long arrays",
         () -> assertThat(longOnes).as("time for long arrays").isLessThan(2 * shortOnes));
+  }
+
+  @Test
+  void soShouldASubscriptAfterAJoin() throws IOException {
+    var _ = bytesAllocatedByAJoin(20);
+    long shortOnes = bytesAllocatedByAJoin(20);
+    long longOnes = bytesAllocatedByAJoin(2000);
+
+    KnownBug.shows(
+        "element-of-a-long-array-costs-its-length",
+        "bytes for long arrays",
+        () -> assertThat(longOnes).as("bytes for long arrays").isLessThan(2 * shortOnes));
+  }
+
+  private static long bytesAllocatedByAJoin(int length) throws IOException {
+    String query =
+        """
+        WITH numbers AS (SELECT n FROM UNNEST(sequence(0, 3999)) v (n)),
+          t AS (SELECT array_agg(n) AS a FROM numbers GROUP BY n - n %% %d)
+        SELECT count(a[n %% 20 + 1]) FROM numbers LEFT JOIN (SELECT a, x FROM t, UNNEST(a) u (x)) ON n = x
+        """;
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    var output = new Output(Sql.compile(query.formatted(length)), "csv");
+    long start = threads.getCurrentThreadAllocatedBytes();
+    assertThat(new JobTester().run(output).sortedLines()).containsExactly("4000");
+    return threads.getCurrentThreadAllocatedBytes() - start;
   }
 
   private static long processorNanos(String select, int length) throws IOException {

@@ -101,16 +101,19 @@ final class MisspelledFieldsTest {
     assertThat(run(";" + query, "rare")).containsExactly("1");
   }
 
-  @Test
-  void soShouldOneWhoseRowIsGathered() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "array_agg(place)[1].zip FROM t",
+        "p.zip FROM (SELECT first_value(place) OVER () AS p FROM t)"
+      })
+  void soShouldOneWhoseRowIsGathered(String select) throws IOException {
     tester.put("t/a.jsonl", LINE);
 
     KnownBug.shows(
         "unused-json-field-fails-a-top-n-subquery",
         "has the field place.rare",
-        () ->
-            assertThat(run("; SELECT array_agg(place)[1].zip FROM t", "rare"))
-                .containsExactly("1"));
+        () -> assertThat(run("; SELECT " + select, "rare")).containsExactly("1"));
   }
 
   @Test
