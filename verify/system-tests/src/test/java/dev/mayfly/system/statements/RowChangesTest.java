@@ -66,8 +66,8 @@ class RowChangesTest {
         MERGE INTO t AS a USING (SELECT min(id) AS id FROM t) b ON a.id = b.id WHEN MATCHED THEN UPDATE SET note = 'least'
         MERGE INTO t USING (VALUES (3, 0), (7, 2), (8, 5), (20, 0), (21, 4)) AS s (id, n) ON t.id = s.id \
         WHEN MATCHED AND n IN (SELECT count(*) - count(*) FROM t) THEN UPDATE SET note = NULL \
-        WHEN MATCHED AND n = 2 THEN UPDATE SET price = (SELECT max(u.id) % s.n FROM t u WHERE u.id <= s.id) \
-        WHEN NOT MATCHED AND n > 0 THEN INSERT (id, price) VALUES (s.id, (SELECT count(*) FROM t) % n)
+        WHEN MATCHED AND n = 2 THEN UPDATE SET price = (SELECT max(u.id) + s.n FROM t u WHERE u.id <= s.id) \
+        WHEN NOT MATCHED AND n > 0 THEN INSERT (id, price) VALUES (s.id, (SELECT count(*) FROM t) + n)
         DELETE FROM t WHERE id NOT IN (SELECT min(id) FROM t GROUP BY day)
         DELETE FROM t
         """;
@@ -87,6 +87,20 @@ class RowChangesTest {
         assertThat(sql.rows(all)).as(change).containsExactlyInAnyOrderElementsOf(expected);
       }
     }
+  }
+
+  @Test
+  void aSubqueryOfAMergeFailsOnlyInTheRowsOfItsClause() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "clauses");
+    sql.run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 10), (2, 20)) v (id, n)");
+    sql.run(
+        """
+        MERGE INTO t USING (VALUES (1, 0), (2, 7)) s (id, d) ON t.id = s.id
+        WHEN MATCHED AND d = 0 THEN UPDATE SET n = -1
+        WHEN MATCHED THEN UPDATE SET n = (SELECT max(u.n % d) FROM t u)
+        """);
+
+    assertThat(sql.rows("SELECT * FROM t ORDER BY id")).containsExactly("1 -1", "2 6");
   }
 
   @Test
