@@ -72,9 +72,10 @@ final class LongValuesTest {
         WITH numbers AS (SELECT n FROM UNNEST(sequence(0, 3999)) v (n)),
           t AS (SELECT array_agg(n) AS a FROM numbers GROUP BY n - n %% %d)
         SELECT count(a[n %% 20 + 1]) FROM numbers LEFT JOIN (SELECT a, x FROM t, UNNEST(a) u (x)) ON n = x
-        """;
+        """
+            .formatted(length);
     var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    var output = new Output(Sql.compile(query.formatted(length)), "csv");
+    var output = new Output(Sql.compile(query), "csv");
     long start = threads.getCurrentThreadAllocatedBytes();
     assertThat(new JobTester().run(output).sortedLines()).containsExactly("4000");
     return threads.getCurrentThreadAllocatedBytes() - start;
