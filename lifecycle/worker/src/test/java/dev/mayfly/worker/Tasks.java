@@ -10,6 +10,7 @@ import java.io.File;
 import java.io.InputStream;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -17,6 +18,9 @@ import java.util.concurrent.locks.LockSupport;
 /** Job code for real workers. It may use nothing but the JDK and the API. */
 final class Tasks {
   private static final List<long[]> HOARD = new ArrayList<>();
+
+  static volatile long[] garbage = {};
+  private static Object[] chain = {};
 
   private Tasks() {}
 
@@ -146,6 +150,28 @@ final class Tasks {
             Thread.onSpinWait();
           }
         });
+  }
+
+  /** Nearly fills the heap with small objects, and then makes only garbage in one endless step. */
+  static Scripted thrashes() {
+    return new Scripted(
+        _ -> {
+          MemoryUsage eden =
+              ManagementFactory.getMemoryPoolMXBeans().stream()
+                  .filter(pool -> pool.getName().equals("Eden Space"))
+                  .findAny()
+                  .orElseThrow()
+                  .getCollectionUsage();
+          while (eden.getUsed() > eden.getMax() / 5 * 4) {
+            garbage = new long[1000];
+          }
+          for (int i = 0; i < 1000; i++) {
+            chain = new Object[] {chain, new long[3]};
+            garbage = new long[6];
+          }
+          return true;
+        },
+        _ -> {});
   }
 
   /** Its memory stays full after it has failed. */

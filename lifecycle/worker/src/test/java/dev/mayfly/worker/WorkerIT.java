@@ -282,6 +282,17 @@ class WorkerIT {
   }
 
   @Test
+  void reportsAHeapThatIsSoFullThatItOnlyCollects() throws Exception {
+    try (Peer peer = stand.invoke(LIFE)) {
+      // A backup takes no periodic checkpoints.
+      peer.grant(grant(Tasks.thrashes()).setBackup(true));
+      Failure failure = peer.next().getFailure();
+      assertThat(failure.getCause()).isEqualTo(Cause.OUT_OF_MEMORY);
+      assertThat(failure.getMessage()).contains("collecting it takes nearly all the time");
+    }
+  }
+
+  @Test
   void saysWhyItCouldNotDialOrStart() throws Exception {
     stand.api.invoke("{\"not\": \"ours\"}", LIFE);
     assertThat(stand.api.result().body()).contains("Mayfly.BadPayload");

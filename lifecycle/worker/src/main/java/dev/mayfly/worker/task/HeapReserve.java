@@ -16,6 +16,9 @@ public final class HeapReserve {
 
   private static volatile boolean settled;
 
+  /** It is made with the reserve, while there is still room to load its classes. */
+  private static volatile @Nullable Thrashing thrashing;
+
   private HeapReserve() {}
 
   /** Takes the reserve if it is time to. Cheap enough to call after every step. */
@@ -30,6 +33,19 @@ public final class HeapReserve {
     if (!settled) {
       settled = true;
       reserve = new byte[BYTES];
+      thrashing = new Thrashing();
+    }
+  }
+
+  /**
+   * The same as {@link #check}, and throws if the heap is all but full. Only the timer calls it.
+   */
+  public static void watch() {
+    check();
+    Thrashing watch = thrashing;
+    if (watch != null && watch.isUnderWay()) {
+      throw new OutOfMemoryError(
+          "the heap is so full that collecting it takes nearly all the time");
     }
   }
 
@@ -37,5 +53,6 @@ public final class HeapReserve {
   public static synchronized void release() {
     settled = true;
     reserve = null;
+    thrashing = null;
   }
 }

@@ -1,0 +1,21 @@
+# A worker whose heap thrashed counted as lost
+
+**Found by** the tester of the engine, a model, with [a wide `MERGE`](merge-of-a-wide-table-runs-out-of-memory.md).
+
+**How it showed.** The task was tried until its deadline, and never reported a lack of memory.
+
+**Cause.** The serial collector goes on while it frees anything. A small program that kept two thirds of its small objects filled a heap of 1.6 GB in 5 s, and got its `OutOfMemoryError` after 65 s.
+Its timer thread ran between the collections at first, and no longer once the last bytes were going. A worker has lost its lease by then.
+
+| Option | Result |
+|---|---|
+| The timer reports a heap that is 80% full, with collections at 90% of 4 s | Tried first, and no worker reported. I guessed that no thread runs between such collections, which that program showed to be wrong. Why it failed is not known |
+| The parallel collector, which has a limit on its share | The same program took 120 s to fail, on a busy machine |
+| **The timer reports once collections leave eden three quarters full, and have taken 90% of 2 s** | Chosen. Its classes are loaded with the heap's reserve, while there is room |
+
+With the `MERGE`'s own fix taken out, the tester's script now ends with "the task ran out of memory".
+
+**Test.** `WorkerIT.reportsAHeapThatIsSoFullThatItOnlyCollects`. Without the fix, the worker sent nothing but heartbeats.
+
+**Cost.** A worker loads Java's management classes once a third of its heap is in use. A task with over 90% of the heap alive, which crawled on, now fails or moves to a larger size.
+One collection that outlasts a whole lease is still a lost worker.
