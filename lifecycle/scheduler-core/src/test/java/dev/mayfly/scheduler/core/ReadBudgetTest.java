@@ -11,11 +11,9 @@ import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans whose every position is one read, on a store that serves 5,500 a second. */
@@ -93,24 +91,13 @@ class ReadBudgetTest {
     assertThat(workerSeconds).isLessThan((long) (1.25 * least * real / READS_EACH));
   }
 
-  /** Trying a higher rate costs most where many tasks are ready to use it. */
   @ParameterizedTest
-  @CsvSource({"10, 1.25", "60, 1.25", "500, 1.3"})
-  void aScanFindsTheRateHoweverItWasPlanned(int tasks, double mostBill) {
+  @ValueSource(ints = {10, 60, 500})
+  void aScanFindsTheRateHoweverItWasPlanned(int tasks) {
     rig = new Rig(SLOTS);
     String job = rig.submit(ANA, scan(tasks, 200));
     assertThat(runToEnd(job)).isLessThan(220);
-    assertThat(workerSeconds).isLessThan((long) (mostBill * 20 * 200));
-  }
-
-  @Test
-  void aScanOfManyTasksFindsTheRateWithinTheSameBill() {
-    rig = new Rig(SLOTS);
-    runToEnd(rig.submit(ANA, scan(500, 200)));
-    KnownBug.shows(
-        "scan-of-many-tasks-pays-for-finding-the-rate",
-        "the bill",
-        () -> assertThat(workerSeconds).as("the bill").isLessThan((long) (1.25 * 20 * 200)));
+    assertThat(workerSeconds).isLessThan((long) (1.25 * 20 * 200));
   }
 
   @Test

@@ -94,7 +94,9 @@ public final class ReadBudget {
     Scan scan = scans.computeIfAbsent(stage, _ -> newScan());
     measure(scan, running, seconds);
     int now = running.size();
-    if (context.since(scan.decidedAtMs) >= PERIOD_MS) {
+    // Warming up would only raise the need of a new scan that is already refused most of its reads.
+    boolean swamped = !scan.settled && scan.throttled > scan.served;
+    if (swamped || context.since(scan.decidedAtMs) >= PERIOD_MS) {
       observeStore();
       double best = shareOf(stage) / scan.readsEach;
       scan.width = choose(scan, now, best);
