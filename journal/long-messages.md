@@ -6,7 +6,7 @@ A checkpoint lists its new segments, the objects that its state keeps and any ta
 | Option | Result |
 |---|---|
 | Put a long list in an object that the message names | Not built. Applying a record reads no storage, and the rules need every name: to sweep, to roll back and to make tasks. The leader would have fetched the object and logged the same bytes, with one more step that can fail |
-| Keep whole attempts' folders, and list the objects only in the state | Not built. It has no limit, but helps only the kept objects, and changes the rule for what is dead |
+| Keep whole attempts' folders, and list the objects only in the state | [Added later](bugs/large-window-partition-overflows-checkpoint.md#over-300000-kept-objects), for lists that outgrow a frame. It helps only the kept objects, and changes the rule for what is dead |
 | Pack a window's chunks, shorten notes and shrink plans | Not built. These are three special cases, and the next list would fail again |
 | Let a frame be as long as a log entry allows | Chosen. A checkpoint may take 24 MiB, which is 32 times more and the same as a submitted plan |
 

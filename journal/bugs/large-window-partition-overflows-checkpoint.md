@@ -17,8 +17,14 @@ that. [long-messages.md](../long-messages.md) has the options.
 
 **Cost.** The workers' protocol is version 2.
 
-**Still open.** A task that keeps over about 300,000 objects fails, with a message that states the limit. At the window's
-rate that is about 400 GB in one partition. Each checkpoint names all that it keeps, and an entry of the log is bounded, so a fix
-needs checkpoints that name only what changed, and a grant that is fetched in parts. That was not built. Compression was sized instead: a list of 500,000
-typical names shrinks from 43 to 6 MB. That would only move the limit, and every member would still hold the names in full for each such task.
-`TaskAttemptTest.aCheckpointMayKeepHalfAMillionObjects` is marked.
+## Over 300,000 kept objects
+
+That fix left a limit of about 300,000 kept objects, or 400 GB in one partition of a window. Compression would only have moved it: a list of 500,000 typical names shrinks from 43 to 6 MB,
+and every member would still hold the names.
+
+From level 6, a list of over 12 MiB goes into an object of its own. The checkpoint names that object and the folders of the attempts that wrote the others. No sweep takes anything from such a folder,
+and the loss of an object in it rolls the task back.
+
+**Test.** `TaskAttemptTest.aCheckpointMayKeepHalfAMillionObjects`, which had been marked, `KeptFoldersTest`, and `ManyKeptObjectsTest` on real processes. No window of that size was run, and the simulator's workers keep no folders.
+
+**Cost.** Two new fields. Such a task writes its whole list at each checkpoint, and its spent objects stay until it keeps nothing in their folder. The worker's heap still holds the list.

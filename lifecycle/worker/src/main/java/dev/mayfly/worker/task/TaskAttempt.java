@@ -110,7 +110,7 @@ public final class TaskAttempt implements AutoCloseable {
             : Optional.empty();
     task.restore(
         new AttemptContext(
-            grant,
+            KeptLists.expand(grant, reads),
             payloadBytes,
             saved,
             stage,
@@ -206,6 +206,9 @@ public final class TaskAttempt implements AutoCloseable {
           new SnapshotWriter(writes, jobFolder, builder, sequel == Saved.Sequel.STOPS);
       Objects.requireNonNull(task).snapshot(state);
       state.finish();
+      if (grant.getMayKeepFolders()) {
+        KeptLists.storeIfLong(builder, writes);
+      }
       notePosition();
       cut(cuts, builder, sequel);
       phase = Phase.RUNNING;

@@ -3,6 +3,7 @@ package dev.mayfly.worker.task;
 import static dev.mayfly.worker.lease.Saved.Sequel.CONTINUES;
 import static dev.mayfly.worker.lease.Saved.Sequel.FINISHES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.mayfly.api.task.InputFile;
@@ -17,7 +18,6 @@ import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.storage.MemoryStore;
-import dev.mayfly.testports.KnownBug;
 import dev.mayfly.worker.Scripted;
 import dev.mayfly.worker.lease.Saved;
 import dev.mayfly.worker.training.Grants;
@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -307,23 +308,39 @@ class TaskAttemptTest {
   }
 
   @Test
-  void aCheckpointMayKeepHalfAMillionObjects() {
-    KnownBug.shows(
-        "large-window-partition-overflows-checkpoint",
-        "a checkpoint may take 24 MiB, and this one names 0 segments of one step, 500000 kept"
-            + " objects",
-        () -> assertKeeps(500_000));
+  void aCheckpointMayKeepHalfAMillionObjects() throws Exception {
+    Scripted keeps =
+        new Scripted(
+            task -> {
+              if (task.savedState().isPresent()) {
+                assertThat(task.keptState().equals(objects(500_000))).as("all, in order").isTrue();
+              }
+              return task.savedState().isEmpty();
+            },
+            snapshot -> objects(500_000).forEach(snapshot::keep));
+    Grant.Builder grant = grants.of(keeps, 0, 1).setMayKeepFolders(true);
+
+    Checkpoint head = checkpoint(grant);
+
+    assertThat(head.getKeptFoldersList()).containsExactly(FOLDER + "0-w/", FOLDER + "1-w/");
+    assertThat(head.getSerializedSize()).isLessThan(1000);
+    assertThat(finish(grants.again(grant).setHead(head)).getKeptList()).isEmpty();
+  }
+
+  @Test
+  void beforeTheLevelIsRaisedItMayNot() {
+    assertThatThrownBy(() -> assertKeeps(500_000))
+        .hasMessageContaining("may take 24 MiB, and this one names 0 segments of one step, 500000");
+  }
+
+  private static List<StoredObject> objects(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new StoredObject(FOLDER + i % 2 + "-w/" + "x".repeat(46) + i, 1 << 20, i, 0))
+        .toList();
   }
 
   private void assertKeeps(int objects) throws Exception {
-    Scripted keeps =
-        new Scripted(
-            _ -> true,
-            snapshot -> {
-              for (int i = 0; i < objects; i++) {
-                snapshot.keep(new StoredObject(FOLDER + "x".repeat(50) + i, 1 << 20, i, 0));
-              }
-            });
+    Scripted keeps = new Scripted(_ -> true, snapshot -> objects(objects).forEach(snapshot::keep));
 
     assertThat(checkpoint(grants.of(keeps, 0, 1)).getKeptCount()).isEqualTo(objects);
   }

@@ -74,6 +74,7 @@ final class CheckpointChecks {
         && checkpoint.getFindings().getSetAsideList().stream()
             .flatMap(each -> each.getListsList().stream())
             .allMatch(list -> list.getKey().startsWith(folder))
+        && KeptFolders.areInherited(checkpoint, head, folder)
         && checkpoint.getKeptList().stream()
             .allMatch(kept -> kept.getKey().startsWith(folder) || inherited.contains(kept));
   }
@@ -86,7 +87,7 @@ final class CheckpointChecks {
     }
     return head != null
         && !(contentOf(head.getState()).equals(contentOf(checkpoint.getState()))
-            && head.getKeptList().equals(checkpoint.getKeptList()));
+            && KeptFolders.contentOf(head).equals(KeptFolders.contentOf(checkpoint)));
   }
 
   private static ByteString contentOf(Blob state) {

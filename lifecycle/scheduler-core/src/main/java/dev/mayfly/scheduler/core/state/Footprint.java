@@ -77,7 +77,7 @@ public final class Footprint {
     for (StagedTable table : head.getStaged().getTablesList()) {
       keys += 1 + table.getAddedCount() + table.getCachedCount() + table.getReleaseListsCount();
     }
-    return of(head) + MESSAGE * (head.getKeptCount() + keys);
+    return of(head) + MESSAGE * (head.getKeptCount() + head.getKeptFoldersCount() + keys);
   }
 
   private static long of(@Nullable MessageLite message) {

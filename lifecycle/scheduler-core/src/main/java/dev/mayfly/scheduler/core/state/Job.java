@@ -362,19 +362,25 @@ public final class Job {
     }
     Set<String> unnamed = new LinkedHashSet<>(keys);
     Set<String> folders = new HashSet<>();
-    keys.forEach(key -> folders.add(key.substring(0, key.lastIndexOf('/') + 1)));
+    keys.forEach(key -> folders.add(KeptFolders.folderOf(key)));
     files.forEach(file -> unnamed.remove(file.getKey()));
+    Set<String> whole = new HashSet<>();
     if (!state.ended()) {
-      stages.forEach(
-          stage ->
-              stage.tasks.forEach(
-                  task -> task.objects(folders::contains).forEach(unnamed::remove)));
+      for (Stage stage : stages) {
+        for (Task task : stage.tasks) {
+          task.objects(folders::contains).forEach(unnamed::remove);
+          if (task.head != null) {
+            whole.addAll(task.head.getKeptFoldersList());
+          }
+        }
+      }
     }
     if (kept != null) {
       kept.objects(id(), folders::contains).forEach(unnamed::remove);
+      kept.keptFolders().forEach(whole::add);
     }
     return unnamed.stream()
-        .filter(key -> key.startsWith(folder))
+        .filter(key -> key.startsWith(folder) && !whole.contains(KeptFolders.folderOf(key)))
         .filter(writerHasEnded(lastToken))
         .toList();
   }

@@ -94,6 +94,12 @@ public final class KeptWork {
                         Task.objectsOf(task.getHead(), job))));
   }
 
+  Stream<String> keptFolders() {
+    return stages.values().stream()
+        .flatMap(stage -> stage.tasks().stream())
+        .flatMap(task -> task.getHead().getKeptFoldersList().stream());
+  }
+
   SavedWork save() {
     return SavedWork.newBuilder()
         .setUntilMs(untilMs)

@@ -50,7 +50,10 @@ final class TaskRules {
     List<Task> writers =
         job.stages.stream()
             .flatMap(stage -> stage.tasks.stream())
-            .filter(task -> task.objects().anyMatch(lost::contains))
+            .filter(
+                task ->
+                    task.objects().anyMatch(lost::contains)
+                        || (task.head != null && KeptFolders.holdAny(task.head, lost)))
             .toList();
     if (writers.isEmpty()) {
       return Verdict.REFUSED;
