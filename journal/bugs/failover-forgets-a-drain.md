@@ -14,3 +14,6 @@ A tester of that fix, a model, showed that an ended drain came back once a fast 
 **Test.** `DrainTest`, and `TwoReleasesTest.aDrainOutlastsAFailover` and `aClockThatIsSetBackRevivesNoDrainAndKeepsNoneBeyondItsPeriod`.
 
 **Cost.** A new record, written for each look of the command, and so only from level 6. During the upgrade from 0.5.0, a failover still forgets a drain.
+`TwoReleasesTest.aDrainOutlastsAFailoverBeforeTheLevelIsRaised` is marked for that. A leader of 0.5.0 knows no drain but the one that it was sent, and it may lead until the level is raised.
+
+The test of the clock was seen to fail with each half of that fix taken out.

@@ -32,3 +32,6 @@ These are single runs on lives of 8 s, with 12 workers on four busy cores.
 
 **What remains.** A successor must fetch a dictionary and a page of each column, which here is up to 10 MB of the 16 MB that a life carries. A step and a save then barely fit, or don't.
 Saving after the first step of a try that follows such a failure would get more of these jobs through. It was not built, since each life would then advance a task whose later step never ends, and renew its tries.
+`OutOfTimeTest.aLifeThatBarelyFetchesThePagesOfAScanStillSavesAStep` is marked.
+
+With the early hand-off put back, `itSavesBeforeAStepThatMayOutlastTheLife` and `aLongFirstStepDoesNotShortenTheLife` failed. With neither fix, the case in `WorkerIT` failed.

@@ -18,3 +18,6 @@ The member with the wrong clock led, and signed its requests by its machine's ti
 
 A member now works and signs by [the time of most clocks](../one-clock-for-a-job.md#a-leader-whose-machine-is-wrong). `WrongLeaderTest`, `MajorityTimeTest.theStoreHasOneVoteOnSignatures` and
 `CloudConditionsTest.requestsAreSignedByTheGivenClockWhichHearsTheStores` cover that. Mayfly's own servers now send a `Date` header, as S3 does.
+
+**Still open.** A single scheduler whose clock is over 15 minutes wrong is refused by the store, and its jobs wait. `MajorityTimeTest.aLoneSchedulerWithAWrongClockSignsByTheStores` is marked.
+With two clocks that differ, it can't tell which is wrong. To sign by the store's would end the wait, but the scheduler would then [misdate commits](commit-under-fast-clocks-is-dated-in-the-future.md) by hours, which is worse.

@@ -33,9 +33,11 @@ These runs grouped 280,000 keys of 36 bytes, with lives of 5 s and links of 8 Mb
 | Nowhere | Fails after 32 s |
 | `--link-mbit`, which was chosen | Succeeds in about a minute, if the operator has set that option |
 | That, or the fastest timed write if it is less | Succeeded in 65 to 69 s in three runs from SQL, but failed in `DoomedTest` |
+| That, or the speed of the attempt's own transfers, looked at again for each batch | `DoomedTest` failed after 19 attempts, since "the last step and the checkpoint after it were not done" |
+| The same, with the spills' buffers sized by it too | It failed in the same way after 15 |
 
 A measured speed comes too late. The first life saves a table before any write has been timed, and its successors can't restore that in time.
-A speed that was timed during trouble would also shrink every table on a sound cluster.
+With the attempt's own speed, the hand-offs failed, and they still go by the stated link until a write has been timed. A speed that was timed during trouble would also shrink every table on a sound cluster.
 
 **Test.** `PipelineTaskTest`.
 

@@ -12,3 +12,5 @@ return to its own clock while a member is down, and the store would no longer st
 **Test.** `MajorityTimeTest.aStoreOnAWrongMachineDatesNoCommit`.
 
 **Cost.** If most members' clocks are wrong alike, they outvote a leader that is right.
+
+`MajorityTimeTest` was run against six planted faults, and caught each: the store votes on commits, it has no vote on signatures, a silent member is forgotten, a slow answer votes, nobody is outvoted, and a read's time always binds.

@@ -10,6 +10,7 @@ import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.SpeedProfile;
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +72,24 @@ class OutOfTimeTest {
 
     assertThat(rig.await(Action.Save.class).last()).isTrue();
     assertThat(rig.now.plusSeconds(6)).isLessThan(LIFE.minusSeconds(2));
+  }
+
+  /** The times are those of a Parquet copy at 16 Mbit/s, whose output takes long to upload. */
+  @Test
+  void aLifeThatBarelyFetchesThePagesOfAScanStillSavesAStep() {
+    Rig rig = new Rig(ofSeconds(8), 1).welcome();
+    rig.grant(
+        Grant.newBuilder().setSpeeds(SpeedProfile.newBuilder().setLinkBytesPerSecond(2e6)), 1);
+    rig.keeper.progressed(1, Heartbeat.Phase.RUNNING, 0, 1);
+    rig.pass(Duration.ofMillis(5200));
+    rig.keeper.restored(1, rig.now);
+    rig.keeper.writesBuffered(1, 2_000_000);
+    rig.pass(Duration.ofMillis(100));
+
+    KnownBug.shows(
+        "hand-off-allows-for-no-long-step",
+        "restoring took 5.2 s and left no time to work",
+        () -> assertThat(rig.sent(FromWorker::hasFailure)).isEmpty());
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -86,6 +87,30 @@ class MajorityTimeTest {
       assertThat(time.forSigning().instant())
           .as(situation)
           .isCloseTo(START.plusSeconds(now), within(1, SECONDS));
+    }
+  }
+
+  @Test
+  void aLoneSchedulerWithAWrongClockSignsByTheStores() {
+    try (MajorityTime time = among(1, "7200")) {
+      time.forSigning().storeShowed(RFC_1123_DATE_TIME.format(START.atOffset(ZoneOffset.UTC)));
+
+      KnownBug.shows(
+          "l77-first-clock-after-an-outage-fails-jobs",
+          "2027-01-01T02:00",
+          () -> assertThat(time.forSigning().instant()).isCloseTo(START, within(1, SECONDS)));
+    }
+  }
+
+  @Test
+  void aCommitHasTheTrueTimeAlthoughMostClocksAreFast() {
+    try (MajorityTime time = among(3, "0", "600", "600")) {
+      Instant dated = Instant.ofEpochMilli(time.dateMs(machine.toEpochMilli(), 0));
+
+      KnownBug.shows(
+          "commit-under-fast-clocks-is-dated-in-the-future",
+          "2027-01-01T00:10",
+          () -> assertThat(dated).isEqualTo(START));
     }
   }
 
