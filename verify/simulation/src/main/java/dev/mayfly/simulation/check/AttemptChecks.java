@@ -20,6 +20,7 @@ import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.Violation;
 import dev.mayfly.simulation.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,6 +53,7 @@ public final class AttemptChecks {
     final boolean healthy;
 
     int accepted;
+    boolean lastStepWasLong;
 
     Attempt(TaskAccount task, String worker, long grantedInTerm, World world) {
       this.task = task;
@@ -161,6 +163,11 @@ public final class AttemptChecks {
     world.reachIf(head.getKeptCount() > 0, Branch.RESUMED_WITH_KEPT_OBJECTS);
   }
 
+  /** A hand-off has a tenth of a life, so a step of over half of that may leave no time to save. */
+  public void stepping(long token, long takesMs, Duration lifetime) {
+    attempt(token).lastStepWasLong = takesMs > lifetime.toMillis() / 20;
+  }
+
   /** An attempt is about to read the segments of one of its inputs. */
   public void reading(long token, int input, List<String> segments) {
     Set<String> committed = attempt(token).inputs.get(input);
@@ -257,6 +264,7 @@ public final class AttemptChecks {
         !attempt(token).healthy
             || diedWithoutALeader(attempt(token))
             || findsDamage
+            || (failure.getCause() == Failure.Cause.OUT_OF_TIME && attempt(token).lastStepWasLong)
             || end.getEnding() == Ending.RETURNED,
         () -> "attempt " + token + " ended with no fault at work: " + failure.getMessage());
     switch (end.getEnding()) {

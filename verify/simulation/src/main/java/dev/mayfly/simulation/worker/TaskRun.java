@@ -120,7 +120,9 @@ final class TaskRun {
           position == blocksAt
               ? (int) worker.platform.profile.lifetime().toMillis() / 2
               : data.code.stepMs() * worker.slowness;
-      worker.node.after(world.between(stepMs / 2, stepMs), this::step);
+      int takesMs = world.between(stepMs / 2, stepMs);
+      worker.platform.checks.stepping(token, takesMs, worker.platform.profile.lifetime());
+      worker.node.after(takesMs, this::step);
     } else if (!uploads.isEmpty()
         && !over
         && data.code.holding() == StageCode.Holding.KEPT_OBJECTS) {
