@@ -179,19 +179,20 @@ final class TaskData {
   }
 
   private void commit(Checkpoint.Builder result, Map<String, ByteString> objects) {
+    // A commit that reports no rows has none that a roll-back could take.
+    StagedCommit.Builder staged = StagedCommit.newBuilder().setRows(1);
     if (grant.getBases(0).getOfferOnly()) {
       Offer.Builder offer = Offer.newBuilder();
       if (platform.world.chance(0.9)) {
         offer.setContent(TableHead.EMPTY.with(inputKeys).encode()).addAllAdded(inputKeys);
       }
-      result.setStaged(StagedCommit.newBuilder().setOffer(offer));
+      result.setStaged(staged.setOffer(offer));
       return;
     }
     String payload = grant.getPayload().getInline().toStringUtf8();
     long read = payload.isEmpty() ? 0 : Long.parseLong(payload);
     boolean conflict = read != 0 && Math.abs(read) != grant.getBases(0).getVersion();
-    StagedCommit.Builder staged =
-        StagedCommit.newBuilder().setConflict(conflict ? "it has moved" : "");
+    staged.setConflict(conflict ? "it has moved" : "");
     for (int i = 0; i < bases.size(); i++) {
       StagedTable.Builder table =
           StagedTable.newBuilder().setBaseVersion(grant.getBases(i).getVersion());
