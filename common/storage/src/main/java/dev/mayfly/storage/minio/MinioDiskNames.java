@@ -77,7 +77,7 @@ final class MinioDiskNames {
         roots.add(path.substring(0, path.lastIndexOf(SYSTEM)) + bucket + "/");
       }
     }
-    if (roots.size() < disks.answering()) {
+    if (!disks.areShownBy(roots.size())) {
       throw new IOException("only " + roots.size() + " disks gave their names");
     }
     Set<String> names = new TreeSet<>();

@@ -50,8 +50,11 @@ record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
      * under half of the set, it can't be rebuilt, and no wait would bring it back.
      */
     boolean listsAll() {
-      int copies = Math.max(writeQuorum() - healing, (size + 1) / 2);
-      return answering >= data && copies - (size - answering) >= (answering + 1) / 2;
+      return answering >= data && fewestCopies() - (size - answering) >= (answering + 1) / 2;
+    }
+
+    private int fewestCopies() {
+      return Math.max(writeQuorum() - healing, (size + 1) / 2);
     }
   }
 
@@ -150,8 +153,17 @@ record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
     return !nodes.isEmpty() && !nodes.containsValue(false);
   }
 
-  int answering() {
+  private int answering() {
     return sets.stream().mapToInt(ErasureSet::answering).sum();
+  }
+
+  /**
+   * Whether so many disks, whichever they are, hold a copy of every object between them. A node
+   * that has just come back is counted some seconds before its peers use its disks.
+   */
+  boolean areShownBy(int disks) {
+    int silent = sets.stream().mapToInt(ErasureSet::size).sum() - disks;
+    return disks >= answering() || sets.stream().allMatch(set -> silent < set.fewestCopies());
   }
 
   boolean allAnswer() {

@@ -2,6 +2,7 @@ package dev.mayfly.storage.minio;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +13,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MinioDisksTest {
+  @ParameterizedTest
+  @CsvSource({
+    "1, 4, 2, 0, 3, true",
+    "1, 4, 2, 0, 1, false",
+    "1, 4, 2, 1, 3, true",
+    "1, 4, 2, 1, 2, false",
+    "2, 16, 12, 0, 24, true",
+    "2, 4, 2, 0, 5, false"
+  })
+  void namesNeedOnlyADiskOfEveryWriteQuorum(
+      int sets, int size, int data, int healing, int heard, boolean suffices) {
+    var set = new MinioDisks.ErasureSet(size, data, size, healing);
+    var disks = new MinioDisks(Collections.nCopies(sets, set), new TreeMap<>());
+
+    assertThat(disks.areShownBy(heard)).isEqualTo(suffices);
+  }
+
   /** A disk is up, down or healing, and a slash divides two sets. */
   @ParameterizedTest
   @CsvSource({
