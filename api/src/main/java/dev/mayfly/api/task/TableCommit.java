@@ -136,7 +136,7 @@ public interface TableCommit extends Serializable {
    * What a release leaves of a table's history.
    *
    * @param fromVersion the snapshot that was current at this version stays, and so does that of
-   *     every later version
+   *     every later version that has not been rolled back
    * @param allRows whether every row of the snapshots that go is also in one that stays
    */
   record Survivors(long fromVersion, boolean allRows) {}

@@ -30,6 +30,7 @@ import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compaction, expiry and long histories. */
@@ -77,6 +78,20 @@ class UpkeepTest {
     lake.commit("t", Upkeep.expire(lake.table("t"), Retention.ALL));
 
     assertThat(files).hasSize(6).isSubsetOf(lake.owned);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 2", "8, 3"})
+  void anExpiryGoesByTheLeadersClockAndNotByItsWorkers(int daysLater, long intactFrom)
+      throws IOException {
+    createWithSixFiles();
+    long nowMs = System.currentTimeMillis() + Duration.ofDays(daysLater).toMillis();
+    var base = new TableCommit.Base("t", 3, lake.head("t"), true, List.of(), nowMs);
+    TaskGraph expiry = Upkeep.expire(lake.table("t"), new Retention(Duration.ofDays(7), 1));
+
+    var heads = (TableCommit.NewHeads) lake.tester.commit(expiry, List.of(base)).result();
+
+    assertThat(heads.tables().getFirst().survivors().fromVersion()).isEqualTo(intactFrom);
   }
 
   @Test
@@ -142,7 +157,7 @@ class UpkeepTest {
     long snapshot = lake.described("t", "snapshots").getFirst().getLong("snapshot_id");
     lake.insert("t", "VALUES (8, 8)");
     lake.alter("t", new TableChange.RollBack(snapshot));
-    assertThat(survivors(1)).isEqualTo(new TableCommit.Survivors(10, false));
+    assertThat(survivors(1)).isEqualTo(new TableCommit.Survivors(6, false));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.scan.FileChoice;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -51,7 +52,7 @@ final class Expiry {
     TableMetadata head = storage.readHead(Objects.requireNonNull(base.head()), bucket);
     Set<String> released = new HashSet<>(History.archivesOf(head));
     Expiry expiry = new Expiry(History.whole(head, storage), storage);
-    Set<Long> staying = expiry.staying(retention);
+    Set<Long> staying = expiry.staying(retention, base.nowMs());
     TableMetadata next = expiry.expire(staying, released);
     ReleaseLists lists = new ReleaseLists(context);
     for (String location : released) {
@@ -66,21 +67,24 @@ final class Expiry {
 
   /**
    * A roll-back only goes to an ancestor, so no version after an ancestor had an older snapshot.
+   * Only the versions that were rolled back had one that is no ancestor.
    */
   private long intactFrom(Set<Long> staying, long version) {
+    Snapshot current = table.currentSnapshot();
+    List<Snapshot> ancestors = new ArrayList<>();
+    if (current != null) {
+      SnapshotUtil.ancestorsOf(current.snapshotId(), table::snapshot).forEach(ancestors::add);
+    }
     long lastExpired =
-        table.snapshots().stream()
+        ancestors.stream()
             .filter(each -> !staying.contains(each.snapshotId()))
             .mapToLong(Expiry::currentFrom)
             .max()
             .orElse(0);
-    long from = version;
-    for (Snapshot each = table.currentSnapshot();
-        each != null && currentFrom(each) > lastExpired;
-        each = each.parentId() == null ? null : table.snapshot(each.parentId())) {
-      from = currentFrom(each);
-    }
-    return from;
+    return ancestors.stream()
+        .mapToLong(Expiry::currentFrom)
+        .takeWhile(from -> from > lastExpired)
+        .reduce(version, (_, earlier) -> earlier);
   }
 
   /** A compaction bears the version whose rows it has, which is the one before its own. */
@@ -143,17 +147,17 @@ final class Expiry {
     released.addAll(filesOnlyIn(List.copyOf(lastToHaveFiles), List.copyOf(needed)));
   }
 
-  private Set<Long> staying(Retention retention) {
+  /** Ages go by the clock that dates commits, since this machine's may be wrong. */
+  private Set<Long> staying(Retention retention, long nowMs) {
     Set<Long> staying = new HashSet<>();
     if (table.currentSnapshot() != null) {
       SnapshotUtil.ancestorIds(table.currentSnapshot(), table::snapshot).stream()
           .limit(retention.last())
           .forEach(staying::add);
     }
-    long now = System.currentTimeMillis();
     for (Snapshot snapshot : table.snapshots()) {
-      // Another worker's clock may be ahead, and an age of zero must still keep nothing.
-      Duration age = Duration.ofMillis(Math.max(0, now - snapshot.timestampMillis()));
+      // A snapshot can be dated ahead, and an age of zero must still keep nothing.
+      Duration age = Duration.ofMillis(Math.max(0, nowMs - snapshot.timestampMillis()));
       if (age.compareTo(retention.age()) < 0) {
         staying.add(snapshot.snapshotId());
       }

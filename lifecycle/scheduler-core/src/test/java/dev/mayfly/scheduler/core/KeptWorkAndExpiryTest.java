@@ -61,6 +61,22 @@ class KeptWorkAndExpiryTest {
   }
 
   @Test
+  void aReaderOfRowsThatWereRolledBackKeepsNone() {
+    long kept = version();
+    String early = failed("early", sql.reading("t"));
+    List<String> undone = sql.tables.insert("t", 1);
+    String late = failed("late", sql.reading("t"));
+    WriteSpec.Builder rollBack = sql.write(WriteSpec.Action.COMMIT, "t").setRolledBackTo(kept);
+    sql.tables.commit(sql.tables.define(ANA, rollBack), 0, List.of());
+
+    expire(undone, kept, false);
+
+    assertThat(sql.rig.status(early).canBeResumed()).isTrue();
+    assertThat(sql.rig.status(late).canBeResumed()).isFalse();
+    assertThat(sql.rig.objects).doesNotContainAnyElementsOf(undone);
+  }
+
+  @Test
   void aReaderOfThePastKeepsNoErasedRows() {
     TransactionSpec.Builder reading = sql.reading("t");
     String job = failed("out", reading.setReads(0, reading.getReads(0).toBuilder().setPast(true)));

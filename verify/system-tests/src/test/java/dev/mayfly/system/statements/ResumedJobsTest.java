@@ -19,7 +19,6 @@ import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.Gates;
 import dev.mayfly.system.jobs.RemaindersJob;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -165,12 +164,9 @@ class ResumedJobsTest {
 
     sql.run("ALTER TABLE uses EXECUTE expire_snapshots(retention_threshold => '0s')");
 
-    Eventually.until("the work to be dropped in error", () -> !status(failed).canBeResumed());
-    boolean isKept = status(failed).canBeResumed();
-    KnownBug.shows(
-        "expiry-after-a-roll-back-drops-kept-work",
-        "its work",
-        () -> assertThat(isKept).as("its work").isTrue());
+    setRate("undone", "3");
+    assertThat(PreparedResume.of(cluster.client(), failed).run().resume().from()).isEqualTo(failed);
+    assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrderElementsOf(DUE);
   }
 
   @Test

@@ -36,7 +36,7 @@ final class KeptWorkWatch {
    */
   private boolean delaysErasure(Job job, KeptWork work) {
     Releases releases = context.state.catalog().releases();
-    return Pins.of(work, releases)
+    return Pins.of(work, context.state.catalog())
         .anyMatch(
             pin -> {
               EntryRelease release = releases.of(pin.getId());

@@ -1,9 +1,11 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.EntryRelease;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.TransactionSpec;
-import dev.mayfly.scheduler.core.state.catalog.Releases;
+import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -24,24 +26,26 @@ public final class Pins {
           .forEach(this::pin);
     }
     for (Job job : state.resumableJobs()) {
-      job.resumableWork()
-          .ifPresent(work -> of(work, state.catalog().releases()).forEach(this::pin));
+      job.resumableWork().ifPresent(work -> of(work, state.catalog()).forEach(this::pin));
     }
   }
 
   /**
    * What kept work pins. A resume is planned on the heads of its own time, so the work pins only
-   * the snapshots that it has read, and one that every expiry has left holds up no deletion.
+   * the snapshots that it has read, and one that every expiry has left holds up no deletion. An
+   * expiry does not say whether it has left one that was rolled back.
    */
-  public static Stream<ReadSpec> of(KeptWork work, Releases releases) {
+  public static Stream<ReadSpec> of(KeptWork work, Catalog catalog) {
     TransactionSpec transaction = work.spec.getTransaction();
     return of(transaction)
         .filter(
             pin -> {
-              EntryRelease release = releases.of(pin.getId());
+              EntryRelease release = catalog.releases().of(pin.getId());
+              CatalogRecord entry = catalog.served().byId(pin.getId());
+              boolean rolledBack = entry != null && Spans.isUndone(entry, pin.getVersion());
               return !release.hasIntactFrom()
                   || pin.getPast()
-                  || (pin.getVersion() < release.getIntactFrom()
+                  || ((pin.getVersion() < release.getIntactFrom() || rolledBack)
                       && !onlyAppendsTo(transaction, pin.getId()));
             });
   }
