@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.Right;
@@ -12,6 +13,7 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
 import dev.mayfly.testports.KnownBug;
@@ -83,6 +85,23 @@ class BusyRestoresTest {
     assertThat(accept()).anyMatch(line -> line.endsWith("to bo"));
     assertThat(tables.entry("").getGrantsList()).extracting("grantee").containsExactly("cy");
     assertThat(tables.entry("").getOwner()).isEqualTo("ana");
+  }
+
+  @Test
+  void aLostCommitIsNamedWithItsStatement() {
+    Runnable backup = rig.backUpBucket();
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .setName("query")
+            .setSource(JobSource.heading(1, "recipe") + "DELETE FROM t\nWHERE id = 7")
+            .setTransaction(
+                TransactionSpec.newBuilder().addWrites(tables.write(WriteSpec.Action.COMMIT, "t")));
+    String job = Rig.idOf(rig.reserve(ANA, ""));
+    rig.plan(ANA, job, spec, Rig.stage(1).setCommits(true));
+    tables.commit(job, 1, List.of());
+    backup.run();
+
+    assertThat(accept()).anyMatch(line -> line.endsWith(": DELETE FROM t WHERE id = 7"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.GrantRecord;
 import dev.mayfly.protocol.CatalogObjects;
+import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.state.Job;
 import java.time.Instant;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class LossReport {
   /** Of each kind, so that one answer can hold them. */
   private static final int MOST_LINES = 10_000;
+
+  /** Of a statement's text. */
+  private static final int MOST_CHARACTERS = 200;
 
   private static final class Section {
     private final List<String> lines = new ArrayList<>();
@@ -74,6 +78,12 @@ final class LossReport {
     }
     if (job != null && !job.spec().getName().isEmpty()) {
       line.append(": ").append(job.spec().getName());
+    }
+    String text = job == null ? "" : JobSource.of(job.spec().getSource(), false).text().strip();
+    if (!text.isEmpty()) {
+      line.append(": ");
+      text.codePoints().limit(MOST_CHARACTERS).forEach(line::appendCodePoint);
+      line.append(text.codePoints().count() > MOST_CHARACTERS ? "..." : "");
     }
     commits.add(line.toString());
   }
