@@ -13,5 +13,4 @@ The first guess was that the relay split an upload between the disks. It sends n
 
 **Test.** The same seed then finished with 182 commits, and the old disk gave 203 answers.
 
-**Still open.** Both runs show a small fault of Mayfly's. The leader finds a mark beside its witness, but then reads it with none. If an old disk answers that read, a repeat is refused
-because its mark "is damaged or is of no known commit". Nothing commits twice. The checker reports it as KY2.
+Both runs also showed [a small fault of Mayfly's](old-disk-makes-a-keys-mark-look-damaged.md).

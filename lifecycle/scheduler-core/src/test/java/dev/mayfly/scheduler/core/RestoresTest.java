@@ -22,6 +22,7 @@ import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -327,6 +329,95 @@ class RestoresTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfAnotherUserHasMadeATableOfItsName(boolean inOneTransaction) {
+    tables.define(ANA, grant(Action.GRANT, "bo"));
+    Runnable backup = rig.backUpBucket();
+    WriteSpec.Builder drop = tables.write(Action.DROP, "t");
+    if (inOneTransaction) {
+      tables.submit(
+          TableRig.ROOT, TransactionSpec.newBuilder().addWrites(drop).addWrites(creation("t")));
+    } else {
+      tables.define(ANA, drop);
+      tables.define(TableRig.ROOT, creation("t"));
+    }
+    assertThat(tables.entry("t").getOwner()).isEqualTo("root");
+    backup.run();
+
+    accept();
+
+    assertThat(grantees()).containsExactly("bo");
+    assertThat(tables.entry("t").getOwner()).isEqualTo("ana");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRightThatWasTakenFromALaterTableOfItsNameStaysTaken(boolean wasGrantedAgain) {
+    tables.define(ANA, grant(Action.GRANT, "bo"));
+    tables.define(ANA, grant(Action.GRANT, "cy"));
+    Runnable backup = rig.backUpBucket();
+    makeAgain();
+    if (wasGrantedAgain) {
+      tables.define(ANA, grant(Action.GRANT, "cy"));
+    }
+    tables.define(ANA, grant(Action.REVOKE, "cy"));
+    tables.define(TableRig.ROOT, tables.write(Action.SET_OWNER, "t").setUser("cy"));
+    tables.define(TableRig.ROOT, tables.write(Action.DROP, "t"));
+    tables.define(TableRig.ROOT, creation("t"));
+    rig.restartFrom(rig.core.snapshot());
+    backup.run();
+
+    accept();
+
+    assertThat(grantees()).containsExactly("bo");
+    assertThat(tables.entry("t").getOwner()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 120})
+  void aRebuiltLogStillKnowsTheGrantsOfADroppedTable(int secondsForASummary) {
+    tables.define(ANA, grant(Action.GRANT, "bo"));
+    tables.define(ANA, grant(Action.GRANT, "cy"));
+    Runnable backup = rig.backUpBucket();
+    tables.define(ANA, grant(Action.REVOKE, "cy"));
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    rig.passSeconds(secondsForASummary);
+    rig.loseLog();
+    accept();
+    tables.define(ANA, creation("t"));
+    tables.define(ANA, grant(Action.GRANT, "cy"));
+    backup.run();
+
+    accept();
+
+    assertThat(grantees()).containsExactly("bo");
+  }
+
+  @Test
+  void aRebuiltLogTellsItsRevocationFromAnotherHistorysCommitOfThatNumber() {
+    tables.define(ANA, grant(Action.GRANT, "bo"));
+    Runnable early = rig.backUpBucket();
+    byte[] log = rig.core.snapshot();
+    tables.define(ANA, grant(Action.GRANT, "bo"));
+    Runnable other = rig.backUpBucket();
+    early.run();
+    rig.restartFrom(log);
+    tables.define(ANA, grant(Action.REVOKE, "bo"));
+    rig.loseLog();
+    accept();
+    other.run();
+
+    accept();
+
+    assertThat(grantees()).isEmpty();
+  }
+
+  private void makeAgain() {
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    tables.define(ANA, creation("t"));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "replaced", "renamed", "made again"})
   void butNotWithThoseThatWereRevoked(String how) {
     tables.define(ANA, grant(Action.GRANT, "bo"));
@@ -375,6 +466,37 @@ class RestoresTest {
 
     assertThat(accept()).anyMatch(line -> line.startsWith("the ownership of s.t by ana"));
     assertThat(tables.entry("t").getOwner()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatIsNotRefusedIfAnOldDiskAnswersTheReadOfItsMark(boolean onlyAsks) {
+    load("day");
+    rig.now = rig.now.plus(Duration.ofDays(8));
+    rig.passSeconds(5);
+    String mark = CatalogObjects.markKey("day", 0);
+    ByteString bytes = rig.written.get(mark);
+    AtomicInteger reads = new AtomicInteger();
+    rig.storageFails =
+        work -> {
+          rig.written.put(mark, bytes);
+          if (work instanceof Effect.Get get
+              && get.key().equals(mark)
+              && reads.getAndIncrement() == 0) {
+            rig.written.remove(mark);
+          }
+          return false;
+        };
+
+    if (onlyAsks) {
+      assertThat(rig.request(number -> new Event.AskKey(number, ANA, new CommitKey("day", "x"))))
+          .isInstanceOf(Effect.KeyAnswer.class);
+    } else {
+      String again = load("day");
+      rig.passSeconds(6);
+      assertThat(outcomeOf(again)).isEqualTo(CommitStatus.Outcome.REPEAT);
+    }
+    assertThat(reads).hasPositiveValue();
   }
 
   @Test

@@ -25,9 +25,11 @@ import java.util.stream.Stream;
  * @param jobs those of the last commit, the one that it is named after first
  * @param tables by name. The schema has the empty one
  * @param spent by key
+ * @param revoked the names of the tables on which the last commit has revoked the grant
  */
-public record TableModel(List<String> jobs, Map<String, Table> tables, Map<String, Spent> spent) {
-  static final TableModel EMPTY = new TableModel(List.of(""), Map.of(), Map.of());
+public record TableModel(
+    List<String> jobs, Map<String, Table> tables, Map<String, Spent> spent, List<String> revoked) {
+  static final TableModel EMPTY = new TableModel(List.of(""), Map.of(), Map.of(), List.of());
 
   /**
    * @param writers the jobs whose rows it holds
@@ -145,7 +147,13 @@ public record TableModel(List<String> jobs, Map<String, Table> tables, Map<Strin
       keys.put(transaction.getKey(), new Spent(next.id, transaction.getStatementHash(), written));
     }
     return new TableModel(
-        Stream.concat(jobs.stream().filter(_ -> rides), Stream.of(next.id)).toList(), after, keys);
+        Stream.concat(jobs.stream().filter(_ -> rides), Stream.of(next.id)).toList(),
+        after,
+        keys,
+        transaction.getWritesList().stream()
+            .filter(write -> write.getAction() == WriteSpec.Action.REVOKE)
+            .map(write -> write.getName().getName())
+            .toList());
   }
 
   /**

@@ -46,7 +46,11 @@ public final class Restores {
   private static final int STEPS = 25;
 
   /** A confirmed write. A creation replaces any table of its name. */
-  private record Write(String key, String job, Action action, String table, boolean revokes) {}
+  private record Write(String key, String job, Action action, String table, boolean wasGranted) {
+    boolean revokes() {
+      return action == Action.REVOKE && wasGranted;
+    }
+  }
 
   private record Backup(
       Rewind.Backup disks, List<Write> logged, List<Write> stored, Set<String> granted) {}
@@ -147,7 +151,7 @@ public final class Restores {
             submit(transaction.addWrites(write)),
             action,
             name.getName(),
-            action == Action.REVOKE && granted.contains(name.getName())));
+            granted.contains(name.getName())));
     return sent.getLast();
   }
 
@@ -275,18 +279,16 @@ public final class Restores {
   }
 
   /**
-   * Whether the log has gone on from the disk, revoked the grant and dropped the table. A grant on
-   * a later table of that name does not undo this.
+   * Whether the log has gone on from the disk, and dropped the table when it lacked the grant. A
+   * grant on a later table of that name does not undo this.
    */
   private boolean wasDroppedRevoked(String table, List<Write> inLog) {
-    List<Action> since =
-        inLog.stream()
+    return inLog.containsAll(stored)
+        && inLog.stream()
             .filter(write -> write.table().equals(table) && !stored.contains(write))
-            .map(Write::action)
-            .filter(action -> action != Action.CREATE)
-            .toList();
-    int drop = since.indexOf(Action.DROP);
-    return inLog.containsAll(stored) && drop > 0 && since.get(drop - 1) == Action.REVOKE;
+            .filter(write -> write.action() == Action.DROP)
+            .limit(1)
+            .anyMatch(drop -> !drop.wasGranted());
   }
 
   /**

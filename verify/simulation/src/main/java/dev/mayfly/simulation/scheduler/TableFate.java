@@ -6,46 +6,60 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * What became of a table in a run's history, through all its replacements.
+ * What became of tables in a run's history, through all their replacements.
  *
- * @param granted whether the last of its line had the grant
- * @param firstLoss the commit that dropped or replaced the table itself, or zero
+ * @param lastUntraced the last commit below level 6. Up to there, the log keeps no trace of what is
+ *     dropped or replaced
  */
-record TableFate(boolean granted, int firstLoss) {
-  /** Follows the table with an id from one commit up to another. */
-  static TableFate of(String id, List<TableModel> history, int from, int to) {
-    var last = withId(history.get(from), id).orElseThrow();
-    int firstLoss = 0;
-    for (int commit = from + 1; commit <= to; commit++) {
-      TableModel model = history.get(commit);
-      var same = withId(model, last.getValue().id());
-      if (same.isPresent()) {
-        last = same.get();
+record TableFate(List<TableModel> history, int lastUntraced) {
+  /** Whether a table keeps its grant if a log at one commit meets a backup of an earlier one. */
+  boolean keepsGrant(String id, int backup, int log) {
+    var last = withId(backup, id).orElseThrow();
+    String name = last.getKey();
+    boolean revokedOnNamesake = false;
+    boolean dropped = false;
+    for (int commit = backup + 1; commit <= log; commit++) {
+      if (isRevokedIn(commit, name)) {
+        revokedOnNamesake = dropped || !last.getKey().equals(name);
+      }
+      if (dropped) {
         continue;
       }
-      firstLoss = firstLoss == 0 ? commit : firstLoss;
-      TableModel.Table replacement = model.tables().get(last.getKey());
-      if (replacement == null) {
-        break;
+      var same = withId(commit, last.getValue().id());
+      TableModel.Table replacement = history.get(commit).tables().get(last.getKey());
+      if (same.isPresent()) {
+        last = same.get();
+      } else if (commit <= lastUntraced) {
+        return isLastOfNameGranted(name, log);
+      } else if (replacement == null) {
+        dropped = true;
+      } else {
+        last = Map.entry(last.getKey(), replacement);
       }
-      last = Map.entry(last.getKey(), replacement);
     }
-    return new TableFate(last.getValue().granted(), firstLoss);
+    return last.getValue().granted()
+        && (withId(log, id).isPresent() || !revokedOnNamesake || isLastOfNameGranted(name, log));
   }
 
-  /** Whether the last table to have a name by some commit was dropped under it, without a grant. */
-  static boolean wasDroppedUngranted(String name, List<TableModel> history, int to) {
-    for (int commit = to - 1; commit > 0; commit--) {
+  private boolean isRevokedIn(int commit, String name) {
+    return history.get(commit).revoked().contains(name);
+  }
+
+  /** The table that has a name, or else the one that last had it and left a trace of its drop. */
+  private boolean isLastOfNameGranted(String name, int log) {
+    for (int commit = log; commit > 0; commit--) {
       TableModel.Table table = history.get(commit).tables().get(name);
       if (table != null) {
-        return !table.granted() && withId(history.get(commit + 1), table.id()).isEmpty();
+        return table.granted()
+            && (commit == log
+                || (commit >= lastUntraced && withId(commit + 1, table.id()).isEmpty()));
       }
     }
     return false;
   }
 
-  private static Optional<Map.Entry<String, TableModel.Table>> withId(TableModel model, String id) {
-    return model.tables().entrySet().stream()
+  private Optional<Map.Entry<String, TableModel.Table>> withId(int commit, String id) {
+    return history.get(commit).tables().entrySet().stream()
         .filter(table -> table.getValue().id().equals(id))
         .findAny();
   }

@@ -199,47 +199,16 @@ public final class TableLosses implements Bucket.Watcher {
     return Optional.of(history.get(kept));
   }
 
+  /** The run's history gives one right answer. On a partial disk, given-up copies may take more. */
   private void requireGrants(CatalogRecord entry, Catalog logged, int kept, boolean whole) {
-    // A replacement has a new id, and keeps the grants.
-    CatalogRecord known =
-        Optional.ofNullable(logged.sealed().byId(entry.getId()))
-            .or(() -> Optional.ofNullable(logged.sealed().byName(entry.getName())))
-            .orElse(null);
     int last = (int) Math.min(logged.lastSealed().getSequence(), history.size() - 1);
-    TableFate fate = TableFate.of(entry.getId(), history, kept, last);
-    // Below level 6, the log keeps no trace of what is dropped or replaced.
-    boolean untraced =
-        fate.firstLoss() > 0 && fate.firstLoss() <= around.oracle().tables().lastBelowLevelSix();
-    boolean revoked =
-        kept < logged.lastSealed().getSequence()
-            && ((known != null && known.getGrantsCount() == 0)
-                || !wasLastGranted(entry.getId(), last)
-                || (!untraced && !fate.granted()));
-    boolean doubtful =
-        kept < last
-            && known == null
-            && (untraced
-                || TableFate.wasDroppedUngranted(entry.getName().getName(), history, last));
-    boolean granted = TableFate.of(entry.getId(), history, kept, kept).granted();
+    var fate = new TableFate(history, around.oracle().tables().lastBelowLevelSix());
+    boolean granted = fate.keepsGrant(entry.getId(), kept, kept);
+    boolean stays = granted && fate.keepsGrant(entry.getId(), kept, Math.max(kept, last));
     Invariant.RIGHTS_HOLD.require(
-        entry.getGrantsCount() > 0
-            ? granted && !revoked
-            : !granted || revoked || doubtful || !whole,
+        entry.getGrantsCount() > 0 ? stays : !stays || !whole,
         () -> "after a loss, the grants are wrong: " + entry.getId());
-    world.reachIf(granted && revoked, Branch.REVOKE_OUTLIVED_ITS_COPY);
-  }
-
-  /** Whether a table had its grant when it was last seen, unless it was then replaced. */
-  private boolean wasLastGranted(String id, int last) {
-    for (int commit = last; commit > 0; commit--) {
-      for (var table : history.get(commit).tables().entrySet()) {
-        if (table.getValue().id().equals(id)) {
-          return table.getValue().granted()
-              || (commit < last && history.get(commit + 1).tables().containsKey(table.getKey()));
-        }
-      }
-    }
-    return false;
+    world.reachIf(granted && !stays, Branch.REVOKE_OUTLIVED_ITS_COPY);
   }
 
   /**

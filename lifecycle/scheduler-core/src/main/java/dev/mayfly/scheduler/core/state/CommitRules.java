@@ -215,7 +215,7 @@ final class CommitRules {
       Stream<ReadSpec> reads =
           state.activeJobs().stream().flatMap(each -> each.transaction().getReadsList().stream());
       state.departed().follow(proposal, commit, catalog, reads, seal.getMaxBytes());
-      catalog.dropped().follow(commit, catalog.sealed());
+      catalog.dropped().follow(commit, catalog.sealed(), job.transaction().getWritesList());
     }
     catalog.seal(notingOutputs(group, commit).setPrevious(previous).build());
     for (int index = 0; index < group.size(); index++) {

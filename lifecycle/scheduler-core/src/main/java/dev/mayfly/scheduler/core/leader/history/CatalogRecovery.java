@@ -46,9 +46,10 @@ final class CatalogRecovery {
    */
   private static final long GAP = 1_000_000;
 
-  /** How the name of a commit that accepts a loss begins, in the place of a job's id. */
-  private static final int LEVEL_OF_GRANTORS = 6;
+  /** From this level on, a catalog knows its grantors and the rights of dropped entries. */
+  private static final int LEVEL_OF_RIGHTS = 6;
 
+  /** How the name of a commit that accepts a loss begins, in the place of a job's id. */
   private static final String LOSS = "loss";
 
   /** One record must hold the result. The files of any further dropped entries stay for good. */
@@ -180,6 +181,7 @@ final class CatalogRecovery {
 
   private void keep(CatalogCommit commit) {
     CommitId id = commit.getSummary().getId();
+    rebuilt.dropped().follow(commit, rebuilt.sealed(), List.of());
     rebuilt.seal(commit);
     var _ = rebuilt.serve(id.getJob());
     rebuilt.releases().forgetDroppedBeyond(MOST_DROPPED);
@@ -426,18 +428,7 @@ final class CatalogRecovery {
             .setPrevious(rebuilt.lastServed())
             .setAfterLoss(after)
             .build();
-    LogRecord.Builder record =
-        LogRecord.newBuilder()
-            .setCatalog(
-                CatalogStep.newBuilder()
-                    .setRestore(
-                        RestoreCatalog.newBuilder()
-                            .setCatalog(inTheLog(after))
-                            .addAllKept(keptOfJobs)
-                            .addAllGivenUp(givenUpOfJobs)
-                            .addAllDamaged(damagedCommits)
-                            .setOthersUnknown(newestGap > shared.last())));
-    int level = Math.max(context.state.level(), fence.foundLevel());
+    int level = level();
     Runnable store =
         () ->
             Steps.inTurn(
@@ -445,15 +436,30 @@ final class CatalogRecovery {
                 (key, next) ->
                     witness.run(
                         new Effect.Put(key, CatalogObjects.encode(closing)), _ -> next.run()),
-                () -> vouching.log(record, then));
+                () -> vouching.raiseLevel(level, () -> vouching.log(recordOf(after), then)));
     marks.mend(() -> StoredReports.write(witness, level, after.getEra(), report, store));
   }
 
-  /** A new log is raised only later. Its leader then reads this fact from the closing copy. */
+  private int level() {
+    return Math.max(context.state.level(), fence.foundLevel());
+  }
+
+  private LogRecord.Builder recordOf(SavedCatalog after) {
+    RestoreCatalog.Builder restore =
+        RestoreCatalog.newBuilder()
+            .setCatalog(inTheLog(after))
+            .addAllKept(keptOfJobs)
+            .addAllGivenUp(givenUpOfJobs)
+            .addAllDamaged(damagedCommits)
+            .setOthersUnknown(newestGap > shared.last());
+    return LogRecord.newBuilder().setCatalog(CatalogStep.newBuilder().setRestore(restore));
+  }
+
+  /** An old log's jobs can hold up its raise. It then learns of grantors from the closing copy. */
   private SavedCatalog inTheLog(SavedCatalog after) {
-    return context.state.level() >= LEVEL_OF_GRANTORS
+    return context.state.level() >= LEVEL_OF_RIGHTS
         ? after
-        : after.toBuilder().clearGrantorsKnown().build();
+        : after.toBuilder().clearGrantorsKnown().clearDroppedRights().build();
   }
 
   /**
@@ -506,6 +512,9 @@ final class CatalogRecovery {
       // A plan that was made from a lost version must never meet that number again.
       Spans.undo(entry, lost == null ? entry.getVersion() : lost.version() - 1, era);
       after.addEntries(entry);
+    }
+    if (level() >= LEVEL_OF_RIGHTS) {
+      after.addAllDroppedRights(rebuilt.dropped().afterLoss(rebuilt.served(), logged.dropped()));
     }
     return after
         .setLast(

@@ -48,6 +48,7 @@ final class SharedHistory {
             .toList();
     ofJobs.forEach(commit -> loggedAtMs.put(commit.getId().getSequence(), commit.getAtMs()));
     Consumer<CommitId> note = id -> loggedIds.put(id.getSequence(), id);
+    logged.dropped().takers().forEach(note);
     ofJobs.stream().map(CommitSummary::getId).forEach(note);
     logged.sealed().all().stream().map(CatalogRecord::getHeadFrom).forEach(note);
     note.accept(logged.lastServed());

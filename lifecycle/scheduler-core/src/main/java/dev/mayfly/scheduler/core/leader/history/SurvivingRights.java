@@ -6,12 +6,15 @@ import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.catalog.DroppedRights;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.scheduler.core.state.catalog.GrantLists;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,23 +129,42 @@ final class SurvivingRights {
     return entry;
   }
 
-  /** Once an entry has gone, a revocation on the last one of its name counts for it too. */
+  /** If an entry has gone without a trace, the last one of its name may have replaced it. */
   private List<CatalogRecord> laterStatesOf(CatalogRecord entry) {
     CatalogRecord same = logged.sealed().byId(entry.getId());
-    return same != null
-        ? List.of(same)
-        : Stream.of(
-                logged.dropped().byId(entry.getId()),
-                lastInLineOf(entry),
-                logged.sealed().byName(entry.getName()),
-                logged.dropped().byName(entry.getName()))
-            .filter(Objects::nonNull)
-            .toList();
+    if (same != null) {
+      return List.of(same);
+    }
+    CatalogRecord namesake =
+        Optional.ofNullable(logged.sealed().byName(entry.getName()))
+            .orElseGet(() -> logged.dropped().byName(entry.getName()));
+    CatalogRecord last = lastInLineOf(entry);
+    return last == null
+        ? Stream.ofNullable(namesake).toList()
+        : List.of(last, afterTakings(entry, last, namesake));
+  }
+
+  /** Whoever has lost a right on a later entry of its name keeps only those on the last one. */
+  private CatalogRecord afterTakings(
+      CatalogRecord entry, CatalogRecord last, @Nullable CatalogRecord namesake) {
+    Predicate<String> lost =
+        user -> logged.dropped().wasTakenFromNamesake(entry, user, shared.last());
+    CatalogRecord other = Objects.requireNonNullElse(namesake, CatalogRecord.getDefaultInstance());
+    return last.toBuilder()
+        .setOwner(lost.test(last.getOwner()) ? other.getOwner() : last.getOwner())
+        .clearGrants()
+        .addAllGrants(
+            Stream.concat(
+                    last.getGrantsList().stream().filter(grant -> !lost.test(grant.getGrantee())),
+                    other.getGrantsList().stream().filter(grant -> lost.test(grant.getGrantee())))
+                .toList())
+        .build();
   }
 
   private @Nullable CatalogRecord lastInLineOf(CatalogRecord entry) {
     if (lastOfLine.isEmpty()) {
       Stream.concat(logged.dropped().all().stream(), logged.sealed().all().stream())
+          .filter(last -> !DroppedRights.isNote(last))
           .forEach(last -> lastOfLine.put(Entries.lineOf(last), last));
     }
     return lastOfLine.get(Entries.lineOf(entry));
@@ -205,7 +227,10 @@ final class SurvivingRights {
     }
     boolean diskAddsNone =
         shared.last() == rebuilt.lastServed().getSequence()
-            || (!shared.forked() && rebuilt.rightsChanged() == logged.rightsChanged());
+            || (!shared.forked()
+                && (rebuilt.rightsChanged() == logged.rightsChanged()
+                    || (rebuilt.eraOf(rebuilt.rightsChanged()).isPresent()
+                        && rebuilt.rightsChanged() <= shared.last())));
     return diskAddsNone ? logged.rightsChanged() : closing;
   }
 }

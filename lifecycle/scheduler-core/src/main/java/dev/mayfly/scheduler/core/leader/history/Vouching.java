@@ -197,7 +197,7 @@ public final class Vouching {
   }
 
   /** No operator is asked, so this is only for a level that a cluster begins with, or has had. */
-  private void raiseLevel(int wanted, Runnable then) {
+  void raiseLevel(int wanted, Runnable then) {
     int level = Math.min(wanted, context.classes.usual().level());
     if (level > context.state.level()) {
       log(LogRecord.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(level)), then);

@@ -102,7 +102,8 @@ public final class KeyInquiries {
                   new CommitKeyStatus(
                       ApiForms.of(commit, CommitStatus.Outcome.REPEAT), null, null));
           case SpentKeys.Refused(String reason, String analyst)
-              when analyst.isEmpty() || request.colleague() || maySee(request.caller(), analyst) ->
+              when !analyst.isEmpty()
+                  && (request.colleague() || maySee(request.caller(), analyst)) ->
               new Effect.Refuse(number, new Refusal(Refusal.Reason.CONFLICT, reason));
           case SpentKeys.Standing _ ->
               new Effect.KeyAnswer(number, new CommitKeyStatus(null, null, resumable(request)));

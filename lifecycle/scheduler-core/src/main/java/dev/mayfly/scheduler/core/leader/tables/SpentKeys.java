@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * Finds out what a key has been spent on. Only a job that holds the key may trust that it was not.
  */
 record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouching) {
+  /**
+   * No store ties a read to a witness, so a mark that was just found can read as missing on another
+   * disk. It is called damaged only after so many reads, each with a new marker before it.
+   */
+  private static final int MOST_READS = 8;
+
   /** For those who hold no key, and so need no proof that a mark is absent. */
   SpentKeys(LeaderContext context, Chores chores) {
     this(context, chores, null);
@@ -122,6 +128,7 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
                 key,
                 spelling,
                 wanted,
+                MOST_READS,
                 mark -> {
                   if (!mark.equals(Mark.NONE)) {
                     found.put(era, mark);
@@ -132,7 +139,12 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
   }
 
   private void findIn(
-      long era, CommitKey key, String spelling, BooleanSupplier wanted, Consumer<Mark> then) {
+      long era,
+      CommitKey key,
+      String spelling,
+      BooleanSupplier wanted,
+      int reads,
+      Consumer<Mark> then) {
     String mark = CatalogObjects.markKey(spelling, era);
     Mark unknown =
         new Mark(
@@ -146,11 +158,19 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
           if (wasGivenUp(era, commit)) {
             then.accept(Mark.NONE);
           } else {
-            ask(
+            askVouchedDisk(
                 CatalogObjects.copyKey(commit.getId()),
                 wanted,
                 () -> then.accept(new Mark(commit, null)),
                 () -> then.accept(unknown));
+          }
+        };
+    Runnable unread =
+        () -> {
+          if (vouching == null || reads == 1) {
+            then.accept(unknown);
+          } else {
+            vouching.mark(() -> findIn(era, key, spelling, wanted, reads - 1, then));
           }
         };
     askVouchedDisk(
@@ -162,13 +182,13 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
                 wanted,
                 got ->
                     CatalogObjects.mark(spelling, ((Event.Got) got).bytes())
-                        .ifPresentOrElse(verify, () -> then.accept(unknown))),
+                        .ifPresentOrElse(verify, unread)),
         () -> then.accept(Mark.NONE));
   }
 
   /**
-   * That a mark is absent counts only on a disk with the log's last marker. After any other, a new
-   * marker shows when the right one is back.
+   * That an object is absent counts only on a disk with the log's last marker. After any other, a
+   * new marker shows when the right one is back.
    */
   private void askVouchedDisk(
       String mark, BooleanSupplier wanted, Runnable there, Runnable absent) {

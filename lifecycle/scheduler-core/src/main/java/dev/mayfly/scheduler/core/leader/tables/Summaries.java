@@ -82,8 +82,7 @@ final class Summaries {
       return;
     }
     newest = served();
-    SavedCatalog catalog =
-        context.state.catalog().save().toBuilder().clearPending().clearDroppedRights().build();
+    SavedCatalog catalog = context.state.catalog().save().toBuilder().clearPending().build();
     List<String> old = stored.descendingMap().values().stream().skip(KEPT - 1).toList();
     onThisDisk(
         new Effect.Put(
