@@ -15,6 +15,6 @@ store's kind was stated. Now `init` leaves a note if it makes the keys for a sto
 **Still open.** A profile is not checked if it is written under that note while the store is down. The same two commands set up the bundled store, so nothing tells the two apart.
 Having the scheduler make the check would spare analysts the right, but would put each of their listings through the leader.
 
-**Test.** `MinioNodesTest.aKeyThatMayInspectDisksIsKnownToReachOtherBuckets` and `KeyReachTest`, where `soMayANewOneOfNoStatedKind` is marked as expected to fail. The refusal for a MinIO with one bucket has no test, and was tried with the command.
+**Test.** `MinioNodesTest.aKeyThatMayInspectDisksIsKnownToReachOtherBuckets` and `KeyReachTest`, where `soMayANewOneOfNoStatedKind` is marked as expected to fail. The first has a mark too, for the key's reach. The refusal for a MinIO with one bucket has no test, and was tried with the command.
 
 **Cost.** One request, and an option for whoever runs MinIO themselves. A trusted profile needs that option, or a store that answers, unless its kind is `s3` or `bundled`. The key still has that right.

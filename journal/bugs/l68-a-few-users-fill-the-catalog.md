@@ -11,4 +11,4 @@ A fixed share would be 25 entries for each of 2,000 users, which one dbt project
 
 **Test.** `CommitsTest.sixteenUsersCannotFillItEither`, which was marked as failing before.
 
-**Cost.** It needs level 6. The catalog may reach 60,000 entries and 19.2 MiB, and a record of the log holds 32 MiB. A user with over 100 entries still finds no room in a full catalog.
+**Cost.** It needs level 6. The catalog may reach 60,000 entries and 19.2 MiB, and a record of the log holds 32 MiB. A user with over 100 entries still finds no room in a full catalog, which the end of that test marks.

@@ -30,6 +30,7 @@ import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -282,10 +283,13 @@ class CommitsTest {
             rig.status(commit(TransactionSpec.newBuilder().addWrites(creation("hundredth"))))
                 .failure())
         .isNull();
-    assertThat(
-            rig.status(commit(TransactionSpec.newBuilder().addWrites(creation("beyond"))))
-                .failure())
-        .isNotNull();
+    JobStatus beyond =
+        rig.status(commit(TransactionSpec.newBuilder().addWrites(creation("beyond"))));
+    assertThat(beyond.failure()).as("the reserve is bounded").isNotNull();
+    KnownBug.shows(
+        "l68-a-few-users-fill-the-catalog",
+        "FAILED",
+        () -> assertThat(beyond.state()).isEqualTo(JobState.SUCCEEDED));
   }
 
   @Test

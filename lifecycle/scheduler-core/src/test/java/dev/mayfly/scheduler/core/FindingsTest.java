@@ -2,6 +2,8 @@ package dev.mayfly.scheduler.core;
 
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.stage;
+import static dev.mayfly.scheduler.core.TableRig.creation;
+import static dev.mayfly.scheduler.core.TableRig.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.BadFile;
@@ -9,10 +11,14 @@ import dev.mayfly.proto.BadRecord;
 import dev.mayfly.proto.ColumnFinding;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Findings;
+import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SetAside;
 import dev.mayfly.proto.TablePart;
+import dev.mayfly.proto.TransactionSpec;
+import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +131,32 @@ class FindingsTest {
       assertThat(rig.status(job).failure().message())
           .contains("2 bad records among 999", "'0.2%'", "line 9");
     }
+  }
+
+  @Test
+  void aWriteKeepsItsListToo() {
+    TableRig tables = new TableRig(rig);
+    tables.define(ANA, WriteSpec.newBuilder().setName(name("")).setKind(WriteSpec.Kind.SCHEMA));
+    tables.define(ANA, creation("t"));
+    var insert = TransactionSpec.newBuilder().addWrites(tables.write(WriteSpec.Action.COMMIT, "t"));
+    String job = Rig.idOf(rig.reserve(ANA, ""));
+    rig.plan(
+        ANA,
+        job,
+        JobSpec.newBuilder().setTransaction(insert),
+        stage(1),
+        stage(1).setCommits(true).addInputs(0));
+
+    String list = finish(rig.dial(), allowing(1), 0, 1, 0);
+    tables.commit(job, 1, List.of());
+    rig.passSeconds(10);
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.status(job).counts().badRecords()).isOne();
+    KnownBug.shows(
+        "l10-trinos-client-drops-warnings",
+        "to contain",
+        () -> assertThat(rig.objects).contains(list));
   }
 
   @Test

@@ -64,6 +64,10 @@ final class MinioNodesTest {
       store.bucket("payroll").ensureBucket();
 
       assertThat(analysts.otherBucketsInReach()).containsExactly("payroll");
+      KnownBug.shows(
+          "l62-a-profiles-key-reads-every-bucket",
+          "Expecting empty",
+          () -> assertThat(analysts.otherBucketsInReach()).isEmpty());
     }
   }
 
