@@ -13,5 +13,6 @@ A partition's values go by the schema that the manifest itself states, since the
 Avro encodes both widths alike, so changing only the header would be cheaper. But its reader then drops the high bits of some values that are too large, with no error.
 
 **Test.** `IntegerWidthsTest` stores every int of five of Spark's tables as a long. All its cases failed before the fix.
+Thirteen tables whose manifests came from pyiceberg 0.11's own writer, each with another kind of partition and an equality delete, were also read on a real cluster. That query failed before the fix.
 
 **Cost.** Each manifest that pyiceberg wrote is decoded and encoded once more while a scan is planned.
