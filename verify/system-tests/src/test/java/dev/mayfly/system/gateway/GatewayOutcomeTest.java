@@ -174,6 +174,45 @@ class GatewayOutcomeTest {
   }
 
   @Test
+  void aTryThatAJoinedSendMakesIsStillTheFirstSends() throws Exception {
+    ana.run("CREATE TABLE s.helped AS SELECT 1 AS n");
+    String update = "UPDATE s.helped SET n = n + 1";
+    List<JsonNode> sends =
+        withoutWorkers(
+            () -> {
+              JsonNode first = untilItHasAJob(raw.post(1, "/* first */ " + update, "helped"));
+              JsonNode second = untilItHasAJob(raw.post(1, "/* second */ " + update, "helped"));
+              ana.run("ALTER TABLE s.helped ADD COLUMN note varchar");
+              return List.of(second, first);
+            });
+
+    List<JsonNode> ends = sends.stream().map(send -> raw.finish(send, 1).getLast()).toList();
+
+    assertThat(ends).map(end -> end.get("warnings").size()).containsExactly(1, 0);
+    assertThat(cluster.client().api().source(jobOf(ends.getFirst())).text())
+        .isEqualTo("/* first */ " + update);
+  }
+
+  @Test
+  void anUntrustedUsersNextTryDoesNotBringBackAnOlderTime() throws Exception {
+    ana.run("CREATE TABLE s.latest (n integer, seen timestamp(3))");
+    String replace = "CREATE OR REPLACE TABLE s.latest AS SELECT 1 AS n, localtimestamp AS seen";
+    JsonNode overtaken =
+        withoutWorkers(
+            () -> {
+              JsonNode queued = untilItHasAJob(raw.post(1, replace));
+              ana.run("CREATE OR REPLACE TABLE s.latest (n integer, seen timestamp(3))");
+              return queued;
+            });
+    ana.run("INSERT INTO s.latest VALUES (2, localtimestamp)");
+
+    String error = errorOf(raw.finish(overtaken, 1));
+
+    assertThat(ana.query("SELECT n FROM s.latest")).containsExactly("2");
+    assertThat(error).isEqualTo("TRANSACTION_CONFLICT");
+  }
+
+  @Test
   void onlyAColleagueIsToldOfAnothersCommit() throws Exception {
     RawClient bo = raw.as(Analyst.untrusted(cluster, "bo").token());
     String create = "CREATE TABLE s.shared (n integer)";

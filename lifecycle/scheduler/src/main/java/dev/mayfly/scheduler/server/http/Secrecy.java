@@ -80,8 +80,9 @@ record Secrecy(Driver driver) {
           statement.showing(shown(List.of(statement.job())).getFirst());
       case KeyStatus(String stamp, JobStatus job, String hash, String resumable) when job != null ->
           new KeyStatus(stamp, shown(List.of(job)).getFirst(), hash, resumable);
-      // Such a user can't plan, and so has no use for a recipe.
-      case JobSource source -> new JobSource(source.text(), source.cut(), "");
+      // Only a gateway plans for such a user, and it checks each try against the one before.
+      case JobSource source when !call.access().throughGateway() ->
+          new JobSource(source.text(), source.cut(), "");
       case JobSearch.Found found -> new JobSearch.Found(shown(found.jobs()), found.digest());
       case List<?> list when !list.isEmpty() && list.getFirst() instanceof Attempt ->
           await(driver.query(core -> hides(core.state().job(call.job())))) ? List.of() : list;
