@@ -3,6 +3,7 @@ package dev.mayfly.gateway;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.SignedIn;
 import java.io.IOException;
 import java.net.URI;
@@ -31,6 +32,12 @@ record Cluster(MayflyClient own, String secret) {
     MayflyClient client = own.actingFor(token, secret);
     client.api().expectRestart();
     return client;
+  }
+
+  /** Returns once storage and the leader have both answered. */
+  void probe() throws IOException {
+    var _ = own.store().head(GatewayKeys.RESULTS + "probe");
+    var _ = own.api().cluster();
   }
 
   /** Leaves out the secret. */

@@ -6,6 +6,7 @@ import dev.mayfly.gateway.flow.ResultPages;
 import dev.mayfly.gateway.flow.StatementFlow;
 import dev.mayfly.gateway.iceberg.IcebergCatalog;
 import dev.mayfly.gateway.planning.Planners;
+import dev.mayfly.gateway.planning.PlanningTime;
 import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.http.Carriers;
 import dev.mayfly.http.Durations;
@@ -96,7 +97,11 @@ public final class GatewayMain {
     Cluster cluster = Cluster.connect(schedulers, environment);
     var cursors = new Cursors(cluster.secret(), cluster.own().store());
     var planning =
-        new Planners(PlannerMain.command(planningMemoryMb, schedulers), planners, planningTime);
+        new Planners(
+            PlannerMain.command(planningMemoryMb, schedulers),
+            planners,
+            planningTime,
+            new PlanningTime(cluster::probe));
     var flow =
         new StatementFlow(
             cursors, planning, new PagesAhead(new ResultPages(cluster.own().store())));

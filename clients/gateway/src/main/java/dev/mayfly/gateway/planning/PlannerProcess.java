@@ -25,9 +25,11 @@ final class PlannerProcess {
 
   private final Process process;
   private final Pipe pipe;
+  private final PlanningTime time;
   private boolean ready;
 
-  PlannerProcess(List<String> command) throws IOException {
+  PlannerProcess(List<String> command, PlanningTime time) throws IOException {
+    this.time = time;
     process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     pipe =
         new Pipe(
@@ -60,7 +62,7 @@ final class PlannerProcess {
     // A pipe would pin a virtual thread's carrier.
     Thread.ofPlatform().daemon().start(call);
     try {
-      return call.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+      return time.await(call, limit);
     } catch (TimeoutException | InterruptedException e) {
       var _ = kill();
       throw ErrorName.EXCEEDED_TIME_LIMIT.because("Planning took over " + Durations.format(limit));

@@ -25,6 +25,7 @@ public final class Planners {
   private final List<String> command;
   private final int count;
   private final Duration limit;
+  private final PlanningTime time;
   private final Semaphore free;
   private final Map<String, Semaphore> shares = new ConcurrentHashMap<>();
 
@@ -35,7 +36,8 @@ public final class Planners {
 
   private int busy;
 
-  public Planners(List<String> command, int count, Duration limit) {
+  public Planners(List<String> command, int count, Duration limit, PlanningTime time) {
+    this.time = time;
     this.command = List.copyOf(command);
     this.count = count;
     this.limit = limit;
@@ -100,7 +102,7 @@ public final class Planners {
   public synchronized void warmUp() throws IOException {
     idle.removeIf(planner -> !planner.isAlive());
     while (idle.size() < Math.min(2, count - busy)) {
-      idle.addLast(new PlannerProcess(command));
+      idle.addLast(new PlannerProcess(command, time));
     }
   }
 
