@@ -100,14 +100,14 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
     return Optional.ofNullable(earlier.origin().get(noteOf(name))).map(Found::parse).map(Found::id);
   }
 
-  /** The notes of a try that could not be planned. */
+  /** The notes of a try that could not be planned. One that is denied a look notes the time. */
   static Map<String, String> notesOn(List<EntryName> names, MayflyClient client)
       throws IOException {
     List<CatalogEntry> entries;
     try {
       entries = client.api().catalog().read(CatalogRequest.named(names)).entries();
     } catch (RefusedException hidden) {
-      return Map.of();
+      return names.stream().collect(Collectors.toMap(NewerWork::noteOf, _ -> KeyTry.asOf(0)));
     }
     Map<String, String> notes = new HashMap<>();
     names.forEach(name -> notes.put(noteOf(name), new Found("", 0).text()));
@@ -175,7 +175,9 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
       Found now = Found.by(write);
       Found then = before(write.name()).orElse(null);
       if (then == null && (earlier.isOnlyAClock() || isNewlyWritten(write.name()))) {
-        then = isOutdated ? new Found(now.id(), versionThen(write, catalog)) : now;
+        then = isOutdated ? foundAt(earlier.clock().orElseThrow(), write, catalog) : now;
+      } else if (then != null && then.id().equals(KeyTry.AS_OF)) {
+        then = foundAt(Instant.ofEpochMilli(then.version()), write, catalog);
       } else if (then != null && earlier.isRetried() && !then.id().equals(now.id())) {
         // The table may have been made again to mend the failure. All its rows are newer.
         then = refilled().contains(write.name()) ? new Found(now.id(), 0) : then;
@@ -220,17 +222,15 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
         .findFirst();
   }
 
-  private long versionThen(Write write, CatalogReader catalog) throws IOException {
+  private Found foundAt(Instant time, Write write, CatalogReader catalog) throws IOException {
+    Found now = Found.by(write);
     if (replaces(write) || refilled().contains(write.name())) {
       CatalogEntry entry = entryOf(write, catalog).orElse(null);
       if (entry != null && entry.kind().hasRows()) {
-        return catalog
-            .table(entry)
-            .versionAt(earlier.clock().orElseThrow())
-            .orElse(write.version());
+        return new Found(now.id(), catalog.table(entry).versionAt(time).orElse(now.version()));
       }
     }
-    return write.version();
+    return now;
   }
 
   private Planning.Step<CatalogReader, PlannedTransaction> sparing(

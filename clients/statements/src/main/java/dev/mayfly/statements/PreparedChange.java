@@ -137,7 +137,7 @@ public final class PreparedChange implements TryPlanner {
       CommitKeyStatus known, EarlierTry before, UnaryOperator<Submission> options)
       throws IOException {
     Map<String, String> found = file == null ? known.found() : file.withEarlier(known.found());
-    Map<String, String> notes = new HashMap<>(file == null ? Map.of() : file.onLaterOverwrites());
+    Map<String, String> notes = new HashMap<>(file == null ? Map.of() : file.onLaterTargets());
     found.forEach((name, note) -> notes.put(KeyTry.FOUND + name, note));
     notes.put(KeyTry.SEQUENCE, String.valueOf(known.sequence()));
     EarlierTry earlier =

@@ -10,9 +10,12 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
+import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.plan.ResolvedNames;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +47,10 @@ final class SqlFile {
   private final List<Script> scripts;
   private final Session session;
   private final Map<Integer, CommitStatus> commits = new ConcurrentHashMap<>();
+
+  /** Each statement looks at those of all the others, and parsing is slow. */
+  private final Map<Script, List<EntryName>> sources =
+      Collections.synchronizedMap(new IdentityHashMap<>());
 
   SqlFile(String sql, List<Script> scripts, Session session, Instant received) {
     this.sql = sql;
@@ -145,6 +152,14 @@ final class SqlFile {
 
   List<EntryName> targetsAt(int place) {
     return changesAt(place).stream().map(change -> nameOf(change.target())).distinct().toList();
+  }
+
+  /** The entries that the query of one of its steps names, but for the one that it changes. */
+  List<EntryName> otherSourcesOf(Script step, CatalogReader catalog) {
+    EntryName own = nameOf(((Statement.Change) step.statement()).target());
+    return sources.computeIfAbsent(step, _ -> StatementText.sourceNames(step, catalog)).stream()
+        .filter(name -> !name.equals(own))
+        .toList();
   }
 
   static EntryName nameOf(Target target) {

@@ -4,6 +4,7 @@ import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.KeyTry;
+import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.RowSets;
@@ -11,11 +12,14 @@ import dev.mayfly.tables.Table;
 import dev.mayfly.tables.commit.Commit.Staged;
 import dev.mayfly.tables.scan.RowSet;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +40,7 @@ record Staging(Planning planning, SqlFile file, int place) {
             .filter(
                 name ->
                     (isFilled(name) || prepares(name, text))
-                        && !text.laterChangesOf(name).isEmpty())
+                        && (!text.laterChangesOf(name).isEmpty() || deletes(text.steps(), name)))
             .toList();
     if (file.sessionAt(place).key() == null
         || names.isEmpty()
@@ -56,24 +60,62 @@ record Staging(Planning planning, SqlFile file, int place) {
     };
   }
 
-  private static Optional<Staged> stagedIn(
+  private Optional<Staged> stagedIn(
       EntryName name, String tag, StatementText text, CatalogReader catalog) throws IOException {
     RowSet removed =
         text.readsLater(name, catalog) ? text.removedLater(name, catalog) : RowSet.NONE;
-    if (removed.isAll()) {
+    int cleared = removed.isAll() ? -1 : placeOfClearing(name, catalog);
+    if (cleared == place) {
+      return Optional.of(new Staged(tag, RowSet.NONE, RowSet.NONE, true));
+    } else if (removed.isAll() || text.movesAway(name)) {
       if (prepares(name, text)) {
         // Its key must stay unspent, since the other file may drop the table.
         catalog.tableNamed(name).ifPresent(table -> table.requireNoneStagedByOthers(tag));
       }
-      return Optional.of(new Staged(tag, RowSet.ALL, RowSet.NONE));
+      return Optional.of(new Staged(tag, RowSet.ALL, RowSet.ALL, false));
+    } else if (cleared < place && removed.parts().isEmpty()) {
+      return Optional.empty();
     }
-    Optional<Table> table = removed.parts().isEmpty() ? Optional.empty() : catalog.tableNamed(name);
+    Optional<Table> table = catalog.tableNamed(name);
     // A condition on the columns of the table as it is does not suit one that replaces it.
     if (table.isEmpty() || text.changes().stream().anyMatch(OwnDrops::creates)) {
       return Optional.empty();
     }
+    RowSet read = RowSets.readBy(text.laterQueriesOf(name, catalog), table.get());
     return Optional.of(
-        new Staged(tag, removed, RowSets.readBy(text.laterQueriesOf(name, catalog), table.get())));
+        new Staged(tag, cleared > place ? RowSet.ALL : removed, removed.plus(read), false));
+  }
+
+  /**
+   * The place of the file's last DELETE from a table if that looks where the file has taken its
+   * rows, and if the file adds none afterwards. Otherwise it is -1.
+   */
+  private int placeOfClearing(EntryName name, CatalogReader catalog) {
+    Set<EntryName> holders = new HashSet<>(Set.of(name));
+    int found = -1;
+    for (int at = 0; at < file.size(); at++) {
+      for (Script step : file.stepsAt(at)) {
+        var change = (Statement.Change) step.statement();
+        List<EntryName> others = file.otherSourcesOf(step, catalog);
+        if (StatementText.fills(change, name)) {
+          found = -1;
+        } else if (deletes(List.of(step), name)) {
+          found = Collections.disjoint(others, holders) ? found : at;
+        } else if (!(change instanceof Statement.Delete)
+            && !Collections.disjoint(others, holders)) {
+          holders.add(SqlFile.nameOf(change.target()));
+        }
+      }
+    }
+    return found;
+  }
+
+  private static boolean deletes(List<Script> steps, EntryName name) {
+    return steps.stream()
+        .anyMatch(
+            step ->
+                step.statement() instanceof Statement.Delete delete
+                    && OwnDrops.concerns(delete, name));
   }
 
   /** Whether a statement creates a table unless it is there, and the next one of it adds rows. */

@@ -81,7 +81,22 @@ record StatementText(List<Script> steps, List<Script> later) {
     return rows;
   }
 
-  private static boolean fills(Statement.Change change, EntryName name) {
+  /** Whether the rest of its file renames a table, and leaves no rows under its name. */
+  boolean movesAway(EntryName name) {
+    boolean isAway = false;
+    for (Script script : later) {
+      if (script.statement() instanceof Statement.Change change) {
+        isAway =
+            !fills(change, name)
+                && (isAway
+                    || (change instanceof Statement.Rename
+                        && SqlFile.nameOf(change.target()).equals(name)));
+      }
+    }
+    return isAway;
+  }
+
+  static boolean fills(Statement.Change change, EntryName name) {
     return switch (change) {
       case Statement.Rename rename -> SqlFile.nameOf(rename.to()).equals(name);
       case Statement.CreateTableAs create -> create.withData() && OwnDrops.concerns(change, name);
@@ -147,7 +162,7 @@ record StatementText(List<Script> steps, List<Script> later) {
         .toList();
   }
 
-  private static List<EntryName> sourceNames(Script script, CatalogReader catalog) {
+  static List<EntryName> sourceNames(Script script, CatalogReader catalog) {
     try {
       return plannerOf(script, catalog).sourceNames();
     } catch (SqlException mistake) {

@@ -3,16 +3,18 @@ package dev.mayfly.tables;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.scan.RowSet;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Wanted;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Snapshot;
 
@@ -20,34 +22,53 @@ import org.apache.iceberg.Snapshot;
 public final class RowSets {
   private RowSets() {}
 
-  /** The partitions that some queries read of a table as it is now. */
+  /** The partitions whose rows some queries take from a table as it is now. */
   public static RowSet partitionsReadBy(List<Plan> queries, Table table) {
-    Set<Integer> partitioning =
-        table.metadata.spec().fields().stream()
-            .map(PartitionField::sourceId)
-            .collect(Collectors.toSet());
     Snapshot current = table.metadata.currentSnapshot();
     Long snapshot = current == null ? null : current.snapshotId();
-    List<Wanted> parts = new ArrayList<>();
-    for (Plan.Scan scan :
-        queries.stream().flatMap(each -> Planner.scansOf(each).stream()).toList()) {
-      if (scan.index() instanceof SnapshotIndex index
-          && index.identity().table().equals(table.metadata.uuid())
-          && Objects.equals(index.identity().snapshot(), snapshot)) {
-        List<Expr> conditions =
-            scan.conditions().stream()
-                .filter(
-                    condition ->
-                        Exprs.columns(List.of(condition)).stream()
-                            .anyMatch(at -> partitioning.contains(index.fields().get(at).id())))
-                .toList();
-        parts.add(
-            conditions.isEmpty()
-                ? Wanted.EVERYTHING
-                : new Wanted(index.fields(), Exprs.and(conditions)));
-      }
-    }
-    return new RowSet(parts);
+    var flows =
+        new ScanFlows(
+            scan ->
+                scan.index() instanceof SnapshotIndex index
+                    && index.identity().table().equals(table.metadata.uuid())
+                    && Objects.equals(index.identity().snapshot(), snapshot),
+            scan ->
+                new ScanFlows.Partitioning(
+                    partitionColumns(scan, table, _ -> true),
+                    partitionColumns(scan, table, field -> field.transform().isIdentity())));
+    return new RowSet(
+        queries.stream()
+            .flatMap(query -> flows.reaching(Planner.withConditionsOnScans(query)).stream())
+            .map(scan -> partitionsOf(scan, table))
+            .toList());
+  }
+
+  private static Wanted partitionsOf(Plan.Scan scan, Table table) {
+    Set<Integer> partitioning = partitionColumns(scan, table, _ -> true);
+    List<Expr> conditions =
+        scan.conditions().stream()
+            .filter(each -> Exprs.columns(List.of(each)).stream().anyMatch(partitioning::contains))
+            .toList();
+    return conditions.isEmpty()
+        ? Wanted.EVERYTHING
+        : new Wanted(fieldsOf(scan), Exprs.and(conditions));
+  }
+
+  private static Set<Integer> partitionColumns(
+      Plan.Scan scan, Table table, Predicate<PartitionField> counts) {
+    List<Integer> ids =
+        table.metadata.spec().fields().stream()
+            .filter(counts)
+            .map(PartitionField::sourceId)
+            .toList();
+    return IntStream.range(0, fieldsOf(scan).size())
+        .filter(at -> ids.contains(fieldsOf(scan).get(at).id()))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  private static List<StoredField> fieldsOf(Plan.Scan scan) {
+    return ((SnapshotIndex) Objects.requireNonNull(scan.index())).fields();
   }
 
   /** The rows that some queries may read. */

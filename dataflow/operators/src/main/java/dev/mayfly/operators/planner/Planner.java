@@ -167,10 +167,14 @@ public final class Planner {
 
   /** A plan's scans. No row that fails the conditions of each can change its result. */
   public static List<Plan.Scan> scansOf(Plan plan) {
-    return ColumnReads.scans(Rewrites.withFiltersOnScans(ImpliedFilters.apply(Repeats.apply(plan))))
-        .stream()
+    return ColumnReads.scans(withConditionsOnScans(plan)).stream()
         .map(scan -> scan.withConditions(scan.conditions().stream().distinct().toList()))
         .toList();
+  }
+
+  /** The same plan, with such scans. */
+  public static Plan withConditionsOnScans(Plan plan) {
+    return Rewrites.withFiltersOnScans(ImpliedFilters.apply(Repeats.apply(plan)));
   }
 
   /** A plan's scans, each with only the columns that can change its result. */

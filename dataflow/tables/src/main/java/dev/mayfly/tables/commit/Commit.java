@@ -41,9 +41,11 @@ public record Commit(
    * Says that a write is part of a keyed file which later removes these rows of the table.
    *
    * @param file a tag of the file's key
-   * @param read any others that it reads before then
+   * @param claimed those among which no other file may have staged any
+   * @param isLast whether this write removes them, so that any which it leaves are ordinary rows
    */
-  public record Staged(String file, RowSet removed, RowSet read) implements Serializable {}
+  public record Staged(String file, RowSet removed, RowSet claimed, boolean isLast)
+      implements Serializable {}
 
   /** Has a commit fail if rows that it removes have changed since a {@link #VERSION}. */
   public record Spared(long version, RowSet butFor, String refusal) implements Serializable {}

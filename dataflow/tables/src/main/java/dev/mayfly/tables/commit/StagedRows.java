@@ -4,20 +4,27 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.RowSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 
 /**
  * The rows that keyed files have {@linkplain Commit.Staged staged} in a table. If a file will
- * remove all that a write adds, the write's snapshot says so. While those data files are in the
- * table, that file has not ended, and they are not for another such file to load.
+ * remove all that a write adds, the write's snapshot says so. Until those data files have gone, or
+ * the table has another name, or a later snapshot says that the file has cleared up, they are not
+ * for another such file to load.
  */
 public final class StagedRows {
   private static final String BY = "mayfly.staged-by";
+  private static final String IN = "mayfly.staged-in";
+  private static final String CLEARED_BY = "mayfly.cleared-by";
 
   private StagedRows() {}
 
@@ -28,17 +35,20 @@ public final class StagedRows {
    */
   static Map<String, String> summaryOf(
       Change change, Commit.Staged staged, NextHead next, String table) {
+    if (staged.isLast()) {
+      return Map.of(CLEARED_BY, staged.file());
+    }
     Expression others = next.holding(RowSet.ALL.parts()).butFor(staged.removed()).filter();
     var mayStay = new InclusiveMetricsEvaluator(next.table().schema(), others);
     if (change.added().stream().anyMatch(mayStay::eval)) {
       return Map.of();
     }
     requireNoneOfOthers(
-        next.holding(staged.removed().plus(staged.read()).parts()),
+        next.holding(staged.claimed().parts()),
         change.removed().stream().map(DataFile::location).collect(Collectors.toSet()),
         staged.file(),
         table);
-    return Map.of(BY, staged.file());
+    return Map.of(BY, staged.file(), IN, table);
   }
 
   /**
@@ -54,12 +64,27 @@ public final class StagedRows {
             .map(DataFile::fileSequenceNumber)
             .collect(Collectors.toSet());
     if (!commits.isEmpty()
-        && History.whole(files.table(), files.storage()).snapshots().stream()
-            .filter(snapshot -> commits.contains(snapshot.sequenceNumber()))
-            .anyMatch(snapshot -> !snapshot.summary().getOrDefault(BY, file).equals(file))) {
+        && stagers(History.whole(files.table(), files.storage()), commits, table).stream()
+            .anyMatch(other -> !other.equals(file))) {
       throw new BadInputException(
           "%s holds another run's rows: a file with another key has staged them there, and has not removed them yet. Let that file end, or send it again under its key, or empty the table. Then create the table if it has gone, and send this one again"
               .formatted(table));
     }
+  }
+
+  /** The files that have staged rows in any of some commits, and have not cleared up since. */
+  private static Set<String> stagers(TableMetadata whole, Set<Long> commits, String table) {
+    Set<String> files = new HashSet<>();
+    for (Snapshot snapshot :
+        whole.snapshots().stream()
+            .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
+            .toList()) {
+      Map<String, String> summary = snapshot.summary();
+      if (commits.contains(snapshot.sequenceNumber()) && table.equals(summary.get(IN))) {
+        files.add(summary.get(BY));
+      }
+      files.remove(summary.get(CLEARED_BY));
+    }
+    return files;
   }
 }

@@ -186,6 +186,9 @@ class KeyedFilesTest {
         "LOAD; TRUNCATE TABLE stage",
         "LOAD; DELETE FROM stage WHERE day > 0",
         "LOAD; DROP TABLE stage",
+        "LOAD; DELETE FROM stage WHERE day IN (SELECT day FROM total)",
+        "COMMENT ON TABLE gate IS 'passed'; ALTER TABLE stage RENAME TO taken; INSERT INTO total"
+            + " SELECT * FROM taken; DROP TABLE taken",
         "LOAD; DELETE FROM stage WHERE day = CAST($day AS INT)",
         "CREATE OR REPLACE TABLE stage AS SELECT DISTINCT * FROM stage; LOAD; TRUNCATE TABLE stage",
         "UPDATE stage SET day = abs(day); LOAD; CREATE OR REPLACE TABLE stage (day INT)"
@@ -209,6 +212,8 @@ class KeyedFilesTest {
   @ValueSource(
       strings = {
         "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day = CAST($day AS INT)",
+        "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day IN (SELECT day FROM total)",
+        "LOAD AND day > 4; DELETE FROM stage WHERE day IN (SELECT day FROM gate)",
         "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day < CAST($day AS INT) - 1"
       })
   void aStoppedRunDoesNotStopAFileThatLeavesItsRows(String rest) throws IOException {
@@ -241,26 +246,33 @@ class KeyedFilesTest {
         () -> assertThat(refusal).isNull());
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "LOAD; DELETE FROM stage WHERE day IN (SELECT day FROM total)",
-        "COMMENT ON TABLE gate IS 'passed'; ALTER TABLE stage RENAME TO taken; INSERT INTO total"
-            + " SELECT * FROM taken; DROP TABLE taken"
-      })
-  void aFileThatIsNotSureToRemoveItsRowsDoesNotLoadAStoppedRuns(String rest) throws IOException {
+  @Test
+  void rowsThatAFileLeavesWhenItClearsUpAreOrdinaryOnes() throws IOException {
     Analyst sql = withATotal();
-    String file = file("STAGE; INSERT INTO stage DAY; " + rest);
-    on(sql, 4).assertRefused(file, "gate");
-    sql.run(OPEN);
+    sql.run(OPEN + "; INSERT INTO gate VALUES 4");
+    String file =
+        file(
+            "STAGE; INSERT INTO stage DAY; LOAD; DELETE FROM stage WHERE day IN (SELECT day FROM"
+                + " total)");
+    on(sql, 4).run(file);
+    sql.run("DELETE FROM gate");
 
     on(sql, 5).run(file);
 
-    List<String> days = sql.rows("SELECT * FROM total");
-    KnownBug.shows(
-        "keyed-file-loads-what-a-stopped-run-left",
-        "loaded days",
-        () -> assertThat(days).as("loaded days").doesNotContain("4"));
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
+  }
+
+  @Test
+  void rowsThatAFileHasRenamedIntoPlaceAreOrdinaryOnes() throws IOException {
+    Analyst sql = withATotal();
+    on(sql, 4).run(file("STAGE; INSERT INTO stage DAY; ALTER TABLE stage RENAME TO inbox"));
+
+    on(sql, 5)
+        .run(
+            file(
+                "INSERT INTO inbox DAY; INSERT INTO total SELECT * FROM inbox; DELETE FROM inbox"));
+
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
   }
 
   @Test

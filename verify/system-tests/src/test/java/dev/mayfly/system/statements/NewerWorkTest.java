@@ -1,6 +1,7 @@
 package dev.mayfly.system.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.mayfly.client.MayflyClient;
@@ -10,14 +11,14 @@ import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.statements.EarlierTry;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedResume;
+import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.StatementFailedException;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -268,6 +269,18 @@ class NewerWorkTest {
         "INSERT OVERWRITE t SELECT 4, r.n + t.n FROM (ROWS) r, t WHERE t.day % 2 = 1",
         "INSERT OVERWRITE t SELECT 4, r.n + t.n FROM (ROWS) r, t FOR VERSION AS OF FIRST t",
         "CREATE OR REPLACE TABLE t AS SELECT 4 AS day, r.n FROM (ROWS) r, t WHERE t.day = 3",
+        "INSERT OVERWRITE t SELECT r.day, r.n + t.n FROM (ROWS) r JOIN t ON t.day = r.day - 1",
+        "INSERT OVERWRITE t SELECT r.day, r.n + t.n FROM (ROWS) r LEFT JOIN t ON t.day < r.day",
+        "INSERT OVERWRITE t SELECT 4, r.n + t.n FROM (ROWS) r, t WHERE t.day IN (SELECT v + 2 FROM"
+            + " uses)",
+        "INSERT OVERWRITE t SELECT * FROM (ROWS) r WHERE n NOT IN (SELECT n FROM t)",
+        "INSERT OVERWRITE t WITH r AS (ROWS) SELECT * FROM r UNION ALL SELECT * FROM t WHERE NOT"
+            + " EXISTS (SELECT 1 FROM r WHERE r.day = t.day)",
+        "INSERT OVERWRITE t WITH r AS (ROWS) SELECT * FROM r UNION ALL SELECT * FROM t WHERE day"
+            + " NOT IN (SELECT day FROM r)",
+        "INSERT OVERWRITE t ROWS UNION ALL SELECT * FROM t WHERE false",
+        "CREATE OR REPLACE TABLE t AS ROWS UNION ALL SELECT * FROM t WHERE 'full' = 'delta'",
+        "CREATE OR REPLACE TABLE t AS ROWS UNION ALL (SELECT * FROM t LIMIT 0)",
         "INSERT OVERWRITE t ROWS; CREATE TABLE copied AS SELECT * FROM t",
         "INSERT OVERWRITE t ROWS; CREATE TABLE u AS SELECT * FROM t; DROP TABLE t; ALTER TABLE u"
             + " RENAME TO t",
@@ -295,6 +308,16 @@ class NewerWorkTest {
             + " 800 | t | 789",
         "CREATE OR REPLACE TABLE t AS SELECT r.n + t.n AS n FROM (ROWS) r, t WHERE t.day > 2 | t |"
             + " 789",
+        "INSERT OVERWRITE t SELECT r.day, r.n + t.n FROM (ROWS) r JOIN t ON t.day = r.day WHERE 1 ="
+            + " 1 | t | 789",
+        "INSERT OVERWRITE t WITH r AS (ROWS) SELECT * FROM r UNION ALL SELECT * FROM t WHERE day IN"
+            + " (SELECT day FROM r) | t | 783",
+        "INSERT OVERWRITE t SELECT coalesce(r.day, t.day), coalesce(r.n, t.n) FROM (ROWS) r FULL"
+            + " JOIN t ON t.day = r.day AND t.n = r.n | t | 783",
+        "INSERT OVERWRITE t WITH r AS (ROWS) SELECT * FROM r UNION ALL SELECT * FROM t WHERE NOT"
+            + " EXISTS (SELECT 1 FROM r WHERE r.day = t.day AND r.n = t.n) | t | 783",
+        "INSERT OVERWRITE t SELECT day, n FROM (SELECT *, row_number() OVER (PARTITION BY day, n)"
+            + " AS r FROM (ROWS UNION ALL SELECT * FROM t)) WHERE r = 1 | t | 783",
         "CREATE OR REPLACE TABLE t AS ROWS; CREATE TABLE u AS SELECT * FROM t; DROP TABLE t | u |"
             + " 6",
         "INSERT OVERWRITE t ROWS; CREATE TABLE u AS SELECT * FROM t; DELETE FROM t WHERE day = 4 |"
@@ -366,20 +389,104 @@ class NewerWorkTest {
         .assertRefused("INSERT OVERWRITE t VALUES (4, 5)", ".t has been written since");
   }
 
-  @Test
-  void aRetriedFileKeepsANewerTableThatALaterStatementReplaces() throws IOException {
+  private static Analyst onDay(Analyst sql, int day) {
+    return new Analyst(sql.statements(), sql.session().withParameters(Map.of("day", "" + day)))
+        .withKey(sql.session().sql().schema() + "/" + day);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE u AS ROWS; CREATE OR REPLACE TABLE latest AS SELECT * FROM u",
+        "CREATE TABLE u AS ROWS; INSERT OVERWRITE latest SELECT * FROM u; SELECT * FROM latest",
+        "CREATE TABLE u AS ROWS; TRUNCATE TABLE latest; INSERT INTO latest SELECT * FROM u",
+        "CREATE TABLE u AS ROWS; DROP TABLE latest; ALTER TABLE u RENAME TO latest",
+        "INSERT INTO t ROWS; CREATE OR REPLACE TABLE latest AS SELECT * FROM t WHERE day ="
+            + " CAST($day AS INT)"
+      })
+  void aRetriedFileKeepsANewerTableThatALaterStatementReplaces(String outline) throws IOException {
     Analyst sql = withTables();
-    String file = "CREATE TABLE u AS ROWS; CREATE OR REPLACE TABLE t AS SELECT * FROM u";
-    failedAndMended(sql.withKey("latest"), file);
+    sql.run("CREATE TABLE latest (day INT, n BIGINT)");
+    String file = outline.replace("ROWS", ROWS);
+    Analyst keyed = onDay(sql, 4);
+    assertThatThrownBy(() -> changesOf(keyed, file, 2)).hasMessageContaining("n/a");
+    sql.run(MEND + "INSERT INTO latest VALUES (5, 777)");
+
+    assertThatThrownBy(() -> changesOf(keyed, file, 2))
+        .hasMessageContaining(".latest has been written since");
+
+    assertThat(sql.rows("SELECT n FROM latest")).containsExactly("777");
+  }
+
+  /** Runs the first statements of a file, as a command does that is then killed. */
+  private static void changesOf(Analyst sql, String file, int count) throws IOException {
+    for (PreparedSql each : sql.statements().prepareAll(file, sql.session()).subList(0, count)) {
+      each.asChange().commit();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE t SELECT CAST($day AS INT), 5",
+        "CREATE OR REPLACE TABLE t AS SELECT CAST($day AS INT) AS day, 5 AS n"
+      })
+  void aFileThatWasKilledBetweenTwoStatementsKeepsNewerRows(String second) throws IOException {
+    Analyst sql = withTables();
+    String file = "INSERT INTO uses VALUES 2; " + second;
+    changesOf(onDay(sql, 4), file, 1);
     sql.run(NEWER);
 
-    sql.withKey("latest").run(file.replace("ROWS", ROWS));
+    onDay(sql, 4).assertRefused(file, ".t has been written since");
 
-    List<String> rows = sql.rows("SELECT n FROM t");
-    KnownBug.shows(
-        "keyed-retry-replaces-newer-rows",
-        "t has [6]",
-        () -> assertThat(rows).as("t has %s", rows).contains("777"));
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNightlyFileIsBackfilledAfterALaterDay(boolean isKilled) throws IOException {
+    Analyst sql = withTables();
+    String file =
+        """
+        INSERT INTO uses SELECT CAST(rate AS INT) FROM rates;
+        CREATE OR REPLACE TABLE scratch AS SELECT CAST($day AS INT) AS day, 1 AS n;
+        INSERT OVERWRITE t SELECT * FROM scratch;
+        CREATE OR REPLACE TABLE codes AS SELECT 'a' AS code;
+        CREATE OR REPLACE TABLE fresh AS SELECT sum(n) AS n FROM t, codes;
+        DROP TABLE IF EXISTS sums; ALTER TABLE fresh RENAME TO sums
+        """;
+    if (!isKilled) {
+      onDay(sql, 4).assertRefused(file, "n/a");
+    }
+    sql.run(MEND);
+    changesOf(onDay(sql, 4), file, isKilled ? 1 : 0);
+    onDay(sql, 5).run(file);
+
+    onDay(sql, 4).run(file);
+
+    assertThat(sql.rows("SELECT n FROM sums")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "5, false"})
+  void aRetryOfASendThatWasOnlyDeniedKeepsNewerRows(int day, boolean isRefused) throws IOException {
+    Analyst sql = withTables();
+    String schema = sql.session().sql().schema();
+    String token = cluster.nodes().addUser("cy_" + schema, false);
+    String overwrite = "INSERT OVERWRITE t VALUES (%d, 5)".formatted(day);
+    try (MayflyClient cy = MayflyClient.connect(cluster.nodes().profile().withToken(token))) {
+      Analyst denied = new Analyst(new Statements(cy), sql.withKey(schema).session());
+      denied.assertRefused(overwrite, "cy_");
+      sql.run(NEWER + "; GRANT ALL PRIVILEGES ON SCHEMA %s TO cy_%1$s".formatted(schema));
+
+      if (isRefused) {
+        denied.assertRefused(overwrite, ".t has been written since");
+      } else {
+        denied.run(overwrite);
+      }
+    }
+
+    assertThat(sql.rows("SELECT n FROM t")).contains("777").hasSize(isRefused ? 2 : 3);
   }
 
   @Test

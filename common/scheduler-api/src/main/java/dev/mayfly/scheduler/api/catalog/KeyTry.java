@@ -25,6 +25,9 @@ public record KeyTry(String statement, long clockMs, long sequence, Map<String, 
   /** In an origin, the key of its {@link #sequence}. */
   public static final String SEQUENCE = "sequence";
 
+  /** In a note, this stands for the id if only a time is known. The time stands for the version. */
+  public static final String AS_OF = "as-of";
+
   private static final Pattern START = Pattern.compile("(\\w+),(\\d{1,15}),(\\d{1,18})");
   private static final Pattern NOTE = Pattern.compile(",(\\w+)=([\\w-]*@\\d{1,18})");
 
@@ -39,6 +42,18 @@ public record KeyTry(String statement, long clockMs, long sequence, Map<String, 
         });
     long sequence = Long.parseLong(origin.getOrDefault(SEQUENCE, "0"));
     return new KeyTry(tagOf(key.statementHash()), Math.max(0, clockMs), sequence, found);
+  }
+
+  /** The note of whatever a name meant at a time. Zero leaves the time to the leader's clock. */
+  public static String asOf(long timeMs) {
+    return AS_OF + "@" + timeMs;
+  }
+
+  /** The same try, as one that the log has known since some time. */
+  public KeyTry loggedAt(long timeMs) {
+    Map<String, String> dated = new TreeMap<>(found);
+    dated.replaceAll((_, note) -> note.equals(asOf(0)) ? asOf(timeMs) : note);
+    return new KeyTry(statement, clockMs, sequence, dated);
   }
 
   /** A short word that stands for a name. */

@@ -39,7 +39,10 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
           its ->
               sends.add(
                   new KeySend(
-                      job.analyst(), job.reservation.getAdmin(), its, endOf(state, job, its))));
+                      job.analyst(),
+                      job.reservation.getAdmin(),
+                      its.loggedAt(job.reservedAtMs),
+                      endOf(state, job, its))));
     }
     return sends;
   }
