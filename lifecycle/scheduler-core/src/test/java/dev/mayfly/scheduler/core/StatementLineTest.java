@@ -105,6 +105,16 @@ class StatementLineTest {
   }
 
   @Test
+  void norDoTheyAfterAFailover() {
+    long receivedAt = lastEnd();
+    passManyQueries();
+
+    rig.failOver();
+
+    assertThat(reserve(GATEWAYS + 1, receivedAt, "")).isInstanceOf(Effect.Answer.class);
+  }
+
+  @Test
   void aGatewaysStatementThatHasLeftTheHistoryIsStillBarred() {
     long receivedAt = lastEnd();
     cancel(idOf(reserve(GATEWAYS + 1, receivedAt, GatewayKeys.CLOSED + 1)));

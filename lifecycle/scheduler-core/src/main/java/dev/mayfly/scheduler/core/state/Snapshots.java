@@ -29,10 +29,14 @@ public final class Snapshots {
 
   /** Encodes a state. */
   public static void write(State state, OutputStream out) {
+    SavedState.Builder saved = SavedState.newBuilder();
+    if (state.level >= ForgottenStatements.LEVEL) {
+      saved.setForgottenStatements(state.forgotten.save());
+    }
     try {
       state
           .spentKeys()
-          .save(SavedState.newBuilder())
+          .save(saved)
           .setFormatVersion(state.level)
           .setLastToken(state.lastToken)
           .setForgottenUntilMs(state.forgottenUntilMs)
@@ -84,6 +88,11 @@ public final class Snapshots {
     state.lineage.load(saved.getResultsList());
     saved.getClosedTriesList().forEach(state.closedTries::add);
     state.forgottenUntilMs = saved.getForgottenUntilMs();
+    state.forgotten =
+        new ForgottenStatements(saved.getForgottenStatements(), state.forgottenUntilMs);
+    if (!saved.hasForgottenStatements()) {
+      state.forgotten.barUntil(state.forgottenUntilMs);
+    }
     for (int i = 0; i < saved.getJobs(); i++) {
       SavedJob savedJob = next(in, SavedJob.parser());
       Job job = load(savedJob);

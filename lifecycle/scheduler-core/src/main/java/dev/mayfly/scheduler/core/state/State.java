@@ -5,6 +5,7 @@ import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SavedCatalog;
+import dev.mayfly.proto.SavedStatements;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
@@ -59,6 +60,8 @@ public final class State {
 
   /** A submit that was first tried at or before this time may belong to a forgotten job. */
   long forgottenUntilMs;
+
+  ForgottenStatements forgotten = new ForgottenStatements(SavedStatements.getDefaultInstance(), 0);
 
   int level;
   long pastMs;
@@ -253,6 +256,16 @@ public final class State {
     byPath.remove(job.output(), job);
     closedTries.forgotten(job);
     forgottenUntilMs = Math.max(forgottenUntilMs, job.firstTriedAtMs());
+    if (level >= ForgottenStatements.LEVEL) {
+      forgotten.add(job);
+    } else {
+      forgotten.barUntil(forgottenUntilMs);
+    }
+  }
+
+  /** A copy, to which a leader adds what it proposes. */
+  public ForgottenStatements forgottenStatements() {
+    return new ForgottenStatements(forgotten.save(), forgottenUntilMs);
   }
 
   void add(Lease lease) {

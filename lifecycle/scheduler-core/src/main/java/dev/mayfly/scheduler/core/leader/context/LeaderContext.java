@@ -10,10 +10,12 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.JobFault;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.state.ForgottenStatements;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.Task;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -52,7 +54,7 @@ public final class LeaderContext {
     this.setAside = setAside;
     this.commitClock = commitClock;
     this.state = state;
-    forgotten = new ForgottenStatements(state.forgottenUntilMs());
+    forgotten = state.forgottenStatements();
     this.settings = settings;
     classes = new WorkerClasses(settings.functionSpecs(), release);
     this.random = random;
@@ -101,7 +103,10 @@ public final class LeaderContext {
 
   public void propose(LogRecord.Builder record) {
     if (record.hasForget()) {
-      forgotten.add(state.job(record.getForget().getJob()), wallMs);
+      // A reservation may follow it into the log. Only the job of an accepted loss is not there
+      // yet.
+      Optional.ofNullable(state.job(record.getForget().getJob()))
+          .ifPresentOrElse(forgotten::add, () -> forgotten.barUntil(wallMs));
     }
     effects.accept(new Effect.Propose(record.setAtMs(wallMs).build()));
   }
