@@ -77,6 +77,16 @@ public record EarlierTry(Map<String, String> origin) {
     return (sameDay ? this : then).with(notes).retried();
   }
 
+  /**
+   * What the replay of a lost send takes from that: its day. What has been written since may be the
+   * replay of an earlier night, and so is no newer work.
+   */
+  EarlierTry replayed(@Nullable Instant sentAt) {
+    Map<String, String> then = new HashMap<>(sentAgain(sentAt, Map.of()).origin);
+    then.keySet().removeAll(Set.of(RecipeInSource.TRY, ONLY_CLOCK));
+    return new EarlierTry(then);
+  }
+
   /** What a new send of an output's query takes from this try, which has failed: only a clock. */
   EarlierTry forRetry(EarlierTry send, @Nullable Instant sentAt) {
     boolean isOfAnotherDay = day().isPresent() && !day().equals(send.day());

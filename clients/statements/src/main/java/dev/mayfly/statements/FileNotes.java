@@ -1,6 +1,6 @@
 package dev.mayfly.statements;
 
-import dev.mayfly.client.RefusedException;
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.KeyTry;
@@ -8,6 +8,7 @@ import dev.mayfly.sql.script.Alteration;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.statements.catalog.CatalogReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,56 +29,67 @@ record FileNotes(Planning planning, SqlFile file, int place) {
     return names.isEmpty() ? Map.of() : NewerWork.notesOn(names, planning.client());
   }
 
-  /** The tables whose partitions later statements overwrite, and their {@link RunResults}. */
+  /** The {@link RunResults} of the statements after a place. */
   private List<EntryName> guardedAfter(int last) throws IOException {
-    if (changes(last + 1, file.size()).stream().noneMatch(RunResults::replaces)) {
+    List<EntryName> refilled = refilled(last + 1, file.size());
+    if (refilled.isEmpty()
+        && changes(last + 1, file.size()).stream().noneMatch(RunResults::replaces)) {
       return List.of();
     }
-    return planning
-        .client()
-        .catalog()
-        .inOneState(storage -> planning.run(storage, catalog -> guardedAfter(last, catalog)));
+    return inCatalog(
+        catalog ->
+            new RunResults(file, partitioned(overwritten(0, file.size()), catalog), catalog)
+                .after(last));
   }
 
-  private List<EntryName> guardedAfter(int last, CatalogReader catalog) throws IOException {
+  private <T> T inCatalog(Planning.Step<CatalogReader, T> step) throws IOException {
+    return planning.client().catalog().inOneState(storage -> planning.run(storage, step));
+  }
+
+  private List<EntryName> overwritten(int from, int to) {
+    return SqlFile.targetsOf(
+        changes(from, to),
+        change -> change instanceof Statement.Insert insert && insert.overwrites());
+  }
+
+  private List<EntryName> refilled(int from, int to) {
+    return IntStream.range(from, to).boxed().flatMap(at -> file.refilledAt(at).stream()).toList();
+  }
+
+  private static Set<EntryName> partitioned(List<EntryName> names, CatalogReader catalog)
+      throws IOException {
     Set<EntryName> partitioned = new HashSet<>();
-    for (EntryName name : overwrittenFrom(0)) {
-      if (mayBePartitioned(name, catalog)) {
+    for (EntryName name : names) {
+      if (StatementText.mayBePartitioned(name, catalog)) {
         partitioned.add(name);
       }
     }
-    return Stream.concat(
-            overwrittenFrom(last + 1).stream().filter(partitioned::contains),
-            RunResults.after(file, last, partitioned, catalog).stream())
-        .distinct()
-        .toList();
+    return partitioned;
   }
 
-  private List<EntryName> overwrittenFrom(int first) {
-    return changes(first, file.size()).stream()
-        .filter(change -> change instanceof Statement.Insert insert && insert.overwrites())
-        .map(change -> SqlFile.nameOf(change.target()))
-        .distinct()
-        .toList();
-  }
-
-  private static boolean mayBePartitioned(EntryName name, CatalogReader catalog)
-      throws IOException {
-    try {
-      return catalog
-          .tableNamed(name)
-          .filter(it -> !it.definition().partitioning().isEmpty())
-          .isPresent();
-    } catch (RefusedException hidden) {
-      // That statement fails in its own turn.
-      return true;
+  /** Whether the statement is sent again after a loss, and has not failed since. */
+  boolean isReplay(CommitKeyStatus known) {
+    if (known.wasLost()) {
+      file.wasLost = true;
     }
+    return file.wasLost && known.found().isEmpty();
+  }
+
+  /** Keeps the notes of the statement's own key for the rest of the file, and returns them. */
+  Map<String, String> remember(Map<String, String> found) throws IOException {
+    Map<String, String> all = new HashMap<>(found);
+    String rest = all.remove(KeyTry.REST);
+    if (rest != null) {
+      Stream.concat(file.targetsAt(place).stream(), guardedAfter(place).stream())
+          .forEach(name -> all.putIfAbsent(KeyTry.tagOf(name), rest));
+    }
+    all.forEach(file.found::putIfAbsent);
+    return all;
   }
 
   /**
-   * Adds to the notes of the statement's own key those of earlier keys, on the tables whose rows
-   * the file has not changed since. A file that was killed has left none, and is judged from its
-   * last commit.
+   * Adds to the notes of the statement's own key those of earlier keys that still hold. A file that
+   * was killed has left none, and is judged from its last commit.
    */
   Map<String, String> withEarlier(Map<String, String> found) throws IOException {
     CommitStatus last = file.commitAt(place - 1).orElse(null);
@@ -90,16 +102,34 @@ record FileNotes(Planning planning, SqlFile file, int place) {
       }
     }
     Map<String, String> all = new HashMap<>(file.found);
-    changes(0, place).stream()
-        .filter(FileNotes::mayChangeRows)
-        .forEach(change -> all.remove(KeyTry.tagOf(SqlFile.nameOf(change.target()))));
-    changes(0, place).stream()
-        .filter(Statement.Rename.class::isInstance)
-        .forEach(
-            change -> all.remove(KeyTry.tagOf(SqlFile.nameOf(((Statement.Rename) change).to()))));
-    found.forEach(all::putIfAbsent);
-    found.forEach(file.found::putIfAbsent);
+    if (!all.isEmpty()) {
+      outdated().forEach(name -> all.remove(KeyTry.tagOf(name)));
+    }
+    remember(found).forEach(all::putIfAbsent);
     return all;
+  }
+
+  /**
+   * The tables that the file itself has changed. A statement that replaces only a part of one can
+   * tell the file's changes of rows from others'.
+   */
+  private List<EntryName> outdated() throws IOException {
+    List<EntryName> overwritten = overwritten(place, place + 1);
+    Set<EntryName> inPart = new HashSet<>(refilled(place, place + 1));
+    if (!overwritten.isEmpty()) {
+      inPart.addAll(inCatalog(catalog -> partitioned(overwritten, catalog)));
+    }
+    List<EntryName> names = new ArrayList<>();
+    for (Statement.Change change : changes(0, place)) {
+      EntryName name = SqlFile.nameOf(change.target());
+      if (change instanceof Statement.RowChange ? !inPart.contains(name) : mayChangeRows(change)) {
+        names.add(name);
+      }
+      if (change instanceof Statement.Rename rename) {
+        names.add(SqlFile.nameOf(rename.to()));
+      }
+    }
+    return names;
   }
 
   private static boolean mayChangeRows(Statement.Change change) {

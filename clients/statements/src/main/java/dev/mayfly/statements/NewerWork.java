@@ -240,7 +240,13 @@ record NewerWork(EarlierTry earlier, StatementText text, Session session) {
         RowSet rows = free.getOrDefault(name, RowSet.NONE);
         before(name)
             .filter(_ -> !rows.isAll())
-            .map(found -> new Commit.Spared(found.version(), rows, refusal(name, "written")))
+            .map(
+                found ->
+                    new Commit.Spared(
+                        found.version(),
+                        text.versionsWrittenOf(found.id()),
+                        rows,
+                        refusal(name, "written")))
             .ifPresent(spared -> catalog.guard(name, table -> table.sparing(spared)));
       }
       return step.with(catalog);

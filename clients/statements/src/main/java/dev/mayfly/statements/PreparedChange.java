@@ -136,15 +136,20 @@ public final class PreparedChange implements TryPlanner {
   private Submission retry(
       CommitKeyStatus known, EarlierTry before, UnaryOperator<Submission> options)
       throws IOException {
-    Map<String, String> found = file == null ? known.found() : file.withEarlier(known.found());
+    boolean isReplay = file == null ? known.wasLost() : file.isReplay(known);
+    Map<String, String> found =
+        file == null || isReplay ? known.found() : file.withEarlier(known.found());
     Map<String, String> notes = new HashMap<>(file == null ? Map.of() : file.onLaterTargets());
     found.forEach((name, note) -> notes.put(KeyTry.FOUND + name, note));
     notes.put(KeyTry.SEQUENCE, String.valueOf(known.sequence()));
-    EarlierTry earlier =
-        before.equals(EarlierTry.NONE)
-            ? new EarlierTry(submissions.apply(before).resumption().origin())
-                .sentAgain(sentAt.get(), isRetry(known, found) ? found : Map.of())
-            : before;
+    EarlierTry earlier = before;
+    if (before.equals(EarlierTry.NONE)) {
+      var send = new EarlierTry(submissions.apply(before).resumption().origin());
+      earlier =
+          isReplay
+              ? send.replayed(sentAt.get())
+              : send.sentAgain(sentAt.get(), isRetry(known, found) ? found : Map.of());
+    }
     return options
         .apply(earlier.passOn(submissions.apply(earlier).madeFrom(notes)))
         .resumingIfKept(known.resumable());
@@ -217,6 +222,9 @@ public final class PreparedChange implements TryPlanner {
       var _ = sentAt.updateAndGet(other -> other == null || time.isBefore(other) ? time : other);
     }
     if (known.repeat() != null) {
+      if (file != null) {
+        var _ = file.remember(known.found());
+      }
       return Optional.of(finished(known.repeat(), true));
     }
     failed.accept(known);

@@ -1,86 +1,153 @@
 package dev.mayfly.statements;
 
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
-import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.statements.catalog.CatalogReader;
-import java.util.Collections;
+import dev.mayfly.tables.RowSets;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Finds the tables that the rest of a file replaces whole and leaves with rows of its own run.
- * Those are rows that depend on a parameter, or that the file has already begun to stage. Any other
- * table is rebuilt from current rows, which loses nothing however late it runs.
+ * Finds the tables in which the rest of a file replaces rows by those of its own run, which a later
+ * run's may have overtaken. It leaves out what the file rebuilds from current rows, since that
+ * loses nothing however late it runs. Each is used once.
+ *
+ * <ul>
+ *   <li>A part of a table counts, unless it is made from a table to which the file has added.
+ *   <li>A whole table counts if it is made from a parameter or from what the file has begun to
+ *       stage, unless the file then takes those rows elsewhere.
+ * </ul>
  */
 final class RunResults {
   /**
    * What a table holds that the file has made or emptied.
    *
+   * @param isSummary whether it is made from a table to which the file has added
    * @param isUsed whether the file has taken those rows elsewhere, as from a staging table
    */
-  private record Content(boolean isOfTheRun, boolean isUsed) {
-    static final Content NOTHING = new Content(false, false);
+  private record Content(boolean isOfTheRun, boolean isSummary, boolean isUsed) {
+    static final Content NOTHING = new Content(false, false, false);
   }
 
-  private final Map<EntryName, Content> contents = new HashMap<>();
-  private final Set<EntryName> replacedLater = new HashSet<>();
+  private final SqlFile file;
   private final Set<EntryName> partitioned;
+  private final CatalogReader catalog;
+  private final Map<EntryName, Content> contents = new HashMap<>();
 
-  private RunResults(Set<EntryName> partitioned) {
+  /** The other tables whose rows it has changed. */
+  private final Set<EntryName> changed = new HashSet<>();
+
+  /** Those of them from which it does not take its rows away again. */
+  private final Set<EntryName> shared = new HashSet<>();
+
+  private final Set<EntryName> replacedWhole = new HashSet<>();
+  private final Set<EntryName> replacedInPart = new HashSet<>();
+
+  /** An overwrite replaces only a part of the tables that are partitioned. */
+  RunResults(SqlFile file, Set<EntryName> partitioned, CatalogReader catalog) {
+    this.file = file;
     this.partitioned = partitioned;
+    this.catalog = catalog;
   }
 
-  /**
-   * Those that follow the statement at a place.
-   *
-   * @param partitioned the tables of which an overwrite replaces only a part
-   */
-  static List<EntryName> after(
-      SqlFile file, int place, Set<EntryName> partitioned, CatalogReader catalog) {
-    var results = new RunResults(partitioned);
+  /** Those that follow the statement at a place. */
+  List<EntryName> after(int place) throws IOException {
     for (int at = 0; at < file.size(); at++) {
+      List<EntryName> refilled = file.refilledAt(at);
       for (Script step : file.stepsAt(at)) {
-        results.follow(step, at > place, file.otherSourcesOf(step, catalog));
+        follow(step, at, at > place, refilled);
       }
     }
-    return results.replacedLater.stream()
-        .filter(name -> new Content(true, false).equals(results.contents.get(name)))
+    return Stream.concat(
+            replacedInPart.stream(),
+            replacedWhole.stream()
+                .filter(name -> contentOf(name).isOfTheRun() && !contentOf(name).isUsed()))
+        .distinct()
         .toList();
   }
 
-  private void follow(Script step, boolean isLater, List<EntryName> sources) {
+  private void follow(Script step, int at, boolean isLater, List<EntryName> refilled)
+      throws IOException {
     var change = (Statement.Change) step.statement();
     EntryName name = SqlFile.nameOf(change.target());
+    List<EntryName> sources = file.otherSourcesOf(step, catalog);
     boolean isOfTheRun =
         !isLater
-            || hasAParameter(step)
-            || contents.getOrDefault(name, Content.NOTHING).isOfTheRun()
-            || sources.stream()
-                .anyMatch(each -> contents.getOrDefault(each, Content.NOTHING).isOfTheRun());
-    sources.forEach(
-        each -> contents.computeIfPresent(each, (_, its) -> new Content(its.isOfTheRun(), true)));
-    if (change instanceof Statement.Rename) {
-      var _ = OwnDrops.follow(change, contents);
-      replaced(name, isLater);
-    } else if (replaces(change)
-        && !(change instanceof Statement.Insert && partitioned.contains(name))) {
-      replaced(name, isLater);
+            || SqlFile.parametersOf(step).findAny().isPresent()
+            || Stream.concat(sources.stream(), Stream.of(name).filter(_ -> !replaces(change)))
+                .anyMatch(each -> contentOf(each).isOfTheRun());
+    boolean isSummary =
+        sources.stream().anyMatch(each -> shared.contains(each) || contentOf(each).isSummary());
+    for (EntryName source : sources) {
+      contents.computeIfPresent(
+          source, (_, its) -> new Content(its.isOfTheRun(), its.isSummary(), true));
     }
-    if (StatementText.fills(change, name)) {
-      contents.computeIfPresent(name, (_, _) -> new Content(isOfTheRun, false));
+    boolean isInPart =
+        change instanceof Statement.Insert insert
+            && (insert.overwrites() ? partitioned.contains(name) : refilled.contains(name));
+    if (isInPart && isLater && !isSummary && !viewsSharedRows(sources, name)) {
+      replacedInPart.add(name);
+    }
+    if (change instanceof Statement.Rename || (replaces(change) && !isInPart)) {
+      var _ = OwnDrops.follow(change, contents);
+      contents.put(name, Content.NOTHING);
+      if (isLater) {
+        replacedWhole.add(name);
+      }
+    }
+    if (StatementText.fills(change, name) && contents.containsKey(name)) {
+      contents.put(name, new Content(isOfTheRun, isSummary || contentOf(name).isSummary(), false));
+    } else if (change instanceof Statement.RowChange
+        && !contents.containsKey(name)
+        && changed.add(name)) {
+      noteShared(name, at);
     }
   }
 
-  private void replaced(EntryName name, boolean isLater) {
-    contents.put(name, Content.NOTHING);
-    if (isLater) {
-      replacedLater.add(name);
+  private void noteShared(EntryName name, int at) throws IOException {
+    for (Script later : StatementText.at(file, at).laterChangesOf(name)) {
+      if (clearsStagedRows(later, name)) {
+        return;
+      }
     }
+    shared.add(name);
+  }
+
+  private boolean clearsStagedRows(Script step, EntryName name) throws IOException {
+    return switch ((Statement.Change) step.statement()) {
+      case Statement.Delete delete when delete.where() != null ->
+          Claims.queryOf(step, catalog)
+              .map(RowSets::surelyDeletedBy)
+              .filter(RowSets::haveOneValue)
+              .isPresent();
+      case Statement.Insert insert -> insert.overwrites() && !partitioned.contains(name);
+      case Statement.Change change -> replaces(change) || change instanceof Statement.Rename;
+    };
+  }
+
+  /** A listing also has the tables behind a view. */
+  private boolean viewsSharedRows(List<EntryName> sources, EntryName target) throws IOException {
+    try {
+      return !shared.isEmpty()
+          && !sources.isEmpty()
+          && catalog.list(CatalogRequest.named(sources)).stream()
+              .anyMatch(entry -> shared.contains(entry.name()) && !entry.name().equals(target));
+    } catch (RefusedException hidden) {
+      // That statement fails in its own turn.
+      return false;
+    }
+  }
+
+  private Content contentOf(EntryName name) {
+    return contents.getOrDefault(name, Content.NOTHING);
   }
 
   /** Whether a change may take all rows from a table. */
@@ -91,12 +158,5 @@ final class RunResults {
       case Statement.Truncate _, Statement.Drop _ -> true;
       default -> OwnDrops.creates(change);
     };
-  }
-
-  /** Its words hold each parameter as its value. */
-  private static boolean hasAParameter(Script step) {
-    return !Collections.disjoint(
-        step.ownWords(),
-        step.settings().parameters().values().stream().map(Tokens::quoteText).toList());
   }
 }

@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
+import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.plan.ResolvedNames;
 import java.io.IOException;
@@ -22,7 +23,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -43,6 +46,9 @@ final class SqlFile {
 
   /** The notes of the failed tries that its keys have shown so far. See {@link FileNotes}. */
   final Map<String, String> found = new ConcurrentHashMap<>();
+
+  /** Whether one of its keys has shown a send whose history was lost. */
+  volatile boolean wasLost;
 
   private final List<Script> scripts;
   private final Session session;
@@ -151,7 +157,25 @@ final class SqlFile {
   }
 
   List<EntryName> targetsAt(int place) {
-    return changesAt(place).stream().map(change -> nameOf(change.target())).distinct().toList();
+    return targetsOf(changesAt(place), _ -> true);
+  }
+
+  /** The tables from which a transaction deletes some rows, and into which it inserts. */
+  List<EntryName> refilledAt(int place) {
+    List<Statement.Change> steps = changesAt(place);
+    return targetsOf(steps, step -> step instanceof Statement.Delete some && some.where() != null)
+        .stream()
+        .filter(targetsOf(steps, Statement.Insert.class::isInstance)::contains)
+        .toList();
+  }
+
+  static List<EntryName> targetsOf(
+      List<Statement.Change> changes, Predicate<Statement.Change> counts) {
+    return changes.stream()
+        .filter(counts)
+        .map(change -> nameOf(change.target()))
+        .distinct()
+        .toList();
   }
 
   /** The entries that the query of one of its steps names, but for the one that it changes. */
@@ -160,6 +184,13 @@ final class SqlFile {
     return sources.computeIfAbsent(step, _ -> StatementText.sourceNames(step, catalog)).stream()
         .filter(name -> !name.equals(own))
         .toList();
+  }
+
+  /** The parameters that a step uses, as its words hold them. */
+  static Stream<String> parametersOf(Script step) {
+    return step.settings().parameters().values().stream()
+        .map(Tokens::quoteText)
+        .filter(step.ownWords()::contains);
   }
 
   static EntryName nameOf(Target target) {

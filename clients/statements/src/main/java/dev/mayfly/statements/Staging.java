@@ -20,7 +20,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the tables in which a statement of a keyed file puts rows that the file later reads and
@@ -29,6 +32,8 @@ import java.util.stream.IntStream;
 record Staging(Planning planning, SqlFile file, int place) {
   /** The level from which a snapshot may say that its rows are {@link Staged}. */
   private static final int LEVEL = 6;
+
+  private static final Pattern LONG_TEXT = Pattern.compile("'.{17,}'", Pattern.DOTALL);
 
   /** The same step, whose commit marks such rows, and fails if another file's are there. */
   Planning.Step<CatalogReader, PlannedTransaction> guarding(
@@ -64,50 +69,78 @@ record Staging(Planning planning, SqlFile file, int place) {
       EntryName name, String tag, StatementText text, CatalogReader catalog) throws IOException {
     RowSet removed =
         text.readsLater(name, catalog) ? text.removedLater(name, catalog) : RowSet.NONE;
-    int cleared = removed.isAll() ? -1 : placeOfClearing(name, catalog);
-    if (cleared == place) {
-      return Optional.of(new Staged(tag, RowSet.NONE, RowSet.NONE, true));
-    } else if (removed.isAll() || text.movesAway(name)) {
+    if (removed.isAll() || text.movesAway(name)) {
       if (prepares(name, text)) {
         // Its key must stay unspent, since the other file may drop the table.
         catalog.tableNamed(name).ifPresent(table -> table.requireNoneStagedByOthers(tag));
       }
-      return Optional.of(new Staged(tag, RowSet.ALL, RowSet.ALL, false));
-    } else if (cleared < place && removed.parts().isEmpty()) {
-      return Optional.empty();
+      return Optional.of(new Staged(tag, RowSet.ALL, RowSet.ALL, null, false));
     }
-    Optional<Table> table = catalog.tableNamed(name);
+    List<Script> last = lastDeletes(text.later(), name);
+    if (last.isEmpty()) {
+      return Optional.of(new Staged(tag, RowSet.NONE, RowSet.NONE, null, true))
+          .filter(_ -> deletes(text.steps(), name));
+    }
+    boolean isItsOwn =
+        deletesWhatItLoaded(last, name, catalog) || deletesItsRun(last, name, removed);
+    Optional<Table> table =
+        removed.parts().isEmpty() && !isItsOwn ? Optional.empty() : catalog.tableNamed(name);
     // A condition on the columns of the table as it is does not suit one that replaces it.
     if (table.isEmpty() || text.changes().stream().anyMatch(OwnDrops::creates)) {
       return Optional.empty();
     }
     RowSet read = RowSets.readBy(text.laterQueriesOf(name, catalog), table.get());
-    return Optional.of(
-        new Staged(tag, cleared > place ? RowSet.ALL : removed, removed.plus(read), false));
+    RowSet ifUnsure = isItsOwn ? RowSets.beyond(read, removed) : null;
+    return Optional.of(new Staged(tag, removed, removed.plus(read), ifUnsure, false));
+  }
+
+  /** Those of some steps that delete from a table after the last that fills it. */
+  private static List<Script> lastDeletes(List<Script> steps, EntryName name) {
+    return steps.reversed().stream()
+        .takeWhile(
+            step ->
+                !(step.statement() instanceof Statement.Change change
+                    && StatementText.fills(change, name)))
+        .filter(step -> deletes(List.of(step), name))
+        .toList();
+  }
+
+  /** Whether any of some DELETEs looks where the file takes the table's rows. */
+  private boolean deletesWhatItLoaded(List<Script> deletes, EntryName name, CatalogReader catalog) {
+    Set<EntryName> holders = new HashSet<>(Set.of(name));
+    for (Script step : stepsIn(place, file.size())) {
+      if (step.statement() instanceof Statement.Change change
+          && !(change instanceof Statement.Delete)
+          && !Collections.disjoint(file.otherSourcesOf(step, catalog), holders)) {
+        holders.add(SqlFile.nameOf(change.target()));
+      }
+    }
+    return deletes.stream()
+        .anyMatch(step -> !Collections.disjoint(file.otherSourcesOf(step, catalog), holders));
   }
 
   /**
-   * The place of the file's last DELETE from a table if that looks where the file has taken its
-   * rows, and if the file adds none afterwards. Otherwise it is -1.
+   * Whether they find rows by one value with which the file has filled the table. That is a
+   * parameter, or a text that is too long for a data file's bounds.
    */
-  private int placeOfClearing(EntryName name, CatalogReader catalog) {
-    Set<EntryName> holders = new HashSet<>(Set.of(name));
-    int found = -1;
-    for (int at = 0; at < file.size(); at++) {
-      for (Script step : file.stepsAt(at)) {
-        var change = (Statement.Change) step.statement();
-        List<EntryName> others = file.otherSourcesOf(step, catalog);
-        if (StatementText.fills(change, name)) {
-          found = -1;
-        } else if (deletes(List.of(step), name)) {
-          found = Collections.disjoint(others, holders) ? found : at;
-        } else if (!(change instanceof Statement.Delete)
-            && !Collections.disjoint(others, holders)) {
-          holders.add(SqlFile.nameOf(change.target()));
-        }
-      }
-    }
-    return found;
+  private boolean deletesItsRun(List<Script> deletes, EntryName name, RowSet removed) {
+    Set<String> written =
+        stepsIn(0, place + 1).stream()
+            .filter(step -> StatementText.fills((Statement.Change) step.statement(), name))
+            .flatMap(step -> step.ownWords().stream())
+            .collect(Collectors.toSet());
+    return RowSets.haveOneValue(removed)
+        && deletes.stream()
+            .flatMap(
+                step ->
+                    Stream.concat(
+                        SqlFile.parametersOf(step),
+                        step.ownWords().stream().filter(LONG_TEXT.asMatchPredicate())))
+            .anyMatch(written::contains);
+  }
+
+  private List<Script> stepsIn(int from, int to) {
+    return IntStream.range(from, to).boxed().flatMap(at -> file.stepsAt(at).stream()).toList();
   }
 
   private static boolean deletes(List<Script> steps, EntryName name) {
@@ -132,9 +165,8 @@ record Staging(Planning planning, SqlFile file, int place) {
 
   /** Whether the file has added rows by the end of the statement. */
   private boolean isFilled(EntryName name) {
-    return IntStream.rangeClosed(0, place)
-        .boxed()
-        .flatMap(at -> file.changesAt(at).stream())
+    return stepsIn(0, place + 1).stream()
+        .map(step -> (Statement.Change) step.statement())
         .anyMatch(
             change ->
                 (change instanceof Statement.Insert || change instanceof Statement.Merge)

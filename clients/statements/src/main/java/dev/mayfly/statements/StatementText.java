@@ -6,6 +6,7 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.scalar.SessionTime;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
@@ -28,10 +29,11 @@ import java.util.stream.Stream;
  *
  * @param steps its changes
  * @param later the changes and the query that follow it
+ * @param written the versions of tables that the earlier statements are known to have made
  */
-record StatementText(List<Script> steps, List<Script> later) {
+record StatementText(List<Script> steps, List<Script> later, List<Read> written) {
   /** That of a Java job. */
-  static final StatementText NONE = new StatementText(List.of(), List.of());
+  static final StatementText NONE = new StatementText(List.of(), List.of(), List.of());
 
   static StatementText at(SqlFile file, int place) {
     return new StatementText(
@@ -43,7 +45,16 @@ record StatementText(List<Script> steps, List<Script> later) {
                     file.stepsAt(at).isEmpty()
                         ? Stream.of(file.scriptAt(at))
                         : file.stepsAt(at).stream())
+            .toList(),
+        IntStream.range(0, place)
+            .boxed()
+            .flatMap(at -> file.commitAt(at).stream())
+            .flatMap(commit -> commit.written().stream())
             .toList());
+  }
+
+  List<Long> versionsWrittenOf(String id) {
+    return written.stream().filter(table -> table.id().equals(id)).map(Read::version).toList();
   }
 
   List<Statement.Change> changes() {
@@ -70,7 +81,9 @@ record StatementText(List<Script> steps, List<Script> later) {
       if (!(script.statement() instanceof Statement.Change change)) {
         continue;
       }
-      if (fills(change, name)) {
+      if (fills(change, name) && !hasMoved && leavesEmpty(script, name, catalog)) {
+        rows = RowSet.ALL;
+      } else if (fills(change, name)) {
         // The rows may come back by way of a copy.
         rows = RowSet.NONE;
       } else if (!hasMoved && OwnDrops.concerns(change, name)) {
@@ -79,6 +92,26 @@ record StatementText(List<Script> steps, List<Script> later) {
       }
     }
     return rows;
+  }
+
+  /** Whether a change replaces a whole table by a query that has no rows. */
+  private static boolean leavesEmpty(Script step, EntryName name, CatalogReader catalog)
+      throws IOException {
+    return RunResults.replaces((Statement.Change) step.statement())
+        && Claims.queryOf(step, catalog).filter(RowSets::isEmpty).isPresent()
+        && !(step.statement() instanceof Statement.Insert && mayBePartitioned(name, catalog));
+  }
+
+  static boolean mayBePartitioned(EntryName name, CatalogReader catalog) throws IOException {
+    try {
+      return catalog
+          .tableNamed(name)
+          .filter(it -> !it.definition().partitioning().isEmpty())
+          .isPresent();
+    } catch (RefusedException hidden) {
+      // The statement that names it fails in its own turn.
+      return true;
+    }
   }
 
   /** Whether the rest of its file renames a table, and leaves no rows under its name. */

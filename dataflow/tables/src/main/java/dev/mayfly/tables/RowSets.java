@@ -77,6 +77,41 @@ public final class RowSets {
         queries.stream().flatMap(query -> table.readsOf(query, _ -> true).stream()).toList());
   }
 
+  /** Whether a query has no rows, whatever it reads. */
+  public static boolean isEmpty(Plan query) {
+    return switch (query) {
+      case Plan.Values values -> values.rows().isEmpty();
+      case Plan.Project project -> isEmpty(project.input());
+      case Plan.Filter filter -> ScanFlows.isNever(filter.condition()) || isEmpty(filter.input());
+      case Plan.Sort sort -> sort.limit() == 0 || isEmpty(sort.input());
+      default -> false;
+    };
+  }
+
+  /** Whether some rows are those in which one expression has one value. */
+  public static boolean haveOneValue(RowSet rows) {
+    List<Expr> only =
+        rows.parts().stream().flatMap(part -> conditionsOf(part).stream()).distinct().toList();
+    return only.size() == 1
+        && only.getFirst() instanceof Expr.Compare compare
+        && compare.comparison() == Expr.Comparison.EQUAL;
+  }
+
+  /** The parts of some rows whose conditions do not include all those of a part of others. */
+  public static RowSet beyond(RowSet rows, RowSet others) {
+    return new RowSet(
+        rows.parts().stream()
+            .filter(
+                part ->
+                    others.parts().stream()
+                        .noneMatch(other -> conditionsOf(part).containsAll(conditionsOf(other))))
+            .toList());
+  }
+
+  private static List<Expr> conditionsOf(Wanted rows) {
+    return Exprs.conjuncts(rows.condition());
+  }
+
   /** Those that the query of a DELETE finds, if that depends on nothing but their values. */
   public static RowSet surelyDeletedBy(Plan query) {
     return RowChanges.wholeFilesOf(query) instanceof Commit.Deleted(Wanted rows)

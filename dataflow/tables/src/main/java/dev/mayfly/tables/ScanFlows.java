@@ -151,7 +151,7 @@ final class ScanFlows {
         Set.of());
   }
 
-  private static boolean isNever(Expr condition) {
+  static boolean isNever(Expr condition) {
     return Exprs.conjuncts(condition).stream()
         .anyMatch(part -> part instanceof Expr.Literal && !part.equals(Exprs.TRUE));
   }

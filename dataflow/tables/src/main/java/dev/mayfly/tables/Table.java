@@ -145,7 +145,7 @@ public final class Table implements Snapshots {
   public boolean hasTheRowsOf(long version, RowSet butFor) {
     return SameRows.since(version, History.whole(metadata, storage))
         || (!butFor.parts().isEmpty()
-            && SameRows.in(holding(RowSet.ALL.parts()).butFor(butFor), version));
+            && SameRows.in(holding(RowSet.ALL.parts()).butFor(butFor), version, List.of()));
   }
 
   /** Whether a roll-back since some time has gone to a snapshot from before it. */

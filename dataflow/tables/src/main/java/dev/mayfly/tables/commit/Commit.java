@@ -42,13 +42,21 @@ public record Commit(
    *
    * @param file a tag of the file's key
    * @param claimed those among which no other file may have staged any
+   * @param ifUnsure what it claims if its files' bounds do not show that all their rows are
+   *     removed. Null if they then count as ordinary rows
    * @param isLast whether this write removes them, so that any which it leaves are ordinary rows
    */
-  public record Staged(String file, RowSet removed, RowSet claimed, boolean isLast)
+  public record Staged(
+      String file, RowSet removed, RowSet claimed, @Nullable RowSet ifUnsure, boolean isLast)
       implements Serializable {}
 
-  /** Has a commit fail if rows that it removes have changed since a {@link #VERSION}. */
-  public record Spared(long version, RowSet butFor, String refusal) implements Serializable {}
+  /**
+   * Has a commit fail if rows that it removes have changed since a {@link #VERSION}.
+   *
+   * @param own the later versions that its own file has made, which do not count
+   */
+  public record Spared(long version, List<Long> own, RowSet butFor, String refusal)
+      implements Serializable {}
 
   /** The files that go without being read. Files that a tally names go too. */
   public sealed interface Removal extends Serializable {}

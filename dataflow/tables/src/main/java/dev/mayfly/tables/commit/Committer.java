@@ -138,7 +138,7 @@ final class Committer {
         commit.removal() instanceof Commit.Nothing || commit.removal() instanceof Commit.Deleted
             ? next.holding(reads)
             : removals().reach(added);
-    if (!SameRows.in(removed.butFor(spared.butFor()), spared.version())) {
+    if (!SameRows.in(removed.butFor(spared.butFor()), spared.version(), spared.own())) {
       throw new BadInputException(spared.refusal());
     }
   }

@@ -96,9 +96,11 @@ final class Conflicts {
 
   /** What the commits of some versions, other than compactions, did to these files. */
   List<Change> changes(LongPredicate versions, FileChoice files) {
-    return new Conflicts(steps.stream().filter(step -> versions.test(step.version())).toList())
-        .changes(false, files)
-        .toList();
+    return of(versions).changes(false, files).toList();
+  }
+
+  Conflicts of(LongPredicate versions) {
+    return new Conflicts(steps.stream().filter(step -> versions.test(step.version())).toList());
   }
 
   private static Optional<Conflicts> since(

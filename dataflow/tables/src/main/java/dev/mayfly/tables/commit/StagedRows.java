@@ -40,11 +40,13 @@ public final class StagedRows {
     }
     Expression others = next.holding(RowSet.ALL.parts()).butFor(staged.removed()).filter();
     var mayStay = new InclusiveMetricsEvaluator(next.table().schema(), others);
-    if (change.added().stream().anyMatch(mayStay::eval)) {
+    RowSet claimed =
+        change.added().stream().anyMatch(mayStay::eval) ? staged.ifUnsure() : staged.claimed();
+    if (claimed == null) {
       return Map.of();
     }
     requireNoneOfOthers(
-        next.holding(staged.claimed().parts()),
+        next.holding(claimed.parts()),
         change.removed().stream().map(DataFile::location).collect(Collectors.toSet()),
         staged.file(),
         table);

@@ -13,6 +13,7 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.statements.EarlierTry;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
@@ -23,6 +24,8 @@ import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -118,6 +121,52 @@ class CatalogTest {
     statements.execute(first, SESSION.withKey("redone/1"));
     assertThat(statements.execute(second, SESSION.withKey("redone/2")).repeat()).isFalse();
     assertThat(sum("redone")).isEqualTo(7L);
+  }
+
+  @Test
+  void lostNightsThatReadTheClockAreReplayedOnALaterDay() throws IOException {
+    String night = "CREATE OR REPLACE TABLE nightly AS SELECT %d * day(current_date) AS n";
+    Folders.copy(kill(STORAGE), folder.resolve("before the nights"));
+    cluster.nodes().start(STORAGE);
+    for (int day = 7; day <= 8; day++) {
+      statements.execute(night.formatted(day), on(day).withKey("nightly/" + day));
+    }
+    Folders.copy(folder.resolve("before the nights"), kill(STORAGE));
+    acceptLossAfterStarting(STORAGE, "bucket is older");
+
+    for (int day = 7; day <= 8; day++) {
+      statements.execute(night.formatted(day), on(9).withKey("nightly/" + day));
+    }
+
+    assertThat(sum("nightly")).isEqualTo(8L * 8);
+  }
+
+  private static Session on(int day) {
+    Instant noon = Instant.parse("2020-01-0" + day + "T12:00:00Z");
+    return new Session(SESSION.sql(), null, SESSION.limits(), true, InstantSource.fixed(noon));
+  }
+
+  @Test
+  void theRetryOfAJobThatALossHasEndedKeepsNewerRows() throws Exception {
+    String load = "INSERT OVERWRITE ended VALUES 1";
+    statements.execute("CREATE TABLE ended (n BIGINT)", SESSION);
+    Folders.copy(kill(STORAGE), folder.resolve("before the job"));
+    cluster.nodes().start(STORAGE);
+    statements.query("SELECT 1", SESSION);
+    cluster.nodes().stop("host-1");
+    Eventually.until("no worker is left", () -> cluster.client().api().workers().isEmpty());
+    statements
+        .prepare(load, SESSION.withKey("ended"))
+        .asChange()
+        .start(EarlierTry.NONE, plain -> plain, _ -> {});
+    Folders.copy(folder.resolve("before the job"), kill(STORAGE));
+    acceptLossAfterStarting(STORAGE, "bucket is older");
+    cluster.nodes().start("host-1");
+    insert("ended", 7);
+
+    assertThat(catchThrowable(() -> statements.execute(load, SESSION.withKey("ended"))))
+        .hasMessageContaining("has been written since");
+    assertThat(sum("ended")).isEqualTo(7L);
   }
 
   @Test

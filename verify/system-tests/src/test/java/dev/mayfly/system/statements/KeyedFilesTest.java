@@ -186,6 +186,9 @@ class KeyedFilesTest {
         "LOAD; TRUNCATE TABLE stage",
         "LOAD; DELETE FROM stage WHERE day > 0",
         "LOAD; DROP TABLE stage",
+        "LOAD; DELETE FROM stage WHERE abs(day) = CAST($day AS INT)",
+        "LOAD; CREATE OR REPLACE TABLE stage AS SELECT * FROM stage LIMIT 0",
+        "LOAD; INSERT OVERWRITE stage SELECT * FROM stage WHERE false",
         "LOAD; DELETE FROM stage WHERE day IN (SELECT day FROM total)",
         "COMMENT ON TABLE gate IS 'passed'; ALTER TABLE stage RENAME TO taken; INSERT INTO total"
             + " SELECT * FROM taken; DROP TABLE taken",
@@ -213,6 +216,8 @@ class KeyedFilesTest {
       strings = {
         "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day = CAST($day AS INT)",
         "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day IN (SELECT day FROM total)",
+        "LOAD AND abs(day) = CAST($day AS INT); DELETE FROM stage WHERE abs(day) = CAST($day AS"
+            + " INT)",
         "LOAD AND day > 4; DELETE FROM stage WHERE day IN (SELECT day FROM gate)",
         "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day < CAST($day AS INT) - 1"
       })
@@ -244,6 +249,28 @@ class KeyedFilesTest {
         "keyed-file-loads-what-a-stopped-run-left",
         "does not exist",
         () -> assertThat(refusal).isNull());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunWhoseIdIsLongStopsOnlyAFileThatWouldLoadItsRows(boolean namesItsRun) throws IOException {
+    Analyst sql = withATotal();
+    sql.run("CREATE TABLE stage (day INT, run VARCHAR)");
+    String file =
+        file("INSERT INTO stage SELECT *, RUN FROM (DAY); LOAD %s; DELETE FROM stage WHERE run ="
+                + " RUN")
+            .formatted(namesItsRun ? "AND run = RUN" : "");
+    on(sql, 4).assertRefused(file.replace("RUN", "'scheduled__2027-01-04'"), "gate");
+    sql.run(OPEN);
+
+    String next = file.replace("RUN", "'scheduled__2027-01-05'");
+    if (namesItsRun) {
+      on(sql, 5).run(next);
+    } else {
+      on(sql, 5).assertRefused(next, "another run's rows");
+    }
+
+    assertThat(sql.rows("SELECT * FROM total")).doesNotContain("4");
   }
 
   @Test

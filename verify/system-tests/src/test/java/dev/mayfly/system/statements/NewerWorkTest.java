@@ -1,5 +1,6 @@
 package dev.mayfly.system.statements;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -18,8 +19,10 @@ import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -418,6 +421,71 @@ class NewerWorkTest {
     assertThat(sql.rows("SELECT n FROM latest")).containsExactly("777");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT OVERWRITE t SELECT 3, n FROM (ROWS); INSERT OVERWRITE t VALUES (4, 5) | 0",
+        "CREATE TABLE u AS ROWS; BEGIN; DELETE FROM t WHERE day = 4; INSERT INTO t VALUES (4, 5);"
+            + " COMMIT | 0",
+        "INSERT INTO uses SELECT CAST(n AS INT) FROM (ROWS); INSERT OVERWRITE t SELECT 4, v FROM"
+            + " uses; TRUNCATE TABLE uses | 0",
+        "CREATE TABLE u AS ROWS; INSERT OVERWRITE t VALUES (4, 5) | 1"
+      })
+  void aRetriedFileKeepsANewerPartitionThatALaterStatementReplaces(String outline, int doneBefore)
+      throws IOException {
+    Analyst sql = withTables();
+    String file = outline.replace("ROWS", ROWS);
+    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.run(MEND + NEWER);
+    changesOf(onDay(sql, 4), file, doneBefore);
+
+    onDay(sql, 4).assertRefused(file, ".t has been written since");
+
+    assertThat(sql.rows("SELECT n FROM t")).contains("777");
+  }
+
+  @Test
+  void aFailedPlanGuardsMoreTablesThanItsNotesHaveRoomFor() throws IOException {
+    Analyst sql = withTables();
+    sql.run(
+        IntStream.range(0, 6).mapToObj("CREATE TABLE t%d (n INT);"::formatted).collect(joining()));
+    String file =
+        IntStream.range(0, 6)
+            .mapToObj("INSERT OVERWRITE t%d SELECT CAST($day AS INT);"::formatted)
+            .collect(joining("", "INSERT INTO uses SELECT * FROM late;", ""));
+    onDay(sql, 4).assertRefused(file, "late");
+    sql.run("CREATE TABLE late (v INT)");
+    sql.run(
+        IntStream.range(0, 6).mapToObj("INSERT INTO t%d VALUES 7;"::formatted).collect(joining()));
+    List<PreparedSql> retry = sql.statements().prepareAll(file, onDay(sql, 4).session());
+
+    retry.getFirst().asChange().commit();
+
+    for (PreparedSql overwrite : retry.subList(1, retry.size())) {
+      assertThatThrownBy(overwrite.asChange()::commit).hasMessageContaining("been written since");
+    }
+  }
+
+  @Test
+  void aRetriedFileReplacesItsOwnRows() throws IOException {
+    Analyst sql = withTables();
+    String file =
+        """
+        INSERT INTO t ROWS; DELETE FROM t WHERE n = 0; UPDATE t SET n = 1 WHERE day = 4;
+        INSERT OVERWRITE t VALUES (4, 2);
+        BEGIN; DELETE FROM t WHERE day = 4; INSERT INTO t VALUES (4, 3); COMMIT
+        """
+            .replace("ROWS", ROWS);
+    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.run(MEND + "INSERT INTO t VALUES (5, 50)");
+    changesOf(onDay(sql, 4), file, 2);
+
+    onDay(sql, 4).run(file);
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("3", "50");
+  }
+
   /** Runs the first statements of a file, as a command does that is then killed. */
   private static void changesOf(Analyst sql, String file, int count) throws IOException {
     for (PreparedSql each : sql.statements().prepareAll(file, sql.session()).subList(0, count)) {
@@ -465,6 +533,31 @@ class NewerWorkTest {
     onDay(sql, 4).run(file);
 
     assertThat(sql.rows("SELECT n FROM sums")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE monthly SELECT 1, sum(n) FROM t WHERE day / 30 = CAST($day AS INT) / 30",
+        "BEGIN; DELETE FROM monthly WHERE part = 1; INSERT INTO monthly SELECT 1, sum(n) FROM seen;"
+            + " COMMIT; DELETE FROM t WHERE day < 0",
+        "CREATE OR REPLACE TABLE u AS SELECT sum(n) AS n FROM t; INSERT OVERWRITE monthly SELECT 1,"
+            + " n FROM u"
+      })
+  void aLateDayRebuildsItsMonthsSummary(String summary) throws IOException {
+    Analyst sql = withTables();
+    sql.run(
+        "CREATE TABLE monthly (part INT, n BIGINT) WITH (partitioning = ARRAY['part']); CREATE VIEW"
+            + " seen AS SELECT * FROM t");
+    String file =
+        "INSERT INTO t SELECT CAST($day AS INT), CAST(rate AS INT) FROM rates; " + summary;
+    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.run(MEND);
+    onDay(sql, 5).run(file);
+
+    onDay(sql, 4).run(file);
+
+    assertThat(sql.rows("SELECT n FROM monthly")).containsExactly("6");
   }
 
   @ParameterizedTest

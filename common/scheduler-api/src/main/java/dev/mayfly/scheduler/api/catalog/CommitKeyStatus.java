@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockMs what the key's last try, by the caller or a colleague, took for the present
  * @param found as {@link KeyTry#found}, from the first such tries that have failed for good
  * @param sequence that of the catalog's last commit, or zero
+ * @param wasLost whether that last try belongs to a history that was lost
  */
 public record CommitKeyStatus(
     @Nullable CommitStatus repeat,
@@ -21,7 +22,8 @@ public record CommitKeyStatus(
     @Nullable String resumable,
     @Nullable Long clockMs,
     Map<String, String> found,
-    long sequence) {
+    long sequence,
+    boolean wasLost) {
   /** A scheduler of 0.5.0 keeps no notes. */
   public CommitKeyStatus {
     found = Objects.requireNonNullElse(found, Map.of());
@@ -29,15 +31,15 @@ public record CommitKeyStatus(
 
   public CommitKeyStatus(
       @Nullable CommitStatus repeat, @Nullable String running, @Nullable String resumable) {
-    this(repeat, running, resumable, null, Map.of(), 0);
+    this(repeat, running, resumable, null, Map.of(), 0, false);
   }
 
-  public CommitKeyStatus triedAt(long timeMs, Map<String, String> notes) {
-    return new CommitKeyStatus(repeat, running, resumable, timeMs, notes, sequence);
+  public CommitKeyStatus triedAt(long timeMs, Map<String, String> notes, boolean lost) {
+    return new CommitKeyStatus(repeat, running, resumable, timeMs, notes, sequence, lost);
   }
 
   public CommitKeyStatus at(long lastCommit) {
-    return new CommitKeyStatus(repeat, running, resumable, clockMs, found, lastCommit);
+    return new CommitKeyStatus(repeat, running, resumable, clockMs, found, lastCommit, wasLost);
   }
 
   /** A new key for a whole file or transaction would write the rest of it twice. */

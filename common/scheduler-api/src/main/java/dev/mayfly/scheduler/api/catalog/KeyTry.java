@@ -28,6 +28,9 @@ public record KeyTry(String statement, long clockMs, long sequence, Map<String, 
   /** In a note, this stands for the id if only a time is known. The time stands for the version. */
   public static final String AS_OF = "as-of";
 
+  /** In {@link #found}, this stands for every name whose note had no room. */
+  public static final String REST = "rest";
+
   private static final Pattern START = Pattern.compile("(\\w+),(\\d{1,15}),(\\d{1,18})");
   private static final Pattern NOTE = Pattern.compile(",(\\w+)=([\\w-]*@\\d{1,18})");
 
@@ -67,9 +70,16 @@ public record KeyTry(String statement, long clockMs, long sequence, Map<String, 
     return Long.toHexString(hash.getMostSignificantBits() ^ hash.getLeastSignificantBits());
   }
 
-  /** One word, with as many notes as fit. */
+  /** One word, with as many notes as fit, and one for the {@link #REST} if some do not. */
   public String text(int mostCharacters) {
-    StringBuilder text = new StringBuilder(statement + "," + clockMs + "," + sequence);
+    String whole = text("", Integer.MAX_VALUE);
+    return whole.length() <= mostCharacters
+        ? whole
+        : text("," + REST + "=" + asOf(0), mostCharacters);
+  }
+
+  private String text(String first, int mostCharacters) {
+    StringBuilder text = new StringBuilder(statement + "," + clockMs + "," + sequence + first);
     found.forEach(
         (name, note) -> {
           String more = "," + name + "=" + note;

@@ -21,8 +21,9 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
     OPEN,
     /** Its statement has failed or was cancelled. */
     FAILED,
-    /** It has succeeded, or belongs to a history that was lost. */
-    SETTLED
+    SUCCEEDED,
+    /** It belongs to a history that was lost. */
+    LOST
   }
 
   /** Those in the history, oldest first. */
@@ -51,8 +52,11 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
     boolean sawALostCommit =
         notes.sequence() > 0
             && state.catalog().eras().stream().noneMatch(era -> Spans.holds(era, notes.sequence()));
-    if (job.state == JobState.SUCCEEDED || CommitRules.wasGivenUp(job) || sawALostCommit) {
-      return End.SETTLED;
+    // A job that the loss has only ended has failed like any other.
+    if ((CommitRules.wasGivenUp(job) && job.commit.hasId()) || sawALostCommit) {
+      return End.LOST;
+    } else if (job.state == JobState.SUCCEEDED) {
+      return End.SUCCEEDED;
     }
     return job.state.ended() && !StatementLine.goesOnAfterAConflict(state, job)
         ? End.FAILED
@@ -62,14 +66,17 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
   /**
    * What each name meant to the first of some tries that failed. What a lost history had under a
    * name says nothing of this one.
+   *
+   * @param isSpent whether the key's commit stands. The rest of its file then needs the notes
    */
-  public static Map<String, String> firstFound(List<KeySend> oldestFirst) {
+  public static Map<String, String> firstFound(List<KeySend> oldestFirst, boolean isSpent) {
     Map<String, String> found = new HashMap<>();
     for (KeySend send : oldestFirst) {
       switch (send.end) {
         case OPEN -> {}
         case FAILED -> send.notes.found().forEach(found::putIfAbsent);
-        case SETTLED -> found.clear();
+        case SUCCEEDED -> found.keySet().removeIf(_ -> !isSpent);
+        case LOST -> found.clear();
       }
     }
     return found;

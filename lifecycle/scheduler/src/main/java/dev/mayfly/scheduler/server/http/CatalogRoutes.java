@@ -146,11 +146,12 @@ record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, Majo
     if (sends.isEmpty()) {
       return status;
     }
-    Map<String, String> found = new HashMap<>(KeySend.firstFound(sends));
+    KeySend last = sends.getLast();
+    Map<String, String> found = new HashMap<>(KeySend.firstFound(sends, status.repeat() != null));
     if (!sends.stream().allMatch(send -> send.analyst().equals(call.caller().analyst()))) {
       found.keySet().retainAll(names);
     }
-    return status.triedAt(sends.getLast().notes().clockMs(), found);
+    return status.triedAt(last.notes().clockMs(), found, last.end() == KeySend.End.LOST);
   }
 
   private boolean mayChange(Event.Caller user, List<EntryName> names) {
