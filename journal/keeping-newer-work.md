@@ -58,6 +58,33 @@ would have needed a case of its own. Now every try leaves one word, in its sourc
 None was timed. `mayfly wait` uses the same rule for a gateway's statement, once its client has had 30 s to ask. Such a client has been killed, and its task has
 often been run again. A detached statement is not checked, since its sender means to wait.
 
-A failed statement of a file also notes the partitioned tables that later statements overwrite, and its retry hands those notes on. Noting every table that they replace would refuse each backfill
-halfway, at the summary that it rebuilds from current rows. So a later `CREATE OR REPLACE TABLE latest` can still put an older day's rows there. A file that is killed between two statements
-has no failed try, and leaves no notes either.
+## Joins that choose partitions
+
+A scan with no condition on the partitions counted as reading them all, so `JOIN t ON t.day = r.day - 1` let day 4 replace its own newer rows.
+
+| Option | Why it lost or won |
+|---|---|
+| No scan under a join counts | It refuses every upsert |
+| No scan counts if a join names a partition column | It refuses `WHERE day IN (SELECT day FROM new)`, the usual way to merge into the touched partitions |
+| Follow the scan to the result. Such a column must come out in it, or one that the join makes equal | Chosen. Each partition is then written from its own rows |
+
+A scan also does not count if none of its values reaches the result, as under `WHERE false`, `LIMIT 0` or on the right of `NOT IN`, or if an anti-join drops whole partitions.
+A condition on other columns still counts as the statement's own choice among the rows that it finds, as that of a `DELETE` is.
+
+## The later statements of a file
+
+A failed statement also notes the tables that later ones replace, and its retry hands those notes on.
+
+| Which tables | Why it lost or won |
+|---|---|
+| All | It refuses each backfill halfway, at the summary that it rebuilds from current rows |
+| The partitioned ones | Built first. It let `CREATE OR REPLACE TABLE latest` put an older day there, and refused a summary by month |
+| Those whose rows the text ties to this run | Chosen. `RunResults` has the rule |
+
+A whole table from which a later change takes rows is left out, or a backfill would stop at every scratch table that it leaves filled.
+
+Some sends can't note a version: one that is denied a look, one that is killed between two statements, and one with more tables than a closing has room for. Each has a time by the
+leader's clock, which is that of its closing or of its last commit, and the retry finds the version from the snapshots' times.
+
+Writing the notes before every plan was weighed, for a command that is killed while it plans. It would cost each keyed statement a record and a place in the history, and two sends that
+merely overlap would look like a failure and its retry. It was not built.

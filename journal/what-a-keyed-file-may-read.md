@@ -68,3 +68,16 @@ files are live, that file has not ended.
 | Refuse the commit that would stage rows among them | Chosen. It can't race, and day 4 and then day 5 go on under their keys |
 
 None was timed. Such an insert commits by itself, not in a group. Rows from a statement that was sent alone are not marked, since that is how an inbox is filled.
+
+## Rows that a file may leave
+
+A `DELETE` by a subquery, or by a condition that no bounds prove, may leave some of the file's rows. A mark on those would stop every later day for good.
+
+| Option | Why it lost or won |
+|---|---|
+| Mark only what is surely removed | Built first. It missed those files, and every run id of over 16 characters |
+| Ask whether the key of that `DELETE` has committed | The mark would have to hold a key and its statement's hash, for any reader of the table |
+| Have the last `DELETE` say in its snapshot that the file has cleared up | Chosen. It makes a snapshot even if it finds no rows |
+
+Such a `DELETE` counts only if the text ties it to the file's own rows, since a cleaning or a retention would otherwise hold up the next day behind a stopped one. A file that reads only what it
+deletes claims nothing, since bounds can't tell its long id from another run's. A mark also holds the table's name, so rows that a rename has put into place are ordinary ones.

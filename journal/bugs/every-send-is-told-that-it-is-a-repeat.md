@@ -14,5 +14,4 @@ In a later run on two gateways, four sends of each of 53 keyed `MERGE`s overlapp
 
 **Cost.** One or two more requests for a repeat that had followed a job.
 
-**Still open,** with no test. In seed 9403 of the table checker, one user sent a keyed `MERGE` twice within 50 ms. The first send's job met a conflict, and the job that committed had the second send's text.
-Yet the second was told that it was a repeat, and the first was not. It committed once, and both got the right count. The cause has not been traced.
+Seed 9403 of the table checker then seemed to swap two sends' reports. That had [another cause](untrusted-users-next-try-is-unchecked.md).

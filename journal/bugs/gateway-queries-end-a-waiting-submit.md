@@ -18,5 +18,6 @@ needed a field in the snapshot and left waiting queries out.
 **Test.** `OneOutcomeTest.aSubmitGoesOnIfTheHistoryPassesItWhileItWaitsForRoom`, and in `StatementLineTest`,
 `queriesThatLeaveTheHistoryNeitherBarATryNorReopenIt` and `queriesThatLeaveTheHistoryDoNotBarAWriteThatWaitsAtAGateway`.
 
-**Cost.** A submit is planned at most 10 times. The hashes take up to 5 MB of the leader's heap. A new leader has none, so a statement that the history
-had passed before a failover still ends as `ABANDONED_QUERY`.
+At first only the leader had the hashes, so a failover still ended such a statement. From level 6 they are part of the state, and of its snapshots. `norDoTheyAfterAFailover` was seen to fail without that.
+
+**Cost.** A submit is planned at most 10 times. The hashes take up to 5 MB of each member's heap, twice that on the leader, and under 1 MB of a snapshot. Below level 6 a new leader has none.

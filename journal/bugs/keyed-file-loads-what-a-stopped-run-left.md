@@ -17,9 +17,12 @@ only statements that always make one.
 **Test.** In `KeyedFilesTest`, `aRetryDoesNotLoadATableThatAnotherDayHasRenamedToItsName`,
 `aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft` and `aFilesOwnExpiryDoesNotHideAnothersCommit`. Each was seen to fail without its fix.
 
-**Still open.** Rows are not marked if the file deletes them by a subquery, or renames their table before it drops it. A file is refused at its `CREATE TABLE IF NOT EXISTS`, so that it can
-make the table again, but one that overlaps another has spent that key, and needs the table made by hand. `aFileThatIsNotSureToRemoveItsRowsDoesNotLoadAStoppedRuns` and
-`aFileThatOverlapsAnotherGoesOnOnceThatHasDroppedItsTable` are marked as expected to fail.
+Rows were also not marked if the file deleted them by a subquery or renamed their table. A tester of tables, a model, added a run id that is too long for a data file's bounds, and a table that is emptied by a query with no rows.
+[All are marked now](../what-a-keyed-file-may-read.md#rows-that-a-file-may-leave). They are cases of `aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft`, of which the subquery and the rename were seen to fail without the fix, and
+`aRunWhoseIdIsLongStopsOnlyAFileThatWouldLoadItsRows`.
+
+**Still open.** A file is refused at its `CREATE TABLE IF NOT EXISTS`, so that it can
+make the table again, but one that overlaps another has spent that key, and needs the table made by hand. `aFileThatOverlapsAnotherGoesOnOnceThatHasDroppedItsTable` is marked as expected to fail.
 
 **Cost.** After a rename, a file goes on only for a user who can still read that job. Days that stage in the same rows wait for a stopped one. The mark needs level 6, and is lost if
 someone compacts or rewrites those rows, or expires their snapshot.

@@ -26,9 +26,22 @@ So were `aRetryKeepsNewerRowsThatItDoesNotRead`, `aMendedOrAColleaguesRetryKeeps
 A key could also keep the notes of only one try that had no job, so a denied send hid the next. Each that knows more now leaves its own:
 `aSecondFailedPlanGuardsATableThatTheFirstDidNotName`.
 
-**Still open.** A later statement of a retried file replaces a whole table, newer rows and all. `aRetriedFileKeepsANewerTableThatALaterStatementReplaces` is marked as
-expected to fail. A send that was denied, or killed before it failed, leaves no notes.
+A tester of tables and one of restores, both models, found that a file's notes were lost after its own write to the table, after a resume, beyond a closing's room and when an accepted loss ended its job, and that a later
+`DELETE` and `INSERT` had none. Those are fixed, as are [joins](../keeping-newer-work.md#joins-that-choose-partitions), [whole tables, and denied or killed sends](../keeping-newer-work.md#the-later-statements-of-a-file).
+`aRetriedFileKeepsANewerTableThatALaterStatementReplaces`, `aFileThatWasKilledBetweenTwoStatementsKeepsNewerRows`, `aRetryOfASendThatWasOnlyDeniedKeepsNewerRows` and nine more cases of
+`aRetryKeepsNewerRowsThatItDoesNotRead` were seen to fail without the fixes. `aRetriedFileKeepsANewerPartitionThatALaterStatementReplaces`, `aFailedPlanGuardsMoreTablesThanItsNotesHaveRoomFor` and
+`CatalogTest.theRetryOfAJobThatALossHasEndedKeepsNewerRows` cover the testers' cases.
+
+**Still open.** In each row, both histories send the same requests, and the manual promises that the second goes on.
+
+| Newer rows are replaced | The same requests, when they are sound |
+|---|---|
+| A command is killed before it has submitted anything, and is sent again later | The first command was given up for good, and the later one is a new load that is meant to replace the day. No statement had been accepted |
+| A later statement rebuilds a table `WHERE region = 4`, and a template put that 4 there as the day | The 4 is the same every night, so this is a summary |
+| A later statement fills `latest`, and another copies from it | `latest` is a scratch table |
+| A later statement rebuilds a partition from a table that the file has added to, and someone has corrected that partition | The newer write is the next day's rebuild of the same summary |
+
+`aRetriedFileKeepsANewerTableThatLooksLikeAScratchTable` is marked as expected to fail.
 
 **Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. So does that of a file which leaves its staging table
-filled, once another day has run. The check lasts for as long as the failed try is in the history. A scan with no condition on the partitions
-counts as reading them all, even if a join then drops their rows.
+filled, once another day has run, and one whose later statement replaces a whole summary that uses a parameter. The check lasts for as long as the failed try is in the history.

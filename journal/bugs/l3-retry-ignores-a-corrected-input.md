@@ -13,6 +13,15 @@ every finished two-step append, which the manual promises to return, and two tes
 Now a version at another path stands in only if every job on the way had a key, as the steps of a retried workflow do. So a
 correction with no key is noticed. **One with a key is still open,** since it sends exactly the requests of a two-step append.
 
+No rule can serve both, as these two histories show. In each, key 1 makes `b` from `a`, key 2 makes `a` from `b`, and key 1 is sent again.
+
+| | Key 1 | Key 2 | What the retry must do |
+|---|---|---|---|
+| An append | `SELECT * FROM a UNION ALL SELECT * FROM day` | `SELECT DISTINCT * FROM b` | Return its job, since it is done |
+| A report and a correction | The same | The same | Refuse or run, since `b` is to show the corrected `a` |
+
+Every byte of the requests, the log and the bucket can be the same. Only what the user wants of `b` differs.
+
 **Test.** `RetriedAppendTest.aRetryNoticesThatItsInputWasCorrectedFromItsResult`. `itDoesSoIfTheCorrectionHasAKey` is marked as
 expected to fail.
 

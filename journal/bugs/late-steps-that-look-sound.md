@@ -18,4 +18,18 @@ needs excused, so its late copy is refused. `RetriedAppendTest.aDeclaredLookupMa
 The same option could let the third refusal through, if that only met an append which reads a version of a shared path that another key has already added to its output. That was weighed and not built.
 It would stop every nightly append that joins a weekly lookup until its command was changed, and it would still let the first late step take the wrong day.
 
+## Why no rule can tell them apart
+
+In each row, the two histories leave the same log and bucket, and end with the same request. The first must be refused, and the manual promises that the second runs.
+
+| | It loses or doubles a day | It is sound |
+|---|---|---|
+| A forgotten key | Under 0.4.0, key `a` published `total` from files and was forgotten. Key `b` replaced it. Now `a` is retried | It was key `z` that published and was forgotten, so `a` is new. A manifest has no key, and 0.4.0 left no mark |
+| `--allow-loop` | Day 1's copy of `staged/1` has the option from a template, and runs after day 2 | Day 2 was bad, and its owner copies `staged/1` back on purpose, which is what the option is for |
+| A shared path | Keys 1 and 2 each replace `p` with their day. Day 2 adds `p` to `total`, and then day 1 does | `p` is a price list that keys 1 and 2 refresh. Day 2 adds today's prices to `total`, and a backfill of day 1 is meant to add them too |
+| A late step through files | `get total`, add day 1, `put`. Day 2 replaces `total`. Then day 1's job publishes those files | The same bytes are a full export from another system, and are newer than day 2 |
+| A rerun through files | The files now hold the key's own result, and `--on-change rerun` adds its day again | The same bytes are a corrected export in which that row really occurs twice |
+
+Lineage in `get` and `put` would not settle the last two. The files pass through the user's own tools, which may change every byte, and the sound history may also have run `get`.
+
 **Tests.** The first five of `OpenRetryBugsTest`, marked as expected to fail.

@@ -17,6 +17,7 @@ import dev.mayfly.statements.StatementFailedException;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -465,6 +466,24 @@ class NewerWorkTest {
     for (PreparedSql overwrite : retry.subList(1, retry.size())) {
       assertThatThrownBy(overwrite.asChange()::commit).hasMessageContaining("been written since");
     }
+  }
+
+  @Test
+  void aRetriedFileKeepsANewerTableThatLooksLikeAScratchTable() throws IOException {
+    Analyst sql = withTables();
+    String file =
+        "CREATE TABLE u AS %s; CREATE OR REPLACE TABLE t AS SELECT * FROM u; CREATE TABLE copied AS SELECT * FROM t"
+            .formatted(ROWS);
+    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.run(MEND + NEWER);
+
+    onDay(sql, 4).run(file);
+
+    List<String> rows = sql.rows("SELECT n FROM t");
+    KnownBug.shows(
+        "keyed-retry-replaces-newer-rows",
+        "t has [6]",
+        () -> assertThat(rows).as("t has %s", rows).contains("777"));
   }
 
   @Test
