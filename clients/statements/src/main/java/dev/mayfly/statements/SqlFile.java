@@ -15,7 +15,6 @@ import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.plan.ResolvedNames;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +54,7 @@ final class SqlFile {
   private final Map<Integer, CommitStatus> commits = new ConcurrentHashMap<>();
 
   /** Each statement looks at those of all the others, and parsing is slow. */
-  private final Map<Script, List<EntryName>> sources =
-      Collections.synchronizedMap(new IdentityHashMap<>());
+  private final IdentityHashMap<Script, List<EntryName>> sources = new IdentityHashMap<>();
 
   SqlFile(String sql, List<Script> scripts, Session session, Instant received) {
     this.sql = sql;
@@ -179,7 +177,7 @@ final class SqlFile {
   }
 
   /** The entries that the query of one of its steps names, but for the one that it changes. */
-  List<EntryName> otherSourcesOf(Script step, CatalogReader catalog) {
+  synchronized List<EntryName> otherSourcesOf(Script step, CatalogReader catalog) {
     EntryName own = nameOf(((Statement.Change) step.statement()).target());
     return sources.computeIfAbsent(step, _ -> StatementText.sourceNames(step, catalog)).stream()
         .filter(name -> !name.equals(own))

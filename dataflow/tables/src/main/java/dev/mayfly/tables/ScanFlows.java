@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,7 +23,7 @@ import java.util.stream.Stream;
 final class ScanFlows {
   private final Predicate<Plan.Scan> counts;
   private final Function<Plan.Scan, Partitioning> partitioning;
-  private final Map<Plan, Set<Flow>> known = new IdentityHashMap<>();
+  private final IdentityHashMap<Plan, Set<Flow>> known = new IdentityHashMap<>();
 
   /**
    * The columns of a scan's table that choose a row's partition.
