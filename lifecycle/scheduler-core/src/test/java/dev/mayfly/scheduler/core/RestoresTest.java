@@ -564,6 +564,14 @@ class RestoresTest {
   }
 
   @Test
+  void aLostLogSaysThatACapCanBeSpentAgain() {
+    cap(5);
+    rig.loseLog();
+
+    assertThat(accept()).contains("today's spending, so that each cap can be spent again");
+  }
+
+  @Test
   void aQueryWhoseResultHadExpiredStaysSucceeded() {
     String job = idOf(rig.plan(ANA, idOf(rig.reserve(ANA, GatewayKeys.RESULTS + "q")), stage(1)));
     rig.dial().finish();

@@ -95,12 +95,14 @@ public final class CapCopies {
         LIST,
         listed -> {
           List<String> keys = keysIn(listed);
+          if (context.state.markers().isBlank()) {
+            report.other(
+                keys.isEmpty()
+                    ? "today's spending, and any spending caps from before level 6, which the"
+                        + " bucket does not hold"
+                    : "today's spending, so that each cap can be spent again");
+          }
           if (keys.isEmpty()) {
-            if (context.state.markers().isBlank()) {
-              report.other(
-                  "today's spending, and any spending caps from before level 6, which the bucket"
-                      + " does not hold");
-            }
             then.run();
             return;
           }
