@@ -24,6 +24,8 @@ Killing the node would work too, but only for those that `up` starts, and nothin
 **Still open:** a large write that begins before that part has gone through. MinIO never ends it, and keeps its key locked, so it fails after
 about 2 minutes and its task runs again. The part can't be sent sooner, since it waits for the same ping. In a store of
 many erasure sets, each round reaches the right set only by chance.
+To write it again under another key was tried on four nodes with no watch (L113). All eight such writes of 3 MiB, at another node and up to 76 s after the freeze, hung too.
+So a new key helps only once the watch has had its effect, and a worker would have to hold every byte of an open object to use one.
 
 **Test.** `MinioNodesTest.writesGoOnBesideAFrozenNode`, of which the part about the early write is expected to fail, and
 `CommandLineIT.aFrozenStorageNodeIsNamed`. The first replaces `MinioNodeLossTest.aNodeIsPaused`, which containers had skipped. That one had no watch,

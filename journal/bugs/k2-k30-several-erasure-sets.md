@@ -13,7 +13,7 @@ of 65,000 with two sets, and in one of 100 with four. A sweep tries one key of e
 | Option | Why not |
 |---|---|
 | Ask the node which disks it uses | By MinIO's source, its health checks and `storageinfo` gather each peer's word on that peer's own disks |
-| Choose one key for each set | Not built. It needs MinIO's keyed hash and the count of sets, which only an administrator's key gets, and with several pools an upload's pool is not the key's to choose |
+| Choose one key for each set | Tried outside Mayfly, and not built in. An upload's id holds the store's id, and SipHash under that gave the right one of four sets for 40 of 40 keys. But it rests on two private formats of MinIO's, a key that may only read can't use it, and with several pools an upload's pool is not the key's to choose |
 | Look up every listed object | A request for each file of every table, for a fault that ends in an error |
 | Check every key of a sweep | Four requests for each dead object |
 

@@ -10,6 +10,9 @@
 A number for each run of the store was the other way, but then every plain restart would fail the puts under way. Having each request name a marker fails once that marker is tidied away.
 
 **Still open.** Other stores state nothing. On those this leaves what a healthy store would, so the manual lists it among the faults that can't be noticed.
+One MinIO was listed before a put, after it, and after a restart on the earlier disk. The last reply had the same files and headers as the first, but for the time, the request's id and a rate limit that follows free memory.
+`x-amz-id-2` was the same in all three, so no reply tells a disk or a run. A witness in the listing, as a key's mark has, would have to be written into users' folders, and would vouch for one page only. S3 was not tried.
+`OpenMinioBugsTest.aClientNoticesThatAnOlderDiskHasAnswered` is expected to fail.
 
 **Test.** `OldDiskClientsTest.aReadIsMadeAgainIfAnOldDiskCameAndWentUnseenButNotAfterARestart`, which failed without the fix.
 

@@ -20,3 +20,9 @@ No limit, fault or assertion changed. A real store meets the first fault only wh
 `up` now mends the second itself: if a node has exited with those words, it starts its nodes again, up to three times in all.
 `ReplicatedStorageTest.upStartsAgainIfANodeLosesTheRaceOfAFirstStart` puts a `minio` on the path that fails so once, and it failed without the change. The real race was not met again,
 since it takes about a hundred starts, and `up` runs one MinIO process in a container. The first form of the fix chose the nodes again, and so registered its shutdown hook twice.
+
+## Still open (L96)
+
+With the file taken from one disk, MinIO was asked to heal it. It refuses that request for `.minio.sys`, and a heal of the whole store had not brought the file back after 6 s. Two nodes then did not start alone.
+One restart of all four did bring it back, so the fault need not outlast the first. `up` does not make that restart, since a node that is stopped in its first seconds [can leave a lock](minio-node-killed-as-it-starts.md).
+`OpenMinioBugsTest.twoNodesStartAloneThoughTheFirstStartLeftOneWithoutItsListOfPools` is expected to fail.

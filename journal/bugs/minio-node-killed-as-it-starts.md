@@ -18,5 +18,8 @@ The failed run kept no log of MinIO's, so its cause is inferred from these. The 
 **Fix.** The tests wait until every node passes its health check before they make the bucket. No limit changed. `up` kills no node, so a new cluster meets this only if one dies in those seconds, and
 the manual says so. Only MinIO could shorten the wait safely: its `force-unlock` can't tell a dead node's lock from one that has just been taken again.
 
-**Still open** for users, with no test: the lock is held for milliseconds, so even a staged kill misses it one time in three. To have `up` wait for every node's health would not
+**Still open** for users (L114). To have `up` wait for every node's health would not
 help a node that crashes, and would hold up a cluster with a failed disk.
+
+A kill as soon as any disk had that file showed it in five of five first starts. `force-unlock` was then tried at each peer, and got 503, since no node had finished starting. A restart of all nodes cleared it in about 5 s or less each time.
+No command of Mayfly's can do that on several machines, so it is the operator's remedy. `OpenMinioBugsTest.aNodeThatIsKilledInItsFirstStartCanStartAgain` is expected to fail.

@@ -33,3 +33,6 @@ A whole machine that goes back to a time when MinIO was stopped takes its count 
 ## After a power cut (L95)
 
 Accepting marks that all name one run was suggested, and not built. A snapshot from the run that the power cut ended has that very mark, so this wrong count would be back.
+
+A start would be safe if all disks held the same objects. That was tried on four nodes that were killed together while eight clients wrote. In three of the five cuts that met any writes, two objects were not on all disks.
+Such disks look exactly like a snapshot from a moment earlier, so a busy store would still need its operator, after a walk of every object. `MinioFoldersTest.afterAPowerCutMinioStartsWithNoOperator` is expected to fail.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -259,6 +260,18 @@ class MinioFoldersTest {
     folders.prepare(disks);
 
     assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
+  @Test
+  void afterAPowerCutMinioStartsWithNoOperator() throws IOException {
+    for (Path disk : disks) {
+      create(disk.resolve(MinioRuns.MARK));
+    }
+
+    KnownBug.shows(
+        "minio-node-on-an-old-disk-gives-a-wrong-count",
+        "its machine went down",
+        () -> folders.prepare(disks));
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.testports.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -41,6 +42,19 @@ class LevelTest {
     SchedulerCore restored = member(NEXT);
     restored.restore(next.snapshot());
     assertThat(restored.state().level()).isEqualTo(NOW + 1);
+  }
+
+  @Test
+  void theReservationOfAKilledCommandDoesNotHoldUpTheRaise() {
+    rig.reserve(ANA, "out");
+    rig.passSeconds(60);
+
+    Outcome outcome = raise(NOW + 1);
+
+    KnownBug.shows(
+        "upgrades-that-need-an-operator",
+        "REFUSED",
+        () -> assertThat(outcome).isEqualTo(Outcome.DONE));
   }
 
   @Test

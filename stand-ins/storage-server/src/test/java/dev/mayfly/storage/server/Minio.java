@@ -54,6 +54,16 @@ final class Minio {
 
   /** Starts one node or several, and returns a client of their bucket. */
   RemoteStore startAll(int nodes) throws IOException {
+    launchAll(nodes);
+    awaitStarted();
+    RemoteStore store =
+        Stores.open(Fixtures.settings(endpoints.toArray(URI[]::new)).withKind(StoreKind.MINIO));
+    store.ensureBucket();
+    return store;
+  }
+
+  /** The same, without waiting for them. */
+  void launchAll(int nodes) throws IOException {
     Fixtures.require("minio");
     while (endpoints.size() < nodes) {
       endpoints.add(URI.create("http://127.0.0.1:" + TestPorts.reserve()));
@@ -63,11 +73,6 @@ final class Minio {
     for (int node = 0; node < nodes; node++) {
       start(node);
     }
-    awaitStarted();
-    RemoteStore store =
-        Stores.open(Fixtures.settings(endpoints.toArray(URI[]::new)).withKind(StoreKind.MINIO));
-    store.ensureBucket();
-    return store;
   }
 
   /**
@@ -107,13 +112,18 @@ final class Minio {
   boolean firstTwoCanStartAlone() throws IOException {
     List<byte[]> versions = new ArrayList<>();
     for (int disk = 0; disk < 2; disk++) {
-      Path copy = disk(disk).resolve(POOL_FILE).resolve("xl.meta");
+      Path copy = poolFile(disk).resolve("xl.meta");
       if (!Files.exists(copy)) {
         return false;
       }
       versions.add(Arrays.copyOf(Files.readAllBytes(copy), VERSION_HEADER_BYTES));
     }
     return Arrays.equals(versions.getFirst(), versions.getLast());
+  }
+
+  /** The folder in which a disk keeps MinIO's list of pools. */
+  Path poolFile(int disk) {
+    return disk(disk).resolve(POOL_FILE);
   }
 
   private static boolean isHealthy(HttpClient http, URI node) throws InterruptedException {

@@ -61,6 +61,17 @@ class EarlierLogTest {
   }
 
   @Test
+  void aHistoryOfAnySizeIsUpgraded() {
+    byte[] snapshot = new byte[ReplicatedLog.MAX_ENTRY_BYTES];
+    new Random(1).nextBytes(snapshot);
+
+    KnownBug.shows(
+        "upgrades-that-need-an-operator",
+        "a lower --max-history",
+        () -> assertThat(StateEntry.of(snapshot)).isNotNull());
+  }
+
+  @Test
   void aReservationWithNoSequelStaysKnownSoThatItsUploadsAreSwept() throws IOException {
     add(
         LogRecord.newBuilder()
