@@ -25,6 +25,8 @@ and every member would still hold the names.
 From level 6, a list of over 12 MiB goes into an object of its own. The checkpoint names that object and the folders of the attempts that wrote the others. No sweep takes anything from such a folder,
 and the loss of an object in it rolls the task back.
 
-**Test.** `TaskAttemptTest.aCheckpointMayKeepHalfAMillionObjects`, which had been marked, `KeptFoldersTest`, and `ManyKeptObjectsTest` on real processes. No window of that size was run, and the simulator's workers keep no folders.
+A tester of that fix, a model, showed that a resumed task failed once its list had shrunk below 12 MiB, since its head had not named those objects. A checkpoint may now name any object in a folder that its head keeps.
+
+**Test.** `TaskAttemptTest.aCheckpointMayKeepHalfAMillionObjects`, which had been marked, `KeptFoldersTest`, and `ManyKeptObjectsTest` on real processes. The last two failed with the fix taken out. No window of that size was run, and the simulator's workers keep no folders.
 
 **Cost.** Two new fields. Such a task writes its whole list at each checkpoint, and its spent objects stay until it keeps nothing in their folder. The worker's heap still holds the list.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ResumeSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.core.state.State;
@@ -42,6 +43,24 @@ class KeptFoldersTest {
     handOff(rig.dial(), 2, folderOf(first));
 
     assertThat(rig.dial().grant.getHead().getPosition()).isEqualTo(1);
+  }
+
+  @Test
+  void aListThatHasShrunkNamesItsObjectsAgain() {
+    job = rig.submit(ANA, stage(1));
+    ScriptedWorker first = rig.dial();
+    handOff(first, 1, folderOf(first));
+    ScriptedWorker second = rig.dial();
+    String needed = folderOf(first) + "7.state";
+    String spent = folderOf(first) + "8.state";
+
+    Commit.Builder commit = second.prepare(Commit.Kind.PERIODIC, 2);
+    second.send(
+        commit.setCheckpoint(
+            commit.getCheckpoint().toBuilder().addKept(ObjectRef.newBuilder().setKey(needed))));
+
+    assertThat(rig.status(job).counts().failures()).isZero();
+    assertThat(deadAmong(List.of(needed, spent))).containsExactly(spent);
   }
 
   @Test

@@ -69,6 +69,7 @@ final class CheckpointChecks {
       return false;
     }
     Set<ObjectRef> inherited = new HashSet<>(head.getKeptList());
+    Set<String> whole = new HashSet<>(head.getKeptFoldersList());
     return checkpoint.getSegmentsList().stream()
             .allMatch(segment -> segment.getKey().startsWith(folder))
         && checkpoint.getFindings().getSetAsideList().stream()
@@ -76,7 +77,11 @@ final class CheckpointChecks {
             .allMatch(list -> list.getKey().startsWith(folder))
         && KeptFolders.areInherited(checkpoint, head, folder)
         && checkpoint.getKeptList().stream()
-            .allMatch(kept -> kept.getKey().startsWith(folder) || inherited.contains(kept));
+            .allMatch(
+                kept ->
+                    kept.getKey().startsWith(folder)
+                        || inherited.contains(kept)
+                        || whole.contains(KeptFolders.folderOf(kept.getKey())));
   }
 
   /** Whether the checkpoint differs from the head in anything but its name. */
