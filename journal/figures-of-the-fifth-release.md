@@ -35,7 +35,7 @@ The join is quicker than the baseline on warm workers, and slower from no worker
 
 `bench sql-night --burst-only --own-code` shows no gain over 0.4.0 at `cf9b55a6`. In a first comparison it took 1.86 and 2.15 times its ideal, against 2.11 and 1.70, and one run of each version exited with 1.
 Their messages were not kept. Of 56 small runs, 21 then failed because the benchmark ends its night by cancelling every job, and did not expect a refusal for one that is sealed or only reserved.
-It now lets those finish and checks their answers, and 20 of 20 small runs passed. That the two large runs failed for this reason is inferred. The manual has a second comparison, in which all six passed.
+It now lets those finish and checks their answers, and 20 of 20 small runs passed. That the two large runs failed for this reason is inferred. The manual has a second comparison, in which all six passed. A run of 40 jobs on 0.6.0 passed too.
 
 ## TPC-H
 

@@ -411,9 +411,17 @@ The check before the raise walks each entry by the descriptors of 0.5.0's messag
 
 | Gap | Outcome |
 |---|---|
-| `ReadBudgetTest` allows the default 1.3 times the least bill | **Still so.** [Three trials](bugs/scan-of-many-tasks-pays-for-finding-the-rate.md) missed 1.25, which is now a marked test |
+| `ReadBudgetTest` allows the default 1.3 times the least bill | [Fixed](bugs/scan-of-many-tasks-pays-for-finding-the-rate.md), and 1.25 is required again. The bound of 22 workers still holds only with the rate set, since finding a rate means trying more |
 | The races of `PeerRequestsTest` and `EarlyMergesTest` | [Settled before](#tests-that-failed-now-and-then-in-050) |
 | MinIO's first start | [Settled before](bugs/minio-first-start-leaves-disks-apart.md): `up` starts again, and a second reader found the set-up as strict. One test still discards stores whose disks disagree |
+
+Three more gaps now have a test on real processes. Each asserts that its fault fired or that its refusal came, and no fault was planted in the product for them.
+
+| Gap | Test |
+|---|---|
+| The pipeline's month had no checkpoint | `CutOffWritesTest` kills the worker of an `INSERT` and of a `MERGE` after a checkpoint, and requires a resume and exact totals |
+| The rule for retries had met no Java job, MinIO or lost disk | `RetriesAfterLostDisksTest` empties the leader's disk and one of MinIO's, and then retries SQL and Java |
+| No test cut real schedulers off from each other | `PartitionedSchedulersTest` isolates the leader's log in mid-job, while clients and workers still reach it |
 
 ## Ten scripts that no longer reach their fault
 

@@ -24,3 +24,5 @@ that storage is slow. `aStoreThatAlwaysTakesFiveSecondsWastesNothing` is marked.
 minutes, the endless step makes 120 requests of 5 s. A sound step of 200 requests, which takes 4 s on a healthy store, makes
 the same 120 while the store is in trouble, and a leader that was elected during that trouble has seen the same answers.
 Failing the first would fail the second, which the guarantees forbid.
+
+Lifting the limit of 2 s was tried. The marked test then passed, and `requestsAreJudgedByTheQuickestAnswerOfTheStore` failed for the leader that was elected during trouble. The two give the worker the same numbers, and need opposite answers.

@@ -11,7 +11,7 @@
 On [a later fleet of 500 machines](../losing-machines-at-the-peak.md), one start of 3,000 workers and three of 10,000 gave up no healthy worker. Two of the starts of 10,000 made 11 and 14 needless backups,
 most of them while each host of one core was starting 21 JVMs. A backup ends no lease, and does not count as a loss.
 
-Two starts of 24 workers on four busy cores gave up none either.
+Two starts of 24 workers on four busy cores gave up none either. Nor did one of 48 with no limit on how many start at once, or one of 3,000 simulated workers.
 
 **Open.** The cause was never found, and the goal of no second attempt is still missed. It has no marked test. A worker that is
 given up costs its task a try only while other tasks thrive and none of them gets over such a loss, so it is unlikely to fail a job.

@@ -10,6 +10,4 @@
 
 **Test.** `WholeVectorsTest.aBranchMakesNoVectorForAColumnThatItDoesNotRead` was seen to fail without the fix. The tester's script passes in both its forms.
 
-**Still open,** with no test: a worker whose heap fills slowly with small objects counts as lost, and not as out of memory, so its task is tried until the deadline.
-I had the worker's timer report a lack of memory once the heap was 80% full and collections took 90% of four seconds. On the unfixed `MERGE` that changed nothing: one worker said nothing for 48 s,
-and none reported it. Probably no other thread runs between such collections. The serial collector has no limit of its own on their share. That code was dropped.
+That its workers counted as lost was [a bug of its own](thrashing-worker-counts-as-lost.md).
