@@ -6,7 +6,7 @@
 
 **Cause.** It never saw the file without the name, so to it the token had only changed.
 
-**Fix.** Each member asks the others each second who has left, and with which tokens. It refuses any other token under such a name, and keeps the fact in its own `users-seen`.
+**Fix.** Each member asks the others each second who has left, and with which tokens. If most of them name a leaver, it refuses any other token under such a name, and keeps the fact in its own `users-seen`.
 Only names that were seen to lose a token are told, so a member whose copy is merely late locks nobody out.
 
 | Other way | Why not |
@@ -17,4 +17,4 @@ Only names that were seen to lose a token are told, so a member whose copy is me
 
 **Test.** `UsersCopiesTest.aMemberThatWasDownLearnsWhoHasLeftAndKeepsThat`, which was seen to fail without the fix, and `LeaversTest.anotherMembersOldCopyLocksNobodyOut`.
 
-**Cost.** One small request a second from each member to each other. A member accepts such a token until one that saw the removal has answered it.
+**Cost.** One small request a second from each member to each other. A member accepts such a token until most of the others have seen the removal and answered it. One that wrongly believes in a removal is not corrected, and needs `# inherits` as before.

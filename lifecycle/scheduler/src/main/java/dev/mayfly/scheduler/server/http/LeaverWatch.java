@@ -9,7 +9,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,11 +32,13 @@ public final class LeaverWatch implements AutoCloseable {
   private final Peers peers;
   private final String secret;
   private final ScheduledExecutorService timer;
+  private final Map<String, Set<String>> told = new ConcurrentHashMap<>();
 
   public LeaverWatch(Users users, Peers peers, List<String> others, String gatewaySecret) {
     this.users = users;
     this.peers = peers;
     secret = gatewaySecret;
+    others.forEach(url -> told.put(url, Set.of()));
     timer =
         Executors.newScheduledThreadPool(
             others.size(), Thread.ofVirtual().name("leavers").factory());
@@ -47,7 +51,8 @@ public final class LeaverWatch implements AutoCloseable {
 
   private void round(String url) {
     try {
-      users.hear(url, ask(url));
+      told.put(url, ask(url));
+      users.hear(told.values());
     } catch (IOException | RuntimeException e) {
       LoggerFactory.getLogger(LeaverWatch.class).debug("the leavers can't be noted now", e);
     } catch (InterruptedException e) {

@@ -62,7 +62,8 @@ final class Leavers {
    * Returns the names, in lower case, that only newcomers have taken from a leaver.
    *
    * @param hasLeft whether a name that has no sound line has left
-   * @param heard the other members' {@link #ofLeavers facts}, since this one may have been down
+   * @param heard what the other members {@link #agreedAmong agree on}, since this one may have been
+   *     down
    */
   Set<String> takenOverIn(Collection<Line> lines, Predicate<String> hasLeft, Set<String> heard)
       throws IOException {
@@ -142,6 +143,20 @@ final class Leavers {
     return known.stream()
         .filter(fact -> removed.contains(nameIn(fact)) && (isToken(fact) || fact.endsWith(LEFT)))
         .toList();
+  }
+
+  /**
+   * Joins what each of the other members has told. A name has left only if most of them say so,
+   * since one may have had half a copy, or have been down while that user came back.
+   */
+  static Set<String> agreedAmong(Collection<Set<String>> told) {
+    return told.stream()
+        .flatMap(Set::stream)
+        .filter(
+            fact ->
+                isToken(fact)
+                    || 2 * told.stream().filter(each -> each.contains(fact)).count() > told.size())
+        .collect(Collectors.toSet());
   }
 
   static String lower(String name) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -54,8 +55,8 @@ public final class Users {
   /** Tokens that are neither served nor refused until the file has settled. */
   private Set<String> inDoubt = Set.of();
 
-  /** What each other member says of leavers, by its URL. */
-  private final Map<String, Set<String>> heard = new HashMap<>();
+  /** What the other members say of leavers. */
+  private Set<String> heard = Set.of();
 
   /** Reads the file, which must be there and well formed. */
   public Users(Path file, String gatewaySecret) throws IOException {
@@ -149,10 +150,11 @@ public final class Users {
     return leavers.ofLeavers();
   }
 
-  /** Takes what another member tells, in place of what it told before. */
-  synchronized void hear(String member, Set<String> facts) throws IOException {
-    if (!facts.equals(heard.getOrDefault(member, Set.of()))) {
-      heard.put(member, facts);
+  /** Takes what each of the other members now tells, which is nothing if it is silent. */
+  synchronized void hear(Collection<Set<String>> told) throws IOException {
+    Set<String> facts = Leavers.agreedAmong(told);
+    if (!facts.equals(heard)) {
+      heard = facts;
       reread();
       load(UserLines.of(Objects.requireNonNull(loaded)), inDoubt);
     }
@@ -236,13 +238,10 @@ public final class Users {
 
   private void load(UserLines lines, Set<String> doubtful) throws IOException {
     Map<String, Access> users = new HashMap<>(lines.byTokenHash());
-    boolean isWhole = doubtful.isEmpty() && !users.isEmpty();
+    boolean isWhole = doubtful.isEmpty() && !users.isEmpty() && !lines.isCutOff();
     unclear = lines.unclear();
     Set<String> takenOver =
-        leavers.takenOverIn(
-            lines.sound(),
-            name -> isWhole && !unclear.contains(name),
-            heard.values().stream().flatMap(Set::stream).collect(Collectors.toSet()));
+        leavers.takenOverIn(lines.sound(), name -> isWhole && !unclear.contains(name), heard);
     newcomers = new HashMap<>(users);
     newcomers
         .values()

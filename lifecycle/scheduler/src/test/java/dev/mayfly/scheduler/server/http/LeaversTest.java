@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaversTest {
   private static final long SECOND = 1_000_000_000;
@@ -138,11 +140,40 @@ class LeaversTest {
     Files.delete(folder.resolve("users-seen"));
     Users users = started(line("sam", "first"), line("sam", "second"), line("bo", "b"), "");
 
-    users.hear("the other", Set.copyOf(stale.ofLeavers()));
+    users.hear(List.of(Set.copyOf(stale.ofLeavers())));
 
     assertThat(List.of("first", "second", "b"))
         .allMatch(token -> users.find(token, null).isPresent());
     assertThat(users.demoted()).isEmpty();
+  }
+
+  @Test
+  void aNameHasLeftOnlyIfMostOtherMembersSaySo() throws IOException {
+    started(line("sam", "old"));
+    Set<String> left = Set.copyOf(started().ofLeavers());
+    Files.delete(folder.resolve("users-seen"));
+    Users users = started(line("sam", "new"), "");
+
+    users.hear(List.of(left, Set.of()));
+    assertThat(users.find("new", null)).isPresent();
+    assertThat(users.demoted()).isEmpty();
+
+    users.hear(List.of(left, left));
+    assertThatThrownBy(() -> users.find("new", null)).hasMessageContaining("an earlier user's");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "ana 3f, false", "HASH untru, false", "HASH untrused, true"})
+  void aCopyThatStallsInsideALineRemovesNobodyButATypoThereShieldsNobody(
+      String last, boolean removes) throws IOException {
+    Users users = started(line("ana", "a") + " untrusted", line("sam", "s"), "");
+    String text = line("root", "r") + " admin\n" + last.replace("HASH", line("ana", "a"));
+    Files.writeString(folder.resolve("users"), text);
+
+    assertThat(users.demoted()).isEmpty();
+    time.addAndGet(5 * SECOND);
+
+    assertThat(users.demoted()).isEqualTo(removes ? Set.of("sam") : Set.of());
   }
 
   @Test
