@@ -17,10 +17,12 @@ Summaries and closing copies hold those rights and notes, and a rebuild follows 
 | Apply each revocation to the dropped entries of that name | dbt renames a table before it drops it, so the name would not match |
 | A flag on the later entry | It is lost when that is dropped and made again, as some jobs do every night |
 
-Two more faults of the same code showed in those seeds.
+Three more faults of the same code showed in the simulator.
 
 - After a log and a bucket had gone back together, and the log had been rebuilt, nothing told its revocation from another history's commit of that number. The note now names its commit.
 - A better backup lost a grant after three acceptances. One that meets a disk whose changes of rights the log has too no longer counts as a change itself. Only the simulator shows that, with seed 1061005754.
+- After such a fork and a takeover, a log that could name no common commit took the former cluster's backup for a stranger's, and so ignored its own revocations. An entry that both know now shows that they are related. Seed 1062009430 showed it, as one of 15,000,
+  and `TakeoverTest.aRevocationHoldsOnTheFormerClustersBackupOfAnotherHistory` failed without the fix.
 
 **Tests.** In `RestoresTest`: `soItDoesIfAnotherUserHasMadeATableOfItsName`, `aRightThatWasTakenFromALaterTableOfItsNameStaysTaken` and `aRebuiltLogStillKnowsTheGrantsOfADroppedTable`, which failed without the fix,
 and `aRebuiltLogTellsItsRevocationFromAnotherHistorysCommitOfThatNumber`. The simulator's `TableFate` now gives one right answer for every grant.

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.CommitSummary;
+import dev.mayfly.proto.Right;
+import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
@@ -171,6 +173,30 @@ class TakeoverTest {
     cluster.rig.loseLog();
     assertThat(cluster.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
     assertThat(cluster.entry("t").getHead()).isEqualTo(head);
+  }
+
+  @Test
+  void aRevocationHoldsOnTheFormerClustersBackupOfAnotherHistory() {
+    old.define(ANA, right(old, Action.GRANT));
+    Runnable early = old.rig.backUpBucket();
+    byte[] log = old.rig.core.snapshot();
+    old.insert("t", 1);
+    Runnable other = old.rig.backUpBucket();
+    early.run();
+    old.rig.restartFrom(log);
+    old.insert("t", 1);
+    assertThat(next.vouch(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
+    next.define(ANA, right(next, Action.REVOKE));
+    assertThat(next.entry("t").getGrantsList()).isEmpty();
+    other.run();
+
+    assertThat(next.vouch(Kind.GIVE_UP_COMMITS)).isInstanceOf(Effect.Vouched.class);
+
+    assertThat(next.entry("t").getGrantsList()).isEmpty();
+  }
+
+  private static WriteSpec.Builder right(TableRig cluster, Action action) {
+    return cluster.write(action, "t").setUser("bo").addPrivileges(Right.SELECT);
   }
 
   private static Predicate<Effect.StorageWork> putUnder(String prefix) {

@@ -40,6 +40,8 @@ final class SurvivingRights {
   /** The last entry of each line that the log knows, dropped or not. It is filled when needed. */
   private final Map<String, CatalogRecord> lastOfLine = new HashMap<>();
 
+  private @Nullable Boolean sharesALine;
+
   SurvivingRights(Catalog logged, Catalog rebuilt, SharedHistory shared, Fence fence) {
     this.fence = fence;
     this.logged = logged;
@@ -202,10 +204,19 @@ final class SurvivingRights {
   /** A change that the log gave up for a worse backup is no news to a better one that has it. */
   private boolean logHasChangedRights() {
     long change = logged.rightsChanged();
-    boolean unrelated = shared.forked() && shared.last() == 0 && fence.foundDiskForeign();
+    boolean unrelated =
+        shared.forked() && shared.last() == 0 && fence.foundDiskForeign() && !sharesALine();
     return !unrelated
         && change > shared.last()
         && (logged.eraOf(change).isPresent() || shared.forked() || rebuilt.eraOf(change).isEmpty());
+  }
+
+  /** Ids are random, so one that both know shows a common past that the log can't name any more. */
+  private boolean sharesALine() {
+    if (sharesALine == null) {
+      sharesALine = rebuilt.served().all().stream().anyMatch(entry -> lastInLineOf(entry) != null);
+    }
+    return sharesALine;
   }
 
   /** Whether an earlier loss may have taken an entry from the log after its rights had changed. */
