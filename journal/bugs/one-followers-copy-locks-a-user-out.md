@@ -10,4 +10,4 @@
 
 **Test.** `LeaversTest.aNameHasLeftOnlyIfMostOtherMembersSaySo`.
 
-**Cost.** If two of three members missed a removal, neither learns of it. The follower with the wrong note still refuses her, and cancels her jobs if it leads, until her line says `# inherits`.
+**Still open,** each with a marked test in `LeaversTest`. If two of three members missed a removal, neither learns of it. The follower with the wrong note still refuses her, and cancels her jobs if it leads, until her line says `# inherits`.

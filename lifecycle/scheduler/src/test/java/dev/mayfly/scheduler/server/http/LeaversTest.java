@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.server.loop.RefusedException;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -160,6 +161,38 @@ class LeaversTest {
 
     users.hear(List.of(left, left));
     assertThatThrownBy(() -> users.find("new", null)).hasMessageContaining("an earlier user's");
+  }
+
+  @Test
+  void aMemberThatMissedAReturnAndAChangeOfTokenServesThatUser() throws IOException {
+    started(line("sam", "old"));
+    started();
+    Users users = started(line("sam", "third"), "");
+
+    users.hear(List.of(Set.of(), Set.of()));
+
+    KnownBug.shows(
+        "one-followers-copy-locks-a-user-out",
+        "was an earlier user's",
+        () -> assertThat(users.find("third", null)).isPresent());
+  }
+
+  @Test
+  void twoMembersThatMissedARemovalLearnOfItFromTheThird() throws IOException {
+    started(line("sam", "old"));
+    Set<String> left = Set.copyOf(started().ofLeavers());
+    Files.delete(folder.resolve("users-seen"));
+    started(line("sam", "old"));
+    Users users = started(line("sam", "new"), "");
+
+    users.hear(List.of(left, Set.of()));
+
+    KnownBug.shows(
+        "one-followers-copy-locks-a-user-out",
+        "Expecting code to raise a throwable",
+        () ->
+            assertThatThrownBy(() -> users.find("new", null))
+                .hasMessageContaining("an earlier user's"));
   }
 
   @ParameterizedTest
