@@ -259,7 +259,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
       Outcome.Finished done = change.commit(shown(plainName), job -> follow(client, job));
       noteEarlierBadRecords(client, done);
       terminal().note(CommitText.of(done));
-      if (done.repeat() && onChange() == OnChange.RERUN) {
+      if (done.repeat() && onChange() == OnChange.RERUN && !hasNoResult(client)) {
         throw new IllegalArgumentException(
             "--on-change rerun can't run this file on what is there now, since its %s has committed under its key, and does so only once; give a new key, or leave the option out to go on from that commit"
                 .formatted(done.type()));
@@ -268,6 +268,12 @@ public abstract class SubmittingCommand extends FollowingCommand {
     } catch (StatementFailedException e) {
       return conclude(e.job());
     }
+  }
+
+  /** Whether the output's last job has failed or lost its result, so that the file only goes on. */
+  private boolean hasNoResult(MayflyClient client) throws IOException {
+    JobStatus last = key == null ? null : client.api().key(key).job();
+    return last != null && last.state() != JobState.SUCCEEDED;
   }
 
   protected final boolean hasOutput() {

@@ -18,6 +18,7 @@ import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Audit;
+import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
 import dev.mayfly.system.fixture.TestCluster;
@@ -139,6 +140,35 @@ class CatalogTest {
     }
 
     assertThat(sum("nightly")).isEqualTo(8L * 8);
+  }
+
+  @Test
+  void aFileWhoseOutputWasLostPublishesItAgain() throws Exception {
+    statements.execute("CREATE TABLE reported (n BIGINT)", SESSION);
+    Folders.copy(kill(STORAGE), folder.resolve("before the report"));
+    cluster.nodes().start(STORAGE);
+    report("keep").assertSucceeded();
+    Folders.copy(folder.resolve("before the report"), kill(STORAGE));
+    acceptLossAfterStarting(STORAGE, "bucket is older");
+
+    report("keep").assertFailedWith("storage has lost its result");
+    report("rerun").assertSucceeded();
+
+    assertThat(cluster.lines("report")).containsExactly("7");
+    assertThat(sum("reported")).isEqualTo(7L);
+  }
+
+  private static Command report(String onChange) throws Exception {
+    return Command.run(
+        cluster.folder(),
+        "sql",
+        "INSERT INTO reported VALUES 7; SELECT sum(n) FROM reported",
+        "--schema=" + SESSION.sql().schema(),
+        "--output=report",
+        "--no-header",
+        "--key=report",
+        "--retry",
+        "--on-change=" + onChange);
   }
 
   private static Session on(int day) {
