@@ -122,7 +122,9 @@ record FileNotes(Planning planning, SqlFile file, int place) {
     List<EntryName> names = new ArrayList<>();
     for (Statement.Change change : changes(0, place)) {
       EntryName name = SqlFile.nameOf(change.target());
-      if (change instanceof Statement.RowChange ? !inPart.contains(name) : mayChangeRows(change)) {
+      if (change instanceof Statement.RowChange || compacts(change)
+          ? !inPart.contains(name)
+          : mayChangeRows(change)) {
         names.add(name);
       }
       if (change instanceof Statement.Rename rename) {
@@ -130,6 +132,12 @@ record FileNotes(Planning planning, SqlFile file, int place) {
       }
     }
     return names;
+  }
+
+  private static boolean compacts(Statement.Change change) {
+    return change instanceof Statement.AlterTable alter
+        && alter.alteration() instanceof Alteration.Execute call
+        && call.procedure().name().equals("optimize");
   }
 
   private static boolean mayChangeRows(Statement.Change change) {

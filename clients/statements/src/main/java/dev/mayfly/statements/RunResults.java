@@ -1,12 +1,9 @@
 package dev.mayfly.statements;
 
-import dev.mayfly.client.RefusedException;
-import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.statements.catalog.CatalogReader;
-import dev.mayfly.tables.RowSets;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +45,7 @@ final class RunResults {
   /** Those of them from which it does not take its rows away again. */
   private final Set<EntryName> shared = new HashSet<>();
 
+  private final Set<EntryName> inserted = new HashSet<>();
   private final Set<EntryName> replacedWhole = new HashSet<>();
   private final Set<EntryName> replacedInPart = new HashSet<>();
 
@@ -65,6 +63,9 @@ final class RunResults {
       for (Script step : file.stepsAt(at)) {
         follow(step, at, at > place, refilled);
       }
+    }
+    if (file.stepsAt(file.size() - 1).isEmpty()) {
+      use(file.otherSourcesOf(file.scriptAt(file.size() - 1), catalog));
     }
     return Stream.concat(
             replacedInPart.stream(),
@@ -84,16 +85,14 @@ final class RunResults {
             || SqlFile.parametersOf(step).findAny().isPresent()
             || Stream.concat(sources.stream(), Stream.of(name).filter(_ -> !replaces(change)))
                 .anyMatch(each -> contentOf(each).isOfTheRun());
-    boolean isSummary =
-        sources.stream().anyMatch(each -> shared.contains(each) || contentOf(each).isSummary());
-    for (EntryName source : sources) {
-      contents.computeIfPresent(
-          source, (_, its) -> new Content(its.isOfTheRun(), its.isSummary(), true));
-    }
+    boolean isSummary = isSummary(step, sources);
+    use(sources);
     boolean isInPart =
         change instanceof Statement.Insert insert
-            && (insert.overwrites() ? partitioned.contains(name) : refilled.contains(name));
-    if (isInPart && isLater && !isSummary && !viewsSharedRows(sources, name)) {
+            && (insert.overwrites()
+                ? partitioned.contains(name) || (isSummary && mayBeMadePartitioned(name))
+                : refilled.contains(name));
+    if (isInPart && isLater && !isSummary) {
       replacedInPart.add(name);
     }
     if (change instanceof Statement.Rename || (replaces(change) && !isInPart)) {
@@ -102,6 +101,9 @@ final class RunResults {
       if (isLater) {
         replacedWhole.add(name);
       }
+    }
+    if (change instanceof Statement.Insert) {
+      inserted.add(name);
     }
     if (StatementText.fills(change, name) && contents.containsKey(name)) {
       contents.put(name, new Content(isOfTheRun, isSummary || contentOf(name).isSummary(), false));
@@ -112,38 +114,45 @@ final class RunResults {
     }
   }
 
-  private void noteShared(EntryName name, int at) throws IOException {
-    for (Script later : StatementText.at(file, at).laterChangesOf(name)) {
-      if (clearsStagedRows(later, name)) {
-        return;
-      }
-    }
-    shared.add(name);
+  private boolean mayBeMadePartitioned(EntryName name) throws IOException {
+    return !contents.containsKey(name) && catalog.tableNamed(name).isEmpty();
   }
 
-  private boolean clearsStagedRows(Script step, EntryName name) throws IOException {
+  private void use(List<EntryName> sources) {
+    for (EntryName source : sources) {
+      contents.computeIfPresent(
+          source, (_, its) -> new Content(its.isOfTheRun(), its.isSummary(), true));
+    }
+  }
+
+  /** A step that also reads other tables may only look something up in the file's. */
+  private boolean isSummary(Script step, List<EntryName> sources) {
+    return (!sources.isEmpty()
+            && sources.stream()
+                .allMatch(each -> shared.contains(each) || contentOf(each).isSummary()))
+        || (step.ownWords().stream().anyMatch("GROUP"::equalsIgnoreCase)
+            && sources.stream().anyMatch(each -> shared.contains(each) && inserted.contains(each)));
+  }
+
+  private void noteShared(EntryName name, int at) {
+    if (StatementText.at(file, at).laterChangesOf(name).stream()
+        .noneMatch(later -> mayClearStagedRows(later, name))) {
+      shared.add(name);
+    }
+  }
+
+  private boolean mayClearStagedRows(Script step, EntryName name) {
     return switch ((Statement.Change) step.statement()) {
-      case Statement.Delete delete when delete.where() != null ->
-          Claims.queryOf(step, catalog)
-              .map(RowSets::surelyDeletedBy)
-              .filter(RowSets::haveOneValue)
-              .isPresent();
+      case Statement.Delete _ -> !isRetention(step);
       case Statement.Insert insert -> insert.overwrites() && !partitioned.contains(name);
       case Statement.Change change -> replaces(change) || change instanceof Statement.Rename;
     };
   }
 
-  /** A listing also has the tables behind a view. */
-  private boolean viewsSharedRows(List<EntryName> sources, EntryName target) throws IOException {
-    try {
-      return !shared.isEmpty()
-          && !sources.isEmpty()
-          && catalog.list(CatalogRequest.named(sources)).stream()
-              .anyMatch(entry -> shared.contains(entry.name()) && !entry.name().equals(target));
-    } catch (RefusedException hidden) {
-      // That statement fails in its own turn.
-      return false;
-    }
+  /** Whether a DELETE looks below or back from a constant that is not the run's own. */
+  private static boolean isRetention(Script step) {
+    return step.ownWords().stream().anyMatch(Set.of("<", "<=", "-")::contains)
+        && !SqlFile.parametersOf(step).toList().containsAll(SqlFile.constantsOf(step).toList());
   }
 
   private Content contentOf(EntryName name) {

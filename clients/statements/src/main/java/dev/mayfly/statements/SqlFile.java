@@ -3,9 +3,12 @@ package dev.mayfly.statements;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
@@ -15,6 +18,7 @@ import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.plan.ResolvedNames;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,12 +180,49 @@ final class SqlFile {
         .toList();
   }
 
-  /** The entries that the query of one of its steps names, but for the one that it changes. */
-  synchronized List<EntryName> otherSourcesOf(Script step, CatalogReader catalog) {
-    EntryName own = nameOf(((Statement.Change) step.statement()).target());
-    return sources.computeIfAbsent(step, _ -> StatementText.sourceNames(step, catalog)).stream()
-        .filter(name -> !name.equals(own))
-        .toList();
+  /**
+   * The tables from which a step takes rows, through any views, but for the one that it changes.
+   */
+  synchronized List<EntryName> otherSourcesOf(Script step, CatalogReader catalog)
+      throws IOException {
+    List<EntryName> known = sources.get(step);
+    if (known == null) {
+      Set<EntryName> names = behindViews(StatementText.sourceNames(step, catalog), catalog);
+      if (step.statement() instanceof Statement.Change change) {
+        names.remove(nameOf(change.target()));
+      }
+      known = List.copyOf(names);
+      sources.put(step, known);
+    }
+    return known;
+  }
+
+  private static Set<EntryName> behindViews(List<EntryName> named, CatalogReader catalog)
+      throws IOException {
+    Set<EntryName> names = new HashSet<>(named);
+    if (named.isEmpty()) {
+      return names;
+    }
+    try {
+      for (CatalogEntry entry : catalog.list(CatalogRequest.named(named))) {
+        if (entry.kind() == EntryKind.VIEW) {
+          names.remove(entry.name());
+        } else if (!entry.name().name().isEmpty()) {
+          names.add(entry.name());
+        }
+      }
+      return names;
+    } catch (RefusedException hidden) {
+      // That statement fails in its own turn.
+      return names;
+    }
+  }
+
+  /** The numbers and texts in a step, its parameters among them. */
+  static Stream<String> constantsOf(Script step) {
+    return step.ownWords().stream()
+        .filter(word -> word.startsWith("'") || Character.isDigit(word.charAt(0)))
+        .distinct();
   }
 
   /** The parameters that a step uses, as its words hold them. */

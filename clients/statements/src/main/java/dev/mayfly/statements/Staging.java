@@ -79,7 +79,11 @@ record Staging(Planning planning, SqlFile file, int place) {
     List<Script> last = lastDeletes(text.later(), name);
     if (last.isEmpty()) {
       return Optional.of(new Staged(tag, RowSet.NONE, RowSet.NONE, null, true))
-          .filter(_ -> deletes(text.steps(), name));
+          .filter(_ -> deletes(text.steps(), name))
+          .filter(
+              _ ->
+                  text.laterChangesOf(name).stream()
+                      .noneMatch(step -> RunResults.replaces((Statement.Change) step.statement())));
     }
     boolean isItsOwn =
         deletesWhatItLoaded(last, name, catalog) || deletesItsRun(last, name, removed);
@@ -106,7 +110,8 @@ record Staging(Planning planning, SqlFile file, int place) {
   }
 
   /** Whether any of some DELETEs looks where the file takes the table's rows. */
-  private boolean deletesWhatItLoaded(List<Script> deletes, EntryName name, CatalogReader catalog) {
+  private boolean deletesWhatItLoaded(List<Script> deletes, EntryName name, CatalogReader catalog)
+      throws IOException {
     Set<EntryName> holders = new HashSet<>(Set.of(name));
     for (Script step : stepsIn(place, file.size())) {
       if (step.statement() instanceof Statement.Change change
@@ -115,13 +120,17 @@ record Staging(Planning planning, SqlFile file, int place) {
         holders.add(SqlFile.nameOf(change.target()));
       }
     }
-    return deletes.stream()
-        .anyMatch(step -> !Collections.disjoint(file.otherSourcesOf(step, catalog), holders));
+    for (Script step : deletes) {
+      if (!Collections.disjoint(file.otherSourcesOf(step, catalog), holders)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
-   * Whether they find rows by one value with which the file has filled the table. That is a
-   * parameter, or a text that is too long for a data file's bounds.
+   * Whether they find rows by nothing but one value with which the file has filled the table. That
+   * is a parameter, or a text that is too long for a data file's bounds.
    */
   private boolean deletesItsRun(List<Script> deletes, EntryName name, RowSet removed) {
     Set<String> written =
@@ -131,6 +140,7 @@ record Staging(Planning planning, SqlFile file, int place) {
             .collect(Collectors.toSet());
     return RowSets.haveOneValue(removed)
         && deletes.stream()
+            .filter(step -> SqlFile.constantsOf(step).count() == 1)
             .flatMap(
                 step ->
                     Stream.concat(

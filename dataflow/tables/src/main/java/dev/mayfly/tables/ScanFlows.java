@@ -59,7 +59,18 @@ final class ScanFlows {
           ? values.get(column.index())
           : new Value(
               inputsOf(expr).flatMap(each -> each.from().stream()).collect(Collectors.toSet()),
-              Set.of());
+              choicesOf(expr).stream()
+                  .flatMap(each -> of(each).equalTo().stream())
+                  .collect(Collectors.toSet()));
+    }
+
+    /** The operands of which an expression picks one, as that of a full join's key does. */
+    private static List<Expr> choicesOf(Expr expr) {
+      return switch (expr) {
+        case Expr.Case choice -> List.of(choice.then(), choice.otherwise());
+        case Expr.Call call when call.name().equalsIgnoreCase("coalesce") -> call.arguments();
+        default -> List.of();
+      };
     }
 
     Stream<Value> inputsOf(Expr expr) {

@@ -40,8 +40,8 @@ public final class StagedRows {
     }
     Expression others = next.holding(RowSet.ALL.parts()).butFor(staged.removed()).filter();
     var mayStay = new InclusiveMetricsEvaluator(next.table().schema(), others);
-    RowSet claimed =
-        change.added().stream().anyMatch(mayStay::eval) ? staged.ifUnsure() : staged.claimed();
+    boolean isSure = change.added().stream().noneMatch(mayStay::eval);
+    RowSet claimed = isSure ? staged.claimed() : staged.ifUnsure();
     if (claimed == null) {
       return Map.of();
     }
@@ -50,7 +50,13 @@ public final class StagedRows {
         change.removed().stream().map(DataFile::location).collect(Collectors.toSet()),
         staged.file(),
         table);
-    return Map.of(BY, staged.file(), IN, table);
+    // A table that keeps rows between runs is no staging table, and a mark could stay for good.
+    return isSure
+            || next.holding(RowSet.ALL.parts())
+                .in(next.table().currentSnapshot(), DataFile::location)
+                .isEmpty()
+        ? Map.of(BY, staged.file(), IN, table)
+        : Map.of();
   }
 
   /**

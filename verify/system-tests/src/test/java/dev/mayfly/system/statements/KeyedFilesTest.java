@@ -218,6 +218,7 @@ class KeyedFilesTest {
         "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day IN (SELECT day FROM total)",
         "LOAD AND abs(day) = CAST($day AS INT); DELETE FROM stage WHERE abs(day) = CAST($day AS"
             + " INT)",
+        "LOAD AND day > 4; DELETE FROM stage WHERE abs(day) = CAST($day AS INT) - 90",
         "LOAD AND day > 4; DELETE FROM stage WHERE day IN (SELECT day FROM gate)",
         "LOAD AND day = CAST($day AS INT); DELETE FROM stage WHERE day < CAST($day AS INT) - 1"
       })
@@ -271,6 +272,34 @@ class KeyedFilesTest {
     }
 
     assertThat(sql.rows("SELECT * FROM total")).doesNotContain("4");
+  }
+
+  @Test
+  void aStoppedRunDoesNotStopAFileThatCleansATableWhichKeepsRows() throws IOException {
+    Analyst sql = withATotal();
+    sql.run("CREATE TABLE stage AS SELECT 1 AS day");
+    String file =
+        file(
+            "INSERT INTO stage DAY; LOAD; DELETE FROM stage WHERE -day IN (SELECT day FROM total)");
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 5).run(file);
+
+    assertThat(sql.rows("SELECT * FROM stage")).containsExactlyInAnyOrder("1", "4", "5");
+  }
+
+  @Test
+  void aDeleteOfSomeStagedRowsLeavesTheOthersStaged() throws IOException {
+    Analyst sql = withATotal();
+    String file =
+        file(
+            "STAGE; INSERT INTO stage DAY; INSERT INTO total SELECT * FROM stage; DELETE FROM stage"
+                + " WHERE day < 0; COMMENT ON TABLE gate IS 'passed'; TRUNCATE TABLE stage");
+    on(sql, 4).assertRefused(file, "gate");
+    sql.run(OPEN);
+
+    on(sql, 5).assertRefused(file, "another run's rows");
   }
 
   @Test

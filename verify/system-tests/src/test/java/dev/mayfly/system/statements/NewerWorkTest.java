@@ -322,6 +322,9 @@ class NewerWorkTest {
             + " EXISTS (SELECT 1 FROM r WHERE r.day = t.day AND r.n = t.n) | t | 783",
         "INSERT OVERWRITE t SELECT day, n FROM (SELECT *, row_number() OVER (PARTITION BY day, n)"
             + " AS r FROM (ROWS UNION ALL SELECT * FROM t)) WHERE r = 1 | t | 783",
+        "INSERT OVERWRITE t WITH r AS (ROWS) SELECT coalesce(r.day, o.day), coalesce(r.n, o.n) FROM"
+            + " (SELECT * FROM t WHERE day IN (SELECT day FROM r)) o FULL JOIN r ON o.day = r.day"
+            + " AND o.n = r.n | t | 783",
         "CREATE OR REPLACE TABLE t AS ROWS; CREATE TABLE u AS SELECT * FROM t; DROP TABLE t | u |"
             + " 6",
         "INSERT OVERWRITE t ROWS; CREATE TABLE u AS SELECT * FROM t; DELETE FROM t WHERE day = 4 |"
@@ -402,7 +405,7 @@ class NewerWorkTest {
   @ValueSource(
       strings = {
         "CREATE TABLE u AS ROWS; CREATE OR REPLACE TABLE latest AS SELECT * FROM u",
-        "CREATE TABLE u AS ROWS; INSERT OVERWRITE latest SELECT * FROM u; SELECT * FROM latest",
+        "CREATE TABLE u AS ROWS; INSERT OVERWRITE latest SELECT * FROM u",
         "CREATE TABLE u AS ROWS; TRUNCATE TABLE latest; INSERT INTO latest SELECT * FROM u",
         "CREATE TABLE u AS ROWS; DROP TABLE latest; ALTER TABLE u RENAME TO latest",
         "INSERT INTO t ROWS; CREATE OR REPLACE TABLE latest AS SELECT * FROM t WHERE day ="
@@ -431,6 +434,10 @@ class NewerWorkTest {
             + " COMMIT | 0",
         "INSERT INTO uses SELECT CAST(n AS INT) FROM (ROWS); INSERT OVERWRITE t SELECT 4, v FROM"
             + " uses; TRUNCATE TABLE uses | 0",
+        "UPDATE uses SET v = (SELECT CAST(n AS INT) FROM (ROWS)); INSERT OVERWRITE t SELECT 4, v"
+            + " FROM uses, rates | 0",
+        "CREATE TABLE u AS ROWS; ALTER TABLE t EXECUTE optimize; INSERT OVERWRITE t VALUES (4, 5) |"
+            + " 0",
         "CREATE TABLE u AS ROWS; INSERT OVERWRITE t VALUES (4, 5) | 1"
       })
   void aRetriedFileKeepsANewerPartitionThatALaterStatementReplaces(String outline, int doneBefore)
@@ -468,12 +475,15 @@ class NewerWorkTest {
     }
   }
 
-  @Test
-  void aRetriedFileKeepsANewerTableThatLooksLikeAScratchTable() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE t AS SELECT * FROM u; CREATE TABLE copied AS SELECT * FROM t",
+        "ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t; DROP TABLE old"
+      })
+  void aRetriedFileKeepsANewerTableThatItCopiesOrSwaps(String rest) throws IOException {
     Analyst sql = withTables();
-    String file =
-        "CREATE TABLE u AS %s; CREATE OR REPLACE TABLE t AS SELECT * FROM u; CREATE TABLE copied AS SELECT * FROM t"
-            .formatted(ROWS);
+    String file = "CREATE TABLE u AS " + ROWS + "; " + rest;
     onDay(sql, 4).assertRefused(file, "n/a");
     sql.run(MEND + NEWER);
 
@@ -560,8 +570,10 @@ class NewerWorkTest {
         "INSERT OVERWRITE monthly SELECT 1, sum(n) FROM t WHERE day / 30 = CAST($day AS INT) / 30",
         "BEGIN; DELETE FROM monthly WHERE part = 1; INSERT INTO monthly SELECT 1, sum(n) FROM seen;"
             + " COMMIT; DELETE FROM t WHERE day < 0",
-        "CREATE OR REPLACE TABLE u AS SELECT sum(n) AS n FROM t; INSERT OVERWRITE monthly SELECT 1,"
-            + " n FROM u"
+        "INSERT OVERWRITE monthly SELECT 1, sum(n) FROM t, uses GROUP BY v; DELETE FROM t WHERE day"
+            + " = CAST($day AS INT) - 90",
+        "CREATE OR REPLACE TABLE u AS SELECT sum(n) AS n FROM seen; INSERT OVERWRITE monthly SELECT"
+            + " 1, n FROM u"
       })
   void aLateDayRebuildsItsMonthsSummary(String summary) throws IOException {
     Analyst sql = withTables();

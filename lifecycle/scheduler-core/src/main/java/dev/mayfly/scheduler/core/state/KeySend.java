@@ -22,7 +22,9 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
     /** Its statement has failed or was cancelled. */
     FAILED,
     SUCCEEDED,
-    /** It belongs to a history that was lost. */
+    /** Its commit was lost. */
+    UNDONE,
+    /** It made no commit, and belongs to a history that was lost. */
     LOST
   }
 
@@ -53,7 +55,9 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
         notes.sequence() > 0
             && state.catalog().eras().stream().noneMatch(era -> Spans.holds(era, notes.sequence()));
     // A job that the loss has only ended has failed like any other.
-    if ((CommitRules.wasGivenUp(job) && job.commit.hasId()) || sawALostCommit) {
+    if (CommitRules.wasGivenUp(job) && job.commit.hasId()) {
+      return End.UNDONE;
+    } else if (sawALostCommit) {
       return End.LOST;
     } else if (job.state == JobState.SUCCEEDED) {
       return End.SUCCEEDED;
@@ -73,10 +77,10 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
     Map<String, String> found = new HashMap<>();
     for (KeySend send : oldestFirst) {
       switch (send.end) {
-        case OPEN -> {}
+        case OPEN, LOST -> {}
         case FAILED -> send.notes.found().forEach(found::putIfAbsent);
         case SUCCEEDED -> found.keySet().removeIf(_ -> !isSpent);
-        case LOST -> found.clear();
+        case UNDONE -> found.clear();
       }
     }
     return found;

@@ -151,7 +151,10 @@ record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, Majo
     if (!sends.stream().allMatch(send -> send.analyst().equals(call.caller().analyst()))) {
       found.keySet().retainAll(names);
     }
-    return status.triedAt(last.notes().clockMs(), found, last.end() == KeySend.End.LOST);
+    return status.triedAt(
+        last.notes().clockMs(),
+        found,
+        found.isEmpty() && (last.end() == KeySend.End.LOST || last.end() == KeySend.End.UNDONE));
   }
 
   private boolean mayChange(Event.Caller user, List<EntryName> names) {
