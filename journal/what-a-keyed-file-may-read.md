@@ -79,5 +79,6 @@ A `DELETE` by a subquery, or by a condition that no bounds prove, may leave some
 | Ask whether the key of that `DELETE` has committed | The mark would have to hold a key and its statement's hash, for any reader of the table |
 | Have the last `DELETE` say in its snapshot that the file has cleared up | Chosen. It makes a snapshot even if it finds no rows |
 
-Such a `DELETE` counts only if the text ties it to the file's own rows, since a cleaning or a retention would otherwise hold up the next day behind a stopped one. A file that reads only what it
+Such a `DELETE` counts only if the text ties it to the file's own rows, since a cleaning or a retention would otherwise hold up the next day behind a stopped one. A tester, a model, showed that the text is not enough: `WHERE day = $day - 90` and a cleaning by a subquery
+marked a table of facts, and held up every later night. So the parameter must be the only constant, and such rows are marked only in a table that was empty. A file that reads only what it
 deletes claims nothing, since bounds can't tell its long id from another run's. A mark also holds the table's name, so rows that a rename has put into place are ordinary ones.

@@ -21,7 +21,7 @@ Rows were also not marked if the file deleted them by a subquery or renamed thei
 [All are marked now](../what-a-keyed-file-may-read.md#rows-that-a-file-may-leave). They are cases of `aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft`, of which the subquery and the rename were seen to fail without the fix, and
 `aRunWhoseIdIsLongStopsOnlyAFileThatWouldLoadItsRows`.
 
-**Still open.** A file is refused at its `CREATE TABLE IF NOT EXISTS`, so that it can
+**Still open.** Rows that a `DELETE` only may remove are not marked in a table that already has rows, since a cleaning of facts is the same request. A file is refused at its `CREATE TABLE IF NOT EXISTS`, so that it can
 make the table again, but one that overlaps another has spent that key, and needs the table made by hand. `aFileThatOverlapsAnotherGoesOnOnceThatHasDroppedItsTable` is marked as expected to fail.
 
 **Cost.** After a rename, a file goes on only for a user who can still read that job. Days that stage in the same rows wait for a stopped one. The mark needs level 6, and is lost if

@@ -32,6 +32,9 @@ A tester of tables and one of restores, both models, found that a file's notes w
 `aRetryKeepsNewerRowsThatItDoesNotRead` were seen to fail without the fixes. `aRetriedFileKeepsANewerPartitionThatALaterStatementReplaces`, `aFailedPlanGuardsMoreTablesThanItsNotesHaveRoomFor` and
 `CatalogTest.theRetryOfAJobThatALossHasEndedKeepsNewerRows` cover the testers' cases.
 
+A tester of those fixes, a model, found more. A load that only joined a changed table passed for a summary, an `optimize` dropped a note, and so did a refused retry that a restore had lost. A full join, a new summary table, and scratch tables
+that a view or the last query reads were refused. All are mended. A later `DELETE` and `INSERT` is still refused if the next day's `optimize` and expiry hide whether its rows are newer.
+
 **Still open.** In each row, both histories send the same requests, and the manual promises that the second goes on.
 
 | Newer rows are replaced | The same requests, when they are sound |
@@ -41,7 +44,7 @@ A tester of tables and one of restores, both models, found that a file's notes w
 | A later statement fills `latest`, and another copies from it | `latest` is a scratch table |
 | A later statement rebuilds a partition from a table that the file has added to, and someone has corrected that partition | The newer write is the next day's rebuild of the same summary |
 
-`aRetriedFileKeepsANewerTableThatLooksLikeAScratchTable` is marked as expected to fail.
+A later statement that swaps the table by two renames is not checked either, and no fix has been tried for that. `aRetriedFileKeepsANewerTableThatItCopiesOrSwaps` is marked as expected to fail.
 
 **Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. So does that of a file which leaves its staging table
 filled, once another day has run, and one whose later statement replaces a whole summary that uses a parameter. The check lasts for as long as the failed try is in the history.
