@@ -6,8 +6,8 @@
 
 **Cause.** A failed statement guarded every partitioned table that a later one overwrites.
 
-**Fix.** It [leaves out](../keeping-newer-work.md#the-later-statements-of-a-file) what is rebuilt from a table that the file has added to, also by way of a view or a scratch table.
+**Fix.** It [leaves out](../keeping-newer-work.md#the-later-statements-of-a-file) what is rebuilt only from tables that the file has changed, also by way of a view or a scratch table.
 
 **Test.** `NewerWorkTest.aLateDayRebuildsItsMonthsSummary`.
 
-**Cost.** A correction by hand of such a partition is rebuilt too.
+**Cost.** A summary that also joins another table is still refused. Letting it through lost newer rows, since a load that joins a dimension which the file has filled is the same request. A correction by hand of such a partition is rebuilt too.

@@ -122,7 +122,7 @@ record FileNotes(Planning planning, SqlFile file, int place) {
     List<EntryName> names = new ArrayList<>();
     for (Statement.Change change : changes(0, place)) {
       EntryName name = SqlFile.nameOf(change.target());
-      if (change instanceof Statement.RowChange || compacts(change)
+      if ((change instanceof Statement.RowChange || compacts(change))
           ? !inPart.contains(name)
           : mayChangeRows(change)) {
         names.add(name);

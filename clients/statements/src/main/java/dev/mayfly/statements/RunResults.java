@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * loses nothing however late it runs. Each is used once.
  *
  * <ul>
- *   <li>A part of a table counts, unless it is made from a table to which the file has added.
+ *   <li>A part of a table counts, unless it is made only from tables that the file has changed.
  *   <li>A whole table counts if it is made from a parameter or from what the file has begun to
  *       stage, unless the file then takes those rows elsewhere.
  * </ul>
@@ -45,7 +45,6 @@ final class RunResults {
   /** Those of them from which it does not take its rows away again. */
   private final Set<EntryName> shared = new HashSet<>();
 
-  private final Set<EntryName> inserted = new HashSet<>();
   private final Set<EntryName> replacedWhole = new HashSet<>();
   private final Set<EntryName> replacedInPart = new HashSet<>();
 
@@ -85,7 +84,7 @@ final class RunResults {
             || SqlFile.parametersOf(step).findAny().isPresent()
             || Stream.concat(sources.stream(), Stream.of(name).filter(_ -> !replaces(change)))
                 .anyMatch(each -> contentOf(each).isOfTheRun());
-    boolean isSummary = isSummary(step, sources);
+    boolean isSummary = isSummary(sources);
     use(sources);
     boolean isInPart =
         change instanceof Statement.Insert insert
@@ -101,9 +100,6 @@ final class RunResults {
       if (isLater) {
         replacedWhole.add(name);
       }
-    }
-    if (change instanceof Statement.Insert) {
-      inserted.add(name);
     }
     if (StatementText.fills(change, name) && contents.containsKey(name)) {
       contents.put(name, new Content(isOfTheRun, isSummary || contentOf(name).isSummary(), false));
@@ -126,12 +122,9 @@ final class RunResults {
   }
 
   /** A step that also reads other tables may only look something up in the file's. */
-  private boolean isSummary(Script step, List<EntryName> sources) {
-    return (!sources.isEmpty()
-            && sources.stream()
-                .allMatch(each -> shared.contains(each) || contentOf(each).isSummary()))
-        || (step.ownWords().stream().anyMatch("GROUP"::equalsIgnoreCase)
-            && sources.stream().anyMatch(each -> shared.contains(each) && inserted.contains(each)));
+  private boolean isSummary(List<EntryName> sources) {
+    return !sources.isEmpty()
+        && sources.stream().allMatch(each -> shared.contains(each) || contentOf(each).isSummary());
   }
 
   private void noteShared(EntryName name, int at) {
@@ -152,6 +145,7 @@ final class RunResults {
   /** Whether a DELETE looks below or back from a constant that is not the run's own. */
   private static boolean isRetention(Script step) {
     return step.ownWords().stream().anyMatch(Set.of("<", "<=", "-")::contains)
+        && step.ownWords().stream().noneMatch(Set.of(">", ">=")::contains)
         && !SqlFile.parametersOf(step).toList().containsAll(SqlFile.constantsOf(step).toList());
   }
 

@@ -570,8 +570,8 @@ class NewerWorkTest {
         "INSERT OVERWRITE monthly SELECT 1, sum(n) FROM t WHERE day / 30 = CAST($day AS INT) / 30",
         "BEGIN; DELETE FROM monthly WHERE part = 1; INSERT INTO monthly SELECT 1, sum(n) FROM seen;"
             + " COMMIT; DELETE FROM t WHERE day < 0",
-        "INSERT OVERWRITE monthly SELECT 1, sum(n) FROM t, uses GROUP BY v; DELETE FROM t WHERE day"
-            + " = CAST($day AS INT) - 90",
+        "INSERT OVERWRITE monthly SELECT 1, sum(n) FROM t; DELETE FROM t WHERE day = CAST($day AS"
+            + " INT) - 90",
         "CREATE OR REPLACE TABLE u AS SELECT sum(n) AS n FROM seen; INSERT OVERWRITE monthly SELECT"
             + " 1, n FROM u"
       })
