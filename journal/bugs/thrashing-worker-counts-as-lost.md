@@ -11,11 +11,12 @@ Its timer thread ran between the collections at first, and no longer once the la
 |---|---|
 | The timer reports a heap that is 80% full, with collections at 90% of 4 s | Tried first, and no worker reported. I guessed that no thread runs between such collections, which that program showed to be wrong. Why it failed is not known |
 | The parallel collector, which has a limit on its share | The same program took 120 s to fail, on a busy machine |
-| **The timer reports once collections leave eden three quarters full, and have taken 90% of 2 s** | Chosen. Its classes are loaded with the heap's reserve, while there is room |
+| The timer reports once collections leave eden three quarters full, and have taken 90% of 2 s | A tester of it, a model, showed that it failed sound jobs: one with a large array that stayed in eden, and one with a cache behind a `SoftReference` |
+| **The same at nine tenths, and only if the timer then can't allocate a fiftieth of the heap** | Chosen. The JVM drops soft references before it refuses. The watch's classes are loaded with the heap's reserve, while there is room |
 
-With the `MERGE`'s own fix taken out, the tester's script now ends with "the task ran out of memory".
+With the `MERGE`'s own fix taken out and the third option, the tester's script ended with "the task ran out of memory".
 
-**Test.** `WorkerIT.reportsAHeapThatIsSoFullThatItOnlyCollects`. Without the fix, the worker sent nothing but heartbeats.
+**Test.** `WorkerIT.reportsAHeapThatIsSoFullThatItOnlyCollects`. Without the fix, the worker sent nothing but heartbeats. `aHeapThatIsFullOfACacheIsNoFailure` failed with the third option.
 
-**Cost.** A worker loads Java's management classes once a third of its heap is in use. A task with over 90% of the heap alive, which crawled on, now fails or moves to a larger size.
+**Cost.** A worker loads Java's management classes once a third of its heap is in use. A task that leaves under a fiftieth of it free, and crawled on, now fails or moves to a larger size.
 One collection that outlasts a whole lease is still a lost worker.

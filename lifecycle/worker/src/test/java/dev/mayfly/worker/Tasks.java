@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -152,8 +153,11 @@ final class Tasks {
         });
   }
 
-  /** Nearly fills the heap with small objects, and then makes only garbage in one endless step. */
-  static Scripted thrashes() {
+  /**
+   * Nearly fills the heap with small objects, and then makes only garbage in one step. If they are
+   * only a cache, that step ends once the JVM has dropped them.
+   */
+  static Scripted thrashes(boolean cache) {
     return new Scripted(
         _ -> {
           MemoryUsage eden =
@@ -162,8 +166,13 @@ final class Tasks {
                   .findAny()
                   .orElseThrow()
                   .getCollectionUsage();
-          while (eden.getUsed() > eden.getMax() / 5 * 4) {
-            garbage = new long[1000];
+          if (eden.getUsed() > eden.getMax() / 100 * 93) {
+            SoftReference<Object> soft = new SoftReference<>(chain);
+            chain = cache ? new Object[0] : chain;
+            while (!soft.refersTo(null)) {
+              garbage = new long[1000];
+            }
+            return false;
           }
           for (int i = 0; i < 1000; i++) {
             chain = new Object[] {chain, new long[3]};

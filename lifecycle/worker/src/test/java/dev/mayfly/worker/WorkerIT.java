@@ -285,10 +285,18 @@ class WorkerIT {
   void reportsAHeapThatIsSoFullThatItOnlyCollects() throws Exception {
     try (Peer peer = stand.invoke(LIFE)) {
       // A backup takes no periodic checkpoints.
-      peer.grant(grant(Tasks.thrashes()).setBackup(true));
+      peer.grant(grant(Tasks.thrashes(false)).setBackup(true));
       Failure failure = peer.next().getFailure();
       assertThat(failure.getCause()).isEqualTo(Cause.OUT_OF_MEMORY);
       assertThat(failure.getMessage()).contains("collecting it takes nearly all the time");
+    }
+  }
+
+  @Test
+  void aHeapThatIsFullOfACacheIsNoFailure() throws Exception {
+    try (Peer peer = stand.invoke(LIFE)) {
+      peer.grant(grant(Tasks.thrashes(true)).setBackup(true));
+      assertThat(peer.commit().getKind()).isEqualTo(Commit.Kind.FINISHED);
     }
   }
 

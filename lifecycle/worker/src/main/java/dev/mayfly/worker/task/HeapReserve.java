@@ -1,5 +1,6 @@
 package dev.mayfly.worker.task;
 
+import java.lang.ref.Reference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,16 @@ public final class HeapReserve {
     check();
     Thrashing watch = thrashing;
     if (watch != null && watch.isUnderWay()) {
+      requireRoom();
+    }
+  }
+
+  /** Lets the JVM decide, which drops soft references first and looks in both generations. */
+  private static void requireRoom() {
+    try {
+      Reference.reachabilityFence(new byte[BYTES / 2]);
+    } catch (OutOfMemoryError full) {
+      release();
       throw new OutOfMemoryError(
           "the heap is so full that collecting it takes nearly all the time");
     }

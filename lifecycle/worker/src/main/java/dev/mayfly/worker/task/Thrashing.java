@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * thread uses it.
  */
 final class Thrashing {
-  /** Live objects stay in eden only once the old generation is full. */
-  private static final double FULL_EDEN = 0.75;
+  /** Live objects stay in eden only if the old generation has no room for them. */
+  private static final double FULL_EDEN = 0.9;
 
   private static final double COLLECTORS_SHARE = 0.9;
   private static final long LEAST_MS = 2000;
