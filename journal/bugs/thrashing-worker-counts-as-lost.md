@@ -14,9 +14,10 @@ Its timer thread ran between the collections at first, and no longer once the la
 | The timer reports once collections leave eden three quarters full, and have taken 90% of 2 s | A tester of it, a model, showed that it failed sound jobs: one with a large array that stayed in eden, and one with a cache behind a `SoftReference` |
 | **The same at nine tenths, and only if the timer then can't allocate a fiftieth of the heap** | Chosen. The JVM drops soft references before it refuses. The watch's classes are loaded with the heap's reserve, while there is room |
 
-With the `MERGE`'s own fix taken out and the third option, the tester's script ended with "the task ran out of memory".
+With the `MERGE`'s own fix taken out and the third option, the tester's script ended with "the task ran out of memory" within 80 s. The last option is slower, since its allocation waits for more collections.
+In its one run, on busier cores, workers logged four failed attempts and a lost one in the first two minutes, and the job had not ended when the script gave up at 150 s.
 
 **Test.** `WorkerIT.reportsAHeapThatIsSoFullThatItOnlyCollects`. Without the fix, the worker sent nothing but heartbeats. `aHeapThatIsFullOfACacheIsNoFailure` failed with the third option.
 
 **Cost.** A worker loads Java's management classes once a third of its heap is in use. A task that leaves under a fiftieth of it free, and crawled on, now fails or moves to a larger size.
-One collection that outlasts a whole lease is still a lost worker.
+Collections that hold up the timer for a whole lease still make a lost worker.
