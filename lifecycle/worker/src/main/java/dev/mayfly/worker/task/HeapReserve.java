@@ -1,6 +1,5 @@
 package dev.mayfly.worker.task;
 
-import java.lang.ref.Reference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +13,9 @@ public final class HeapReserve {
 
   @SuppressWarnings("UnusedVariable") // It only has to take up room.
   private static byte @Nullable [] reserve;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the allocation.
+  private static volatile byte @Nullable [] probe;
 
   private static volatile boolean settled;
 
@@ -52,7 +54,8 @@ public final class HeapReserve {
   /** Lets the JVM decide, which drops soft references first and looks in both generations. */
   private static void requireRoom() {
     try {
-      Reference.reachabilityFence(new byte[BYTES / 2]);
+      probe = new byte[BYTES / 2];
+      probe = null;
     } catch (OutOfMemoryError full) {
       release();
       throw new OutOfMemoryError(
