@@ -29,17 +29,22 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [Trino's Python client drops the warning of bad records](l10-trinos-client-drops-warnings.md) | `test_trinos_client_has_the_warning_of_bad_records` |
 | [A user can learn that a hidden table's name exists](l65-names-of-hidden-tables-can-be-guessed.md) | `HiddenValuesTest.aHiddenTableIsLikeNone` |
 | [Late steps on outputs that look like sound ones](late-steps-that-look-sound.md) | `OpenRetryBugsTest` |
-| [A scan of many small tasks pays for finding the store's rate](scan-of-many-tasks-pays-for-finding-the-rate.md) | `ReadBudgetTest.aScanOfManyTasksFindsTheRateWithinTheSameBill` |
 | [Sound retries of outputs are refused](sound-retries-that-are-refused.md) | `OpenRetryBugsTest` |
-| [An expiry after a roll-back drops work whose snapshot stays](expiry-after-a-roll-back-drops-kept-work.md) | `ResumedJobsTest.anExpiryAfterARollBackLeavesTheWorkOfAJobWhoseSnapshotStays` |
 | [Some objects stay in the bucket for good](objects-that-no-sweep-finds.md) | `BusyRestoresTest.theFilesOfACommitThatWasGivenUpGoWithTheirTable` |
 | [A task could not resume inside a file that is not UTF-8](l89-a-task-cannot-resume-inside-some-files.md) | `EncodedFilesTest` |
 | [A sound snapshot without totals was refused as cut off](sound-snapshot-without-totals-is-refused.md) | `OddOutsideTablesTest` |
 | [A restore gave back rights on a table that was moved, or a view that was given away, and then replaced](restore-gives-back-a-moved-and-replaced-table.md) | `RestoredLinesTest` |
-| [A keyed retry, or a `DELETE` and `INSERT` by the clock, replaced newer rows](keyed-retry-replaces-newer-rows.md) | `NewerWorkTest.aRetriedFileKeepsANewerTableThatALaterStatementReplaces` |
-| [A keyed file loaded a stopped run's rows, or another day's renamed table](keyed-file-loads-what-a-stopped-run-left.md) | `KeyedFilesTest.aFileThatIsNotSureToRemoveItsRowsDoesNotLoadAStoppedRuns` |
-| [A client's read counted although an old disk came and went during it](l22-old-disk-comes-and-goes-during-a-read.md) | None, for S3 and MinIO |
-| [A hand-off allowed no time for a step that waits for a slow link](hand-off-allows-for-no-long-step.md) | None, for the part that is left |
+| [A keyed retry, or a `DELETE` and `INSERT` by the clock, replaced newer rows](keyed-retry-replaces-newer-rows.md) | `NewerWorkTest.aRetriedFileKeepsANewerTableThatItCopiesOrSwaps` |
+| [A keyed file loaded a stopped run's rows, or another day's renamed table](keyed-file-loads-what-a-stopped-run-left.md) | `KeyedFilesTest.aFileThatOverlapsAnotherGoesOnOnceThatHasDroppedItsTable` |
+| [A client's read counted although an old disk came and went during it](l22-old-disk-comes-and-goes-during-a-read.md) | `OpenMinioBugsTest` |
+| [A hand-off allowed no time for a step that waits for a slow link](hand-off-allows-for-no-long-step.md) | `OutOfTimeTest.aLifeThatBarelyFetchesThePagesOfAScanStillSavesAStep` |
+| [A new JDBC statement fails while its only gateway restarts](jdbc-insert-meets-a-stopped-gateway.md) | `GatewayFaultsTest.aNewStatementOfJdbcWaitsForAGatewayThatRestarts` |
+| [A commit under fast clocks is dated in the future](commit-under-fast-clocks-is-dated-in-the-future.md) | `MajorityTimeTest.aCommitHasTheTrueTimeAlthoughMostClocksAreFast` |
+| [A new gateway keeps its first queries waiting](l112-new-gateway-keeps-its-first-queries-waiting.md) | None |
+| [An archived object fails its task and not the planning, and SnapStart's credentials are not read (L97)](l97-archived-objects-and-snapstart.md) | `OpenAwsBugsTest` |
+| [Three cases in which an upgrade needs an operator (L83, L93)](upgrades-that-need-an-operator.md) | `EarlierLogTest.aHistoryOfAnySizeIsUpgraded`, `LevelTest` |
+| [A worker whose heap thrashed counted as lost](thrashing-worker-counts-as-lost.md) | None, for the part that is left |
+| [One follower's wrong note locked a user out of the whole cluster](one-followers-copy-locks-a-user-out.md) | `LeaversTest` |
 
 ### Beyond any engine
 
@@ -63,12 +68,11 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [`CASE` does not guard subqueries past 256 stages](case-does-not-guard-a-subquery.md) | Every guard that fits is kept. Carrying a failure with its row was weighed | `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` |
 | [`IN` compares rows in pairs if they have a null after the sixth column](not-in-of-two-columns-compares-every-pair.md) | Later columns are keys wherever they have no null | `LargePlansTest` |
 | [A grouping fails if `--link-mbit` is many times too high](short-lives-on-a-slow-link.md) | Steps are sized by that option | `DoomedTest.aGroupingThatOutgrowsWhatALifeCanRestoreSucceeds` |
-| [A task that keeps over about 300,000 objects fails](large-window-partition-overflows-checkpoint.md) | The limit rose from 768 KiB to 24 MiB, which is about one entry of the log | `TaskAttemptTest.aCheckpointMayKeepHalfAMillionObjects` |
 | [On a very slow store, a step that can't end waits for its deadline](k21-endless-small-reads-blamed-on-storage.md) | No rule tells it from a store that will recover | `StorageDelayTest.aStoreThatAlwaysTakesFiveSecondsWastesNothing` |
 | [A key for one folder can't list with a certain MinIO node down](folder-key-cannot-list-with-one-node-down.md) | The other answer is a listing that may be short | `MinioNodesTest.aKeyForOneFolderListsItWhileItsKeeperIsDown` |
 | [Several erasure sets can list a deleted file just after a start](k2-k30-several-erasure-sets.md) | A key for each set was weighed, and not built | `SeveralSetsTest` |
 | [A frozen MinIO node holds up a large write for 2 minutes](k16-frozen-minio-node-stops-every-job.md) | The node is avoided and named. MinIO keeps the key locked | `MinioNodesTest.writesGoOnBesideAFrozenNode` |
-| [A MinIO node that dies as it starts holds up the others for 2 minutes](minio-node-killed-as-it-starts.md) | It is MinIO's own lock. A staged kill misses one time in three | None |
+| [A MinIO node that dies as it starts holds up the others for 2 minutes](minio-node-killed-as-it-starts.md) | It is MinIO's own lock. A staged kill misses one time in three | `OpenMinioBugsTest` |
 | [`prune` and `rm` may fail on a full MinIO](full-store-cannot-be-freed.md) | The bundled store is mended. On MinIO a reserve could not be deleted | `FullDiskTest.whatADeleteMustWriteFirstFitsAFullMinio` |
 | [An old bucket that comes and goes twice fails a job](k43-old-bucket-comes-and-goes-twice.md) | The leader sees the same as for an input that is gone | `FailureOwnerTest.soItDoesOnAStoreThatSaysNothingOfItsDisk` |
 
@@ -82,6 +86,8 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A benchmark stood still on a fleet](k35-storm-stood-still-after-the-large-run.md) | It did not repeat on one machine, or on 500 | None |
 | [Healthy workers were given up as 3,000 started](k36-healthy-workers-given-up-in-a-storm.md) | It did not repeat with 10,000, though a few got needless backups | None |
 | [One cost was 2.3% under the bill](k41-cost-under-the-bill.md) | It did not repeat | None |
+| [A list of released objects could name a live file of its own table](l17-a-release-list-could-name-a-live-file.md) | No such list was ever seen | None |
+| [pyiceberg finds no row for an infinite constant on a `REAL`](l39-pyiceberg-drops-an-infinite-real.md) | It is pyiceberg's own error | None |
 
 ## Now refused until the caller says what is meant
 
@@ -197,7 +203,7 @@ An entry may name more tests than this one.
 | [A user kept his access after a REVOKE, through a grant that he had passed on](l59-revoke-leaves-passed-on-grants.md) | `PassedOnGrantsTest` |
 | [A resumed `INSERT OVERWRITE` deleted newer rows](l6-resumed-overwrite-undoes-newer-rows.md) | `NewerWorkTest` |
 | [A new user got the tables of a role, or of someone who had left](l60-new-user-inherits-a-names-rights.md) | `HiddenValuesTest.aNewUserTakesOverANameOnlyIfTheOperatorSaysSo` |
-| [A trusted user's profile could read every bucket of a shared MinIO](l62-a-profiles-key-reads-every-bucket.md) | `MinioNodesTest` (tests the finding of other buckets only; the command's refusal was not run) |
+| [A trusted user's profile could read every bucket of a shared MinIO](l62-a-profiles-key-reads-every-bucket.md) | `KeyReachTest` |
 | [Erased rows stayed in the bucket after an accepted loss or a lost copy](l63-erased-rows-stay-after-a-loss.md) | `ReleasesTest.anExpiryDeletesFilesOnBothSidesOfAMissingCopy` and `anAcceptedLossCancelsDeletionsUntilTheNextExpiry` |
 | [A reader's failed job kept erased rows in the bucket](l64-readers-failed-job-keeps-erased-rows.md) | `RunningRightsTest` |
 | [After a lost log, every spending cap was gone](l66-lost-log-drops-spending-caps.md) | `RestoresTest.theLatestCapsOutliveTheLogOrTheBucket` |
@@ -735,7 +741,6 @@ An entry may name more tests than this one.
 | [A test of a hung disk failed if an election came first](election-before-a-hung-disk-is-noticed.md) | `GivingWayTest.oneWhoseDiskHangs` |
 | [A failover forgot a `drain`](failover-forgets-a-drain.md) | `DrainTest` |
 | [An instant that was a map's key printed other digits through a gateway](instant-as-a-map-key-prints-other-digits.md) | `GatewaySqlIT.rowsArePrintedAlike` |
-| [An upgrade test failed if its gateway stopped between two inserts](jdbc-insert-meets-a-stopped-gateway.md) | `LastReleaseTest` |
 | [A keyed file that deleted other days after its insert loaded a later day](keyed-file-that-deletes-after-its-insert-loads-another-day.md) | `KeyedFilesTest.aFileThatDeletesOtherDaysAfterItsInsertDoesNotLoadALaterOne` |
 | [Sound keyed files were refused halfway on their first run](keyed-rebuild-is-refused-after-its-rename.md) | `KeyedFilesTest.aFileThatHasNotEmptiedItsTableReadsTheRowsThatWereThere` |
 | [`accept-loss` waited for each of a table's copies in turn](l111-accept-loss-waits-for-each-copy.md) | `RebuildsTest.aRebuildDoesNotWaitForEachOfATablesCopiesInTurn` |
@@ -762,6 +767,29 @@ An entry may name more tests than this one.
 | [A view with a parameter was refused in Trino's dialect](trino-view-with-a-parameter-is-refused.md) | `TrinoDialectTest.suchAViewKeepsItsParameters` |
 | [A query was refused for a JSON field that it did not use](unused-json-field-fails-a-top-n-subquery.md) | `MisspelledFieldsTest.soMayOneWhoseRowIsOnlyCountedOrCarried` |
 | [One wrong machine misdated commits if it also ran the store](wrong-machine-with-the-store-misdates-commits.md) | `MajorityTimeTest.aStoreOnAWrongMachineDatesNoCommit` |
+| [A scan of many small tasks seemed to pay for finding the store's rate](scan-of-many-tasks-pays-for-finding-the-rate.md) | `ReadBudgetTest` |
+| [An expiry after a roll-back dropped work whose snapshot stayed](expiry-after-a-roll-back-drops-kept-work.md) | `ResumedJobsTest` |
+| [A checkpoint of over 768 KiB failed three kinds of sound job](large-window-partition-overflows-checkpoint.md) | `KeptFoldersTest`, `ManyKeptObjectsTest` |
+| [After an upgrade from 0.5.0, a plain `up` still dropped the cluster's options](upgraded-cluster-forgets-its-options.md) | `UpAgainTest` |
+| [`accept-loss` called a lost statement only "query"](accept-loss-calls-a-statement-query.md) | `BusyRestoresTest` |
+| [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `LeaversTest` |
+| [An expiry went by its worker's clock](expiry-goes-by-its-workers-clock.md) | `UpkeepTest` |
+| [A failover, a restart or a typo let a removed user's jobs go on](failover-skips-the-cancel-of-a-removed-users-jobs.md) | `UsersCopiesTest` |
+| [A manifest that stores an int as a long failed every scan](ints-stored-as-longs-fail-a-scan.md) | `IntegerWidthsTest` |
+| [A late day's keyed file was refused at its summary by month](late-day-cannot-rebuild-its-summary.md) | `NewerWorkTest` |
+| [`accept-loss` did not say that a lost log resets a capped day's spending](lost-log-resets-a-capped-days-spending.md) | `RestoresTest` |
+| [After a restore, a keyed file could not publish its lost output again](lost-output-of-a-file-cannot-be-replayed.md) | `CatalogTest` |
+| [Planning a `MERGE` took time in its columns times the square of its clauses](merge-plans-in-the-square-of-its-clauses.md) | `ChangeQueriesTest` |
+| [A repeat was refused if an old disk answered the read of its key's mark](old-disk-makes-a-keys-mark-look-damaged.md) | `RestoresTest` |
+| [A paused store used up a statement's time for planning](paused-store-uses-up-planning-time.md) | `PlanningTimeTest` |
+| [A query was refused just after a MinIO node had come back](query-is-refused-as-a-minio-node-returns.md) | `MinioDisksTest` |
+| [After a restore, the replay of a second night that reads the clock was refused](replay-of-a-second-night-is-refused.md) | `CatalogTest` |
+| [A restore took the rights on a dropped table away if another had been made under its name](restore-judges-a-dropped-table-by-its-namesake.md) | `RestoresTest` |
+| [A scheduler that was down gave a leaver's rights to a new user of that name](scheduler-that-was-down-notes-no-leaver.md) | `UsersCopiesTest` |
+| [An upgrade locked out a user who was added after going back](second-upgrade-locks-out-a-user.md) | `LeaversTest` |
+| [The simulator's commits reported no rows](simulated-commits-report-no-rows.md) | None |
+| [The simulator blamed a hand-off for a step that was longer than it](simulated-step-outlasts-a-hand-off.md) | None |
+| [An untrusted user's next try was not checked against the one before](untrusted-users-next-try-is-unchecked.md) | `GatewayOutcomeTest` |
 
 ## The 39 wrong answers of 0.4.0
 
