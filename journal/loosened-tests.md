@@ -478,7 +478,7 @@ Tests with a star were found by name, and not read. Those in bold failed with a 
 | `Oracle.takenOver` | It remembered which job had answered each try, and could overlook two kinds of takeover | Retries send their key's stamp, as real clients do, and a takeover counts whenever that stamp names the job |
 | `AttemptChecks` | Every lease was excused if an upgrade killed a member | Only if the leader changed, and the worker's life ended within 3 s of the new leader's first record |
 | `SimulationTest` | A branch counted if either range of seeds reached it | Each range must reach its own |
-| `TableLosses` | A lost grant was excused whenever the log had no dropped entry of that name | The run's own history must show a drop or a replacement below level 6, or a later table of that name that was dropped without the grant. A revocation on a replacement must hold |
+| `TableLosses` | A lost grant was excused whenever the log had no dropped entry of that name | The run's own history must show a drop or a replacement below level 6, or a later table of that name that was dropped without the grant. A revocation on a replacement must hold. Both excuses [have since gone](#changed-after-612f9833) |
 | `Restores` | It required a grant to stay although it was revoked, its table dropped, and a new table of that name given one. That was wrong, and failed one seed of 2,500 | That grant must be gone |
 
 ## Changed after `e5a8f0bb`
@@ -488,9 +488,9 @@ A model that wrote none of these read each changed or deleted line of a test, or
 | Test or oracle | What changed | Verdict | Why |
 |---|---|---|---|
 | `OutsideTablesTest.everySnapshotIsReadWithoutATotal` | A snapshot with no totals is read, where it was refused | **Weaker**, and mended | It compared counts of files, where the old test compared rows. It now does both, and passes. Cut lists are still refused, now also without totals |
-| Simulation, `TableLosses`, the grants | A drop no longer counts as a revocation | **Weaker**, slightly | The old rule was the bug, but it was exact. Either outcome now passes in two cases: a table that was dropped or replaced below level 6, and one whose name a later table took and left with no grant. So nothing checks a revocation on a replacement from below level 6 that was then dropped |
-| `Inserts`, of the upgrade tests | A statement whose first request fails is sent again | **Weaker**, with the promise | [The old test asked what no stopped gateway can give](bugs/jdbc-insert-meets-a-stopped-gateway.md). Each number must still be stored once, and other errors fail. But a gateway that drops first requests while it runs would now pass |
-| `KeyReachTest` | A trusted user may be added while the store gives no answer, where that was refused | **Weaker**, by design | The refusal stopped the set-up of a new cluster, and was undone. The new test pins [what is still open](bugs/l62-a-profiles-key-reads-every-bucket.md) as if it were right, and no marked test shows it |
+| Simulation, `TableLosses`, the grants | A drop no longer counts as a revocation | **Weaker**, slightly, and [since mended](#changed-after-612f9833) | The old rule was the bug, but it was exact. Either outcome then passed in two cases: a table that was dropped or replaced below level 6, and one whose name a later table took and left with no grant. So nothing checked a revocation on a replacement from below level 6 that was then dropped |
+| `Inserts`, of the upgrade tests | A statement whose first request fails is sent again | **Weaker**, with the promise, and [since narrowed](#changed-after-612f9833) | [The old test asked what no stopped gateway can give](bugs/jdbc-insert-meets-a-stopped-gateway.md). Each number must still be stored once, and other errors fail. But a gateway that drops first requests while it runs would have passed |
+| `KeyReachTest` | A trusted user may be added while the store gives no answer, where that was refused | **Weaker**, by design, and [since mended](#changed-after-612f9833) | The refusal stopped the set-up of a new cluster, and was undone. The new test pinned [what is still open](bugs/l62-a-profiles-key-reads-every-bucket.md) as if it were right, and no marked test showed it |
 | `MajorityTimeTest` | A silent member keeps its vote, and the store votes only on signatures | As strict | The old answer let one machine's step through. The times are still exact, and the store's cases are the same |
 | `KeyedFilesTest.aFileThatEmptiesItsTableAfterwards…`, `NewerWorkTest.aRetryKeepsNewerRows…` | They have more cases, and the first no longer makes the table again by hand | Stricter | The assertions are the same |
 | Simulation, `TableLosses`, the copies | A spare counts as a copy, and goes with it four times in five. An unknown marker shows a commit | As strict | The refusal is still an equality. Without the new draw hardly any copy would be lost. It shifts each seed's later draws |
@@ -524,3 +524,36 @@ earlier statement of the file, and all rows are newer if the failed try found th
 No real record has such a refusal, so eight were planted in one. The old judge passed them all, and the new one passes only the four that are fair. Two of the others are now planted in every run.
 
 A further model read this change, and that to [the checker's old marks](bugs/old-marks-stall-the-table-checker.md). `would_undo` is stricter on partitions, and its three new excuses follow the rule. The relay's fault is **milder**, since a mark that is written a second time is spared for 5 s. First looks still reach the old disk.
+
+## Changed after `612f9833`
+
+A model that wrote none of these read each changed or deleted line of a test, oracle or checker up to `dcb4a32a`, and the later changes that the table names. No test file was deleted, and no recording changed.
+
+| Test or oracle | What changed | Verdict | Why |
+|---|---|---|---|
+| Simulation, `HEALTHY_LEASES_LAST`, a long step | A lease may run out of time after a step of over a twentieth of a life | **Weaker**, and narrowed | [The old check asked too much](bugs/simulated-step-outlasts-a-hand-off.md). But the excuse also covered a step that had ended long before the hand-off, and so a save that hangs. The step must now end in the last tenth of the life. The simulator still never tries the save before a long step |
+| Simulation, `HEALTHY_LEASES_LAST`, a cancel | A lease may end just before its job's cancel | **Weaker**, slightly | The leader does that on purpose. The excuse needs that ending, a cancel of that job, and a worker that had not dialled that leader, and the oracle sees the last two itself |
+| Simulation, `Upgrade` | All members are of the old release until the first marker is intended | **Weaker** | The workload changed after a seed failed. The moment that it leaves out is a limit of the product: a new cluster of two releases may raise its level and stop its older members |
+| Simulation, `Simulation` | The losses after a run take the log and the bucket at one moment | As strict | No check changed. The old set-up made a loss that its checks did not know of |
+| Simulation, `TaskData` | [A commit reports one row](bugs/simulated-commits-report-no-rows.md), where it reported none | As strict | The workload changed after seeds failed, but it had contradicted itself, since it added files. The oracle is the same. A commit of no rows is now left to `GroupsTest` |
+| Simulation, `TableLosses`, `TableFate`, `TableModel` | The run's history gives one answer for each grant | Stricter | Either outcome passed in two cases, and now in none on a whole disk. The oracle no longer reads the log's grants. One answer is [reversed on purpose](bugs/restore-judges-a-dropped-table-by-its-namesake.md): a later table of the name takes a grant only if it was revoked there |
+| Simulation, `Restores` | A grant must be gone whenever its table lacked it at its drop | As strict | That includes the old case. The new one, in which an earlier acceptance took the grant, has the opposite and safer answer. Each case still has only one |
+| `NewerWorkTest.aRetriedFileKeepsANewerTableThatALater…` | It has no mark, and five files | Stricter, but for one case | The old file, with no parameter and a partitioned table, was not among them. The reader ran it, and it is refused and keeps the newer row |
+| `KeyedFilesTest.aFileThatIsNotSureToRemove…` | It was deleted | Stricter | Both its files are cases of an unmarked test, which also requires the refusal and the exact total |
+| `Inserts` | Only a refused connection is sent again | Stricter | It is still **weaker** than in 0.5.0, by just the open bug that `GatewayFaultsTest` marks |
+| `KeyReachTest` | A store that gives no answer is refused again | Stricter | What is still open, a new store of no stated kind, has a marked test |
+| `SharedKeysTest.aStrangersRunningJob…` | It has no mark, and the stranger's job is refused where it ran on | Stricter | The statement must commit at once, with one mark stored. A new test requires that the stranger's job commits if that statement fails |
+| `UpkeepTest.anExpirySaysWhich…` | After a roll-back the version is 6, where it was 10 | As strict | It is still an equality, and [10 was the bug](bugs/expiry-after-a-roll-back-drops-kept-work.md). `KeptWorkAndExpiryTest` requires that a reader of the undone rows keeps nothing |
+| `ResumedJobsTest`, `TaskAttemptTest`, `EncodedFilesTest` | Marks were removed | Stricter | The job is resumed and its rows compared, the list is restored whole, and ISO-2022-JP must resume. The old refusal is required below level 6, and another encoding has the mark |
+| `ReadBudgetTest` | The bill for 500 tasks is held to 1.25 times its least | Stricter | Its marked twin has gone |
+| `CommitsTest.sixteenUsers…`, `MinioNodesTest`, `MisspelledFieldsTest`, `RowChangesTest` | They have one more mark or case | As strict | The old assertions stay. The first two now pin an open bug beside its mark, so a fix must change both |
+| `RetriesAfterLostDisksTest` | It waits for MinIO's mark to go before it empties the disk | As strict | Its own deletion raced with the mark's removal. The kill, the emptied disk and the assertions are the same |
+| `WorkerIT` | It has two new tests, which take up to 20 dials | As strict | No old test changed. A worker that only collects misses heartbeats, and the cause and message are still exact. Each passed four runs of four on a busy machine |
+| `EarlierGrantsTest`, `PassedOnGrantsTest`, `LeaversTest`, the rigs and fixtures | They follow new signatures, or share their set-up | As strict | No case, expected value or limit changed |
+
+Each new marked test up to `dcb4a32a` was run with its failure printed, and each failed for the reason that it claims. Two depend on a measurement or a race.
+
+| Marked test | Could it pass by chance? |
+|---|---|
+| `OpenMinioBugsTest.aNodeThatIsKilledInItsFirstStart…` | Only if 15 kills in a row miss the lock. Four of five hit it, with MinIO's 503 each time. A start that merely took over 15 s would also count as the bug |
+| `LongValuesTest.soShouldASubscriptAfterAJoin` | Hardly. It counts allocated bytes, and took 90 MB where its limit was 40 MB |
