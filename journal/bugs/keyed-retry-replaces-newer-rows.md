@@ -44,6 +44,8 @@ that a view or the last query reads were refused. All are mended. A later `DELET
 | A later statement fills `latest`, and another copies from it | `latest` is a scratch table |
 | A later statement rebuilds a partition from a table that the file has added to, and someone has corrected that partition | The newer write is the next day's rebuild of the same summary |
 
+The first two rows have tests in `OpenRetryBugsTest` that are marked as expected to fail: `aRetryKeepsNewerRowsIfTheFirstSendWasKilledBeforeItSubmitted` and `aRetryKeepsANewerTableIfATemplateWroteItsDayIntoALaterStatement`.
+
 A later statement that swaps the table by two renames is not checked either, and one attempt failed: a rename was counted as a replacement if the next statement gives its name to another table, but the swap still ran, and the reason was not found. `aRetriedFileKeepsANewerTableThatItCopiesOrSwaps` is marked as expected to fail.
 
 **Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. So does that of a file which leaves its staging table

@@ -10,4 +10,12 @@
 
 **Test.** `NewerWorkTest.aLateDayRebuildsItsMonthsSummary`.
 
+**Still open.** Three late days that 0.5.0 ran are refused after their first statement. Each has a test in `OpenRetryBugsTest` that is marked as expected to fail.
+
+| The later statement | Test |
+|---|---|
+| A partitioned summary that joins a table which the file does not change | `aLateDayRebuildsAPartitionedSummaryThatJoinsAnUnchangedTable` |
+| A summary that is replaced whole and uses a parameter | `aLateDayRebuildsAWholeSummaryThatUsesAParameter` |
+| A `DELETE` and `INSERT`, once the next day has run `optimize` and an expiry | `aLateDayRefillsItsRowsAfterTheNextDaysOptimizeAndExpiry` |
+
 **Cost.** A summary that also joins another table is still refused. Letting it through lost newer rows, since a load that joins a dimension which the file has filled is the same request. A correction by hand of such a partition is rebuilt too.

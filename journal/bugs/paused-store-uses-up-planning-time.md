@@ -11,4 +11,6 @@ files would then hold a planner without a limit.
 
 **Test.** `PlanningTimeTest`. The pause above was repeated on real processes, and the insert committed.
 
+**Still open.** The gateway can't tell a paused planner from a busy one. `PlanningTimeTest.norDoesAPlannerThatIsPaused` is marked as expected to fail.
+
 **Cost.** Two requests a second for each statement whose planning takes over a second. A pause of only the planner, or of one node of several, still counts.

@@ -1,0 +1,145 @@
+package dev.mayfly.system.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A late day of a keyed file is refused though it is sound, or replaces newer rows. */
+class OpenRetryBugsTest {
+  /** It fails until the gate is open. */
+  private static final String ADD =
+      "INSERT INTO facts SELECT CAST($day AS INT), CAST(rate AS INT) FROM gate; ";
+
+  private static final String OPEN = "UPDATE gate SET rate = '3'";
+  private static final AtomicInteger SCHEMAS = new AtomicInteger();
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static Analyst withTables() throws IOException {
+    Analyst sql = Analyst.inNewSchema(cluster, "s" + SCHEMAS.incrementAndGet());
+    sql.run(
+        """
+        BEGIN;
+        CREATE TABLE gate AS SELECT 'n/a' AS rate;
+        CREATE TABLE months AS SELECT * FROM (VALUES (4, 1), (5, 1)) AS m (day, part);
+        CREATE TABLE facts (day INT, n INT) WITH (partitioning = ARRAY['day']);
+        CREATE TABLE monthly (part INT, n BIGINT) WITH (partitioning = ARRAY['part']);
+        CREATE TABLE whole AS SELECT CAST(0 AS BIGINT) AS n;
+        COMMIT
+        """);
+    return sql;
+  }
+
+  private static Analyst onDay(Analyst sql, int day) {
+    return new Analyst(sql.statements(), sql.session().withParameters(Map.of("day", "" + day)))
+        .withKey(sql.session().sql().schema() + "/" + day);
+  }
+
+  /** Day 4 fails at its first statement, and day 5 runs. */
+  private static Analyst withALateDay(String fourth, String fifth) throws IOException {
+    Analyst sql = withTables();
+    onDay(sql, 4).assertRefused(fourth, "n/a");
+    sql.run(OPEN);
+    onDay(sql, 5).run(fifth);
+    return sql;
+  }
+
+  private static void showsThatALateDayIsRefused(String file, String symptom) throws IOException {
+    Analyst sql = withALateDay(file, file);
+
+    Throwable refusal = catchThrowable(() -> onDay(sql, 4).run(file));
+
+    assertThat(sql.rows("SELECT day FROM facts")).containsExactlyInAnyOrder("4", "5");
+    KnownBug.shows(
+        "late-day-cannot-rebuild-its-summary", symptom, () -> assertThat(refusal).isNull());
+  }
+
+  @Test
+  void aLateDayRebuildsAPartitionedSummaryThatJoinsAnUnchangedTable() throws IOException {
+    showsThatALateDayIsRefused(
+        ADD
+            + "INSERT OVERWRITE monthly SELECT part, sum(n) FROM facts JOIN months USING (day)"
+            + " GROUP BY part",
+        ".monthly has been written since");
+  }
+
+  @Test
+  void aLateDayRebuildsAWholeSummaryThatUsesAParameter() throws IOException {
+    showsThatALateDayIsRefused(
+        ADD
+            + "INSERT OVERWRITE whole SELECT sum(n) FROM facts WHERE day / 30 = CAST($day AS INT) /"
+            + " 30",
+        ".whole has been written since");
+  }
+
+  @Test
+  void aLateDayRefillsItsRowsAfterTheNextDaysOptimizeAndExpiry() throws IOException {
+    showsThatALateDayIsRefused(
+        ADD
+            + """
+            BEGIN; DELETE FROM whole WHERE n = CAST($day AS BIGINT);
+            INSERT INTO whole SELECT CAST($day AS BIGINT); COMMIT;
+            ALTER TABLE whole EXECUTE optimize;
+            ALTER TABLE whole EXECUTE expire_snapshots(retention_threshold => '0s')
+            """,
+        ".whole has been written since");
+  }
+
+  @Test
+  void aRetryKeepsANewerTableIfATemplateWroteItsDayIntoALaterStatement() throws IOException {
+    String template =
+        """
+        INSERT INTO facts SELECT DAY, CAST(rate AS INT) FROM gate;
+        INSERT OVERWRITE whole SELECT day FROM facts WHERE day = DAY
+        """;
+    String fourth = template.replace("DAY", "4");
+    Analyst sql = withALateDay(fourth, template.replace("DAY", "5"));
+
+    var _ = catchThrowable(() -> onDay(sql, 4).run(fourth));
+
+    List<String> rows = sql.rows("SELECT n FROM whole");
+    KnownBug.shows(
+        "keyed-retry-replaces-newer-rows",
+        "whole has [4]",
+        () -> assertThat(rows).as("whole has %s", rows).containsExactly("5"));
+  }
+
+  @Test
+  void aRetryKeepsNewerRowsIfTheFirstSendWasKilledBeforeItSubmitted() throws IOException {
+    Analyst sql = withTables();
+    String overwrite = "INSERT OVERWRITE facts VALUES (4, 5)";
+    // The first command gets this far, and no further.
+    var _ = sql.statements().prepare(overwrite, onDay(sql, 4).session()).asChange();
+    sql.run("INSERT INTO facts VALUES (4, 777)");
+
+    var _ = catchThrowable(() -> onDay(sql, 4).run(overwrite));
+
+    List<String> rows = sql.rows("SELECT n FROM facts");
+    KnownBug.shows(
+        "keyed-retry-replaces-newer-rows",
+        "facts has [5]",
+        () -> assertThat(rows).as("facts has %s", rows).containsExactly("777"));
+  }
+}
