@@ -9,12 +9,12 @@ import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.Minio;
 import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.Gates;
 import dev.mayfly.system.jobs.RemaindersJob;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -60,8 +60,10 @@ class RetriesAfterLostDisksTest {
     }
   }
 
-  private static void empty(LocalCluster nodes, String name, Path disk) throws IOException {
+  private static void empty(LocalCluster nodes, String name, Path disk) throws Exception {
     nodes.kill(name);
+    // MinIO's mark goes only a moment after its process, and would vanish under the deletion.
+    Eventually.until("the mark is gone", () -> Files.notExists(disk.resolve("mayfly-running")));
     Folders.delete(disk);
     Files.createDirectory(disk);
     nodes.start(name);
