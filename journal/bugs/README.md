@@ -45,6 +45,7 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [Three cases in which an upgrade needs an operator (L83, L93)](upgrades-that-need-an-operator.md) | `EarlierLogTest.aHistoryOfAnySizeIsUpgraded`, `LevelTest` |
 | [A worker whose heap thrashed counted as lost](thrashing-worker-counts-as-lost.md) | None, for the part that is left |
 | [One follower's wrong note locked a user out of the whole cluster](one-followers-copy-locks-a-user-out.md) | `LeaversTest` |
+| [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `LeaversTest` |
 
 ### Beyond any engine
 
@@ -772,7 +773,6 @@ An entry may name more tests than this one.
 | [A checkpoint of over 768 KiB failed three kinds of sound job](large-window-partition-overflows-checkpoint.md) | `KeptFoldersTest`, `ManyKeptObjectsTest` |
 | [After an upgrade from 0.5.0, a plain `up` still dropped the cluster's options](upgraded-cluster-forgets-its-options.md) | `UpAgainTest` |
 | [`accept-loss` called a lost statement only "query"](accept-loss-calls-a-statement-query.md) | `BusyRestoresTest` |
-| [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `LeaversTest` |
 | [An expiry went by its worker's clock](expiry-goes-by-its-workers-clock.md) | `UpkeepTest` |
 | [A failover, a restart or a typo let a removed user's jobs go on](failover-skips-the-cancel-of-a-removed-users-jobs.md) | `UsersCopiesTest` |
 | [A manifest that stores an int as a long failed every scan](ints-stored-as-longs-fail-a-scan.md) | `IntegerWidthsTest` |

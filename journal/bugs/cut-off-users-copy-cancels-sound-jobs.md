@@ -6,8 +6,12 @@
 
 **Cause.** Half a line counted as a typo, which no longer shields other users.
 
-**Fix.** A file removes nobody if its last line has no end and is the start of a sound line. A typo there is no such start.
+**Fix.** A file removes nobody if its last line has no end and is the start of a sound line.
 
 **Test.** `LeaversTest.aCopyThatStallsInsideALineRemovesNobodyButATypoThereShieldsNobody`.
 
-**Cost.** None. A copy that stalls just after a sound line still looks like a removal, since it is the same file.
+**Cost.** A copy that stalls just after a sound line still looks like a removal, since it is the same file.
+
+**Still open.** A later tester, also a model, showed that a typo can be such a start: a hash that lacks a digit, or a stray word, on a last line with no line break. The removed user's token is refused,
+but her running `DELETE` commits. Those are the very bytes of a stalled copy, so only a time limit could tell them apart, and that was not tried.
+`LeaversTest.aShortHashOnAnUnendedLastLineShieldsNobodyForLong` is expected to fail.

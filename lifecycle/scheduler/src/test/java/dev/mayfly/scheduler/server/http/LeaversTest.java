@@ -210,6 +210,20 @@ class LeaversTest {
   }
 
   @Test
+  void aShortHashOnAnUnendedLastLineShieldsNobodyForLong() throws IOException {
+    Users users = started(line("ana", "a"), line("sam", "s"), "");
+    String mistyped = line("ana", "a").substring(0, "ana ".length() + 63);
+    Files.writeString(folder.resolve("users"), line("root", "r") + " admin\n" + mistyped);
+    assertThat(users.demoted()).isEmpty();
+    time.addAndGet(3_600 * SECOND);
+
+    KnownBug.shows(
+        "cut-off-users-copy-cancels-sound-jobs",
+        "Expecting",
+        () -> assertThat(users.demoted()).contains("sam"));
+  }
+
+  @Test
   void aLossOfTrustIsKeptUntilItIsSettled() throws IOException {
     started(line("Sam", "s"));
     String untrusted = line("Sam", "s") + " untrusted";
