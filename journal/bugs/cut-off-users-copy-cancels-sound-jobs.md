@@ -10,7 +10,8 @@
 
 **Test.** `LeaversTest.aCopyThatStallsInsideALineRemovesNobodyButATypoThereShieldsNobody`.
 
-**Cost.** A copy that stalls just after a sound line still looks like a removal, since it is the same file.
+**Cost.** A copy that stalls just after a sound line, or inside a comment, still looks like a removal, since it is the same file.
+`LeaversTest.aCopyThatStallsInsideACommentRemovesNobody` is expected to fail.
 
 **Still open.** A later tester, also a model, showed that a typo can be such a start: a hash that lacks a digit, or a stray word, on a last line with no line break. The removed user's token is refused,
 but her running `DELETE` commits. Those are the very bytes of a stalled copy, so only a time limit could tell them apart, and that was not tried.

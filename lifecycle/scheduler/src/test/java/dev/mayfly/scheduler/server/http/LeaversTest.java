@@ -210,6 +210,19 @@ class LeaversTest {
   }
 
   @Test
+  void aCopyThatStallsInsideACommentRemovesNobody() throws IOException {
+    Users users = started("# The finance team", line("sam", "s"), "");
+    Files.writeString(folder.resolve("users"), line("root", "r") + " admin\n# The fin");
+    assertThat(users.demoted()).isEmpty();
+    time.addAndGet(5 * SECOND);
+
+    KnownBug.shows(
+        "cut-off-users-copy-cancels-sound-jobs",
+        "sam",
+        () -> assertThat(users.demoted()).isEmpty());
+  }
+
+  @Test
   void aShortHashOnAnUnendedLastLineShieldsNobodyForLong() throws IOException {
     Users users = started(line("ana", "a"), line("sam", "s"), "");
     String mistyped = line("ana", "a").substring(0, "ana ".length() + 63);
