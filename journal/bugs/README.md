@@ -43,7 +43,7 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A new gateway keeps its first queries waiting](l112-new-gateway-keeps-its-first-queries-waiting.md) | None |
 | [An archived object fails its task and not the planning, and SnapStart's credentials are not read (L97)](l97-archived-objects-and-snapstart.md) | `OpenAwsBugsTest` |
 | [Three cases in which an upgrade needs an operator (L83, L93)](upgrades-that-need-an-operator.md) | `EarlierLogTest.aHistoryOfAnySizeIsUpgraded`, `LevelTest` |
-| [A worker whose heap thrashed counted as lost](thrashing-worker-counts-as-lost.md) | None, for the part that is left |
+| [A worker whose heap thrashes counts as lost](thrashing-worker-counts-as-lost.md) | `WorkerIT.reportsAHeapThatIsSoFullThatItOnlyCollects` |
 | [One follower's wrong note locked a user out of the whole cluster](one-followers-copy-locks-a-user-out.md) | `LeaversTest` |
 | [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `LeaversTest` |
 

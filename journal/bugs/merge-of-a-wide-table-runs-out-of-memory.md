@@ -10,4 +10,4 @@
 
 **Test.** `WholeVectorsTest.aBranchMakesNoVectorForAColumnThatItDoesNotRead` was seen to fail without the fix. The tester's script passes in both its forms.
 
-That its workers counted as lost was [a bug of its own](thrashing-worker-counts-as-lost.md).
+That its workers counted as lost is [a bug of its own](thrashing-worker-counts-as-lost.md).

@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
-import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -153,11 +152,8 @@ final class Tasks {
         });
   }
 
-  /**
-   * Nearly fills the heap with small objects, and then makes only garbage in one step. If they are
-   * only a cache, that step ends once the JVM has dropped them.
-   */
-  static Scripted thrashes(boolean cache) {
+  /** Nearly fills the heap with small objects, and then makes only garbage in an endless step. */
+  static Scripted thrashes() {
     return new Scripted(
         _ -> {
           MemoryUsage eden =
@@ -167,12 +163,9 @@ final class Tasks {
                   .orElseThrow()
                   .getCollectionUsage();
           if (eden.getUsed() > eden.getMax() / 100 * 93) {
-            SoftReference<Object> soft = new SoftReference<>(chain);
-            chain = cache ? new Object[0] : chain;
-            while (!soft.refersTo(null)) {
+            while (true) {
               garbage = new long[1000];
             }
-            return false;
           }
           for (int i = 0; i < 1000; i++) {
             chain = new Object[] {chain, new long[3]};

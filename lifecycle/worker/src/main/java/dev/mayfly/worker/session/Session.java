@@ -96,7 +96,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       try {
         wakeAt = keeper.nextTick();
         TimeUnit.NANOSECONDS.timedWait(this, wakeAt.minus(now()).toNanos());
-        HeapReserve.watch();
+        HeapReserve.check();
         tell(keeper::tick);
       } catch (OutOfMemoryError e) {
         outOfMemory(e);

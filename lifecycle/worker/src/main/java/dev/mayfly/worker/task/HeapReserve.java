@@ -14,13 +14,7 @@ public final class HeapReserve {
   @SuppressWarnings("UnusedVariable") // It only has to take up room.
   private static byte @Nullable [] reserve;
 
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the allocation.
-  private static volatile byte @Nullable [] probe;
-
   private static volatile boolean settled;
-
-  /** It is made with the reserve, while there is still room to load its classes. */
-  private static volatile @Nullable Thrashing thrashing;
 
   private HeapReserve() {}
 
@@ -36,30 +30,6 @@ public final class HeapReserve {
     if (!settled) {
       settled = true;
       reserve = new byte[BYTES];
-      thrashing = new Thrashing();
-    }
-  }
-
-  /**
-   * The same as {@link #check}, and throws if the heap is all but full. Only the timer calls it.
-   */
-  public static void watch() {
-    check();
-    Thrashing watch = thrashing;
-    if (watch != null && watch.isUnderWay()) {
-      requireRoom();
-    }
-  }
-
-  /** Lets the JVM decide, which drops soft references first and looks in both generations. */
-  private static void requireRoom() {
-    try {
-      probe = new byte[BYTES / 2];
-      probe = null;
-    } catch (OutOfMemoryError full) {
-      release();
-      throw new OutOfMemoryError(
-          "the heap is so full that collecting it takes nearly all the time");
     }
   }
 
@@ -67,6 +37,5 @@ public final class HeapReserve {
   public static synchronized void release() {
     settled = true;
     reserve = null;
-    thrashing = null;
   }
 }
