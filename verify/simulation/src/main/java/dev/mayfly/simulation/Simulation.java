@@ -129,8 +129,9 @@ public final class Simulation {
     long lifetimeMs = conditions.settings().workerLifetime().toMillis();
     oracle.output().requireOnlyOutput(2 * lifetimeMs - conditions.skewMs());
     // A crash that the storm has put off may strike from now on, and leave no member current.
-    byte[] last = cluster.anyState();
-    Supplier<Rewind.Backup> now = () -> new Rewind.Backup(last, bucket.copy());
+    // The cluster may also write more markers, so its log and bucket are taken at one moment.
+    Rewind.Backup last = backUp();
+    Supplier<Rewind.Backup> now = () -> new Rewind.Backup(last.state(), last.bucket().copy());
     if (tables) {
       for (int losses = 0; losses < 3; losses++) {
         TableLosses.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());

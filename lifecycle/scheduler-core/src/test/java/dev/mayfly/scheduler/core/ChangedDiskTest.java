@@ -283,6 +283,20 @@ class ChangedDiskTest {
   }
 
   @Test
+  void aCopyThatIsMadeWithinASecondOfTheLastMarkerIsRefused() {
+    flow.run("start", null, "total", 0);
+    rig.storedAgain.addAll(rig.markers);
+    rig.storedAgainAtMs = 1900;
+
+    Effect answer = ask(Kind.LOOK);
+
+    KnownBug.shows(
+        "copy-within-a-second-of-the-last-marker",
+        "Vouched",
+        () -> assertThat(answer).isInstanceOf(Effect.Refuse.class));
+  }
+
+  @Test
   void aLateTryOfAMarkerDoesNotMakeTheBucketACopy() {
     int[] failures = {1};
     rig.storageFails = work -> work instanceof Effect.Put && failures[0]-- > 0;

@@ -63,6 +63,7 @@ final class Rig {
   final List<ScriptedWorker> workers = new ArrayList<>();
   PublishedVersion published = PublishedVersion.getDefaultInstance();
   final List<String> storedAgain = new ArrayList<>();
+  long storedAgainAtMs = 9000;
   boolean storageIsSilent;
   private final List<Effect.Chore> unanswered = new ArrayList<>();
   Predicate<Effect.StorageWork> storageFails = _ -> false;
@@ -501,7 +502,8 @@ final class Rig {
       case Effect.ListMarkers _ -> {
         return new Event.Dated(
             markers.stream()
-                .collect(toMap(key -> key, key -> storedAgain.contains(key) ? 9000L : 1000L)));
+                .collect(
+                    toMap(key -> key, key -> storedAgain.contains(key) ? storedAgainAtMs : 1000L)));
       }
       case Effect.BesideWitness(String witness, Effect.StorageWork change) -> {
         return holderOf(witness).contains(witness) ? work(change) : new Event.OtherDisk();

@@ -53,7 +53,10 @@ public final class AttemptChecks {
     final boolean healthy;
 
     int accepted;
-    boolean lastStepWasLong;
+    boolean lastStepLeftNoTime;
+
+    /** Its job's cancel came to a leader that its worker had not dialled. */
+    boolean cancelledUnheard;
 
     Attempt(TaskAccount task, String worker, long grantedInTerm, World world) {
       this.task = task;
@@ -163,9 +166,27 @@ public final class AttemptChecks {
     world.reachIf(head.getKeptCount() > 0, Branch.RESUMED_WITH_KEPT_OBJECTS);
   }
 
-  /** A hand-off has a tenth of a life, so a step of over half of that may leave no time to save. */
+  /**
+   * A hand-off has the last tenth of a life. A step of over half of that, which ends within it, may
+   * leave no time to save.
+   */
   public void stepping(long token, long takesMs, Duration lifetime) {
-    attempt(token).lastStepWasLong = takesMs > lifetime.toMillis() / 20;
+    Attempt attempt = attempt(token);
+    long marginMs = lifetime.toMillis() / 10;
+    long diesAtMs = Objects.requireNonNull(deaths.get(attempt.worker));
+    attempt.lastStepLeftNoTime =
+        takesMs > marginMs / 2 && world.nowMs() + takesMs > diesAtMs - marginMs;
+  }
+
+  /**
+   * A leader that these workers have dialled is asked to cancel a job. It first ends the leases of
+   * the job's other workers, so as not to bill an outage.
+   */
+  public void cancelling(String job, Set<String> dialled) {
+    for (Attempt attempt : attempts.values()) {
+      attempt.cancelledUnheard |=
+          attempt.task.job.id.equals(job) && !dialled.contains(attempt.worker);
+    }
   }
 
   /** An attempt is about to read the segments of one of its inputs. */
@@ -264,7 +285,9 @@ public final class AttemptChecks {
         !attempt(token).healthy
             || diedWithoutALeader(attempt(token))
             || findsDamage
-            || (failure.getCause() == Failure.Cause.OUT_OF_TIME && attempt(token).lastStepWasLong)
+            || (failure.getCause() == Failure.Cause.OUT_OF_TIME
+                && attempt(token).lastStepLeftNoTime)
+            || (end.getEnding() == Ending.JOB_ENDED && attempt(token).cancelledUnheard)
             || end.getEnding() == Ending.RETURNED,
         () -> "attempt " + token + " ended with no fault at work: " + failure.getMessage());
     switch (end.getEnding()) {

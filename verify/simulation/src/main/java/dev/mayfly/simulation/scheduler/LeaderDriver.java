@@ -20,10 +20,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -39,6 +41,7 @@ final class LeaderDriver {
   private final Map<Connection, Long> numbers = new HashMap<>();
   private final Map<Long, Consumer<Effect>> requests = new HashMap<>();
   private final List<LogRecord> proposals = new ArrayList<>();
+  private final Set<String> dialled = new HashSet<>();
   private long lastNumber;
   private boolean over;
 
@@ -97,6 +100,7 @@ final class LeaderDriver {
     boolean expired = scheduler.now().isAfter(ticket.expires());
     Hello stated = scheduler.upgrade.stated(hello, worker, ticket.invocation());
     if (scheduler.release.supports(stated.getProtocolVersion())) {
+      dialled.add(worker);
       handle(new Event.Dialled(lastNumber, worker, ticket.invocation(), expired, stated));
     } else {
       world.reach(Branch.NEW_WORKER_MET_AN_OLD_LEADER);
@@ -117,7 +121,11 @@ final class LeaderDriver {
 
   void request(LongFunction<Event> request, Consumer<Effect> reply) {
     requests.put(++lastNumber, reply);
-    handle(request.apply(lastNumber));
+    Event event = request.apply(lastNumber);
+    if (event instanceof Event.Cancel cancel) {
+      around.oracle().attempts().cancelling(cancel.job(), dialled);
+    }
+    handle(event);
   }
 
   void perform(Effect effect) {

@@ -29,6 +29,7 @@ final class Upgrade {
   private final Map<String, Integer> levelByWorker = new HashMap<>();
   private final Map<String, Integer> levelByJob = new HashMap<>();
   private int level;
+  private boolean founded;
 
   Upgrade(World world, boolean happens) {
     this.world = world;
@@ -39,9 +40,12 @@ final class Upgrade {
     return world.nowMs() >= endsAtMs;
   }
 
-  /** The old release founds a cluster that is upgraded, and so gives it its first level. */
+  /**
+   * The old release founds a cluster that is upgraded, and so gives it its first level. A cluster
+   * is new until it has intended a marker.
+   */
   Release draw() {
-    return isOver() || (world.chance(0.6) && level > 0) ? NEW : OLD;
+    return isOver() || (world.chance(0.6) && founded) ? NEW : OLD;
   }
 
   /** A leader's port turns away the jobs of a later release, so it sees none. */
@@ -90,6 +94,8 @@ final class Upgrade {
     }
     if (record.hasSubmit()) {
       levelByJob.put(record.getSubmit().getJob(), record.getSubmit().getSpec().getLevel());
+    } else if (record.getVouch().hasIntend()) {
+      founded = true;
     } else if (record.hasRaiseLevel()) {
       level = record.getRaiseLevel().getLevel();
     } else if (record.hasGrant()) {
