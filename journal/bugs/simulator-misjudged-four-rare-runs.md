@@ -9,7 +9,8 @@
 | 62014286 | `NOTHING_THROWS`: an old member met level 6 | All members crashed before the first marker was intended. The next leader was of the new release, and [took the cluster for new](../the-first-level-of-a-cluster.md). The simulator means the old release to found the cluster, but took that for done at the first level | Members are of the old release until a marker is intended |
 
 The last is also a limit of the product. If a cluster's schedulers are of two releases before it has ever reached its bucket, a leader of the newer one raises the level, and the older ones stop and ask to be upgraded.
-The simulator left out new clusters of two releases before, and now leaves out this moment too.
+The simulator left out new clusters of two releases before, and now leaves out this moment too, which a second reader judged weaker.
+The limit is open, and `FirstLevelTest.anOlderClusterThatNeverReachedItsBucketKeepsItsLevel` shows it, marked as expected to fail.
 
 A second reader, a model, found that a lease was excused for running out of time after any long step. Now that step must also end in the last tenth of the worker's life. Seed 1061003674, which needed the excuse, still passes.
 

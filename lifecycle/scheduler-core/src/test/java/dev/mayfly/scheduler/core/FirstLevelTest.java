@@ -10,6 +10,7 @@ import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import dev.mayfly.testports.KnownBug;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,21 @@ class FirstLevelTest {
 
     assertThat(level()).isEqualTo(OLD);
     assertThat(rig.markers).allMatch(key -> key.contains("-ours-"));
+  }
+
+  @Test
+  void anOlderClusterThatNeverReachedItsBucketKeepsItsLevel() {
+    rig.storageFails = _ -> true;
+    rig.beginBeforeTheRaise();
+    assertThat(level()).isEqualTo(OLD);
+
+    rig.storageFails = _ -> false;
+    rig.handOverTo(Release.CURRENT);
+
+    KnownBug.shows(
+        "simulator-misjudged-four-rare-runs",
+        "but was: " + NOW,
+        () -> assertThat(level()).isEqualTo(OLD));
   }
 
   @Test
