@@ -24,5 +24,9 @@ Rows were also not marked if the file deleted them by a subquery or renamed thei
 **Still open.** Rows that a `DELETE` only may remove are not marked in a table that already has rows, since a cleaning of facts is the same request. A file is refused at its `CREATE TABLE IF NOT EXISTS`, so that it can
 make the table again, but one that overlaps another has spent that key, and needs the table made by hand. `aFileThatOverlapsAnotherGoesOnOnceThatHasDroppedItsTable` is marked as expected to fail.
 
-**Cost.** After a rename, a file goes on only for a user who can still read that job. Days that stage in the same rows wait for a stopped one. The mark needs level 6, and is lost if
+A tester, a model, found that a file which inserts into its staging table again after the `DELETE` marks nothing, so the next day loads a stopped run's rows. `Staging.lastDeletes` counts only the deletes after the last insert, since rows may come back by way of a copy.
+No fix was tried. `OpenRetryBugsTest.aFileThatFillsItsStageAgainDoesNotLoadWhatAStoppedRunLeft` is marked as expected to fail.
+
+**Cost.** Of four days that were sent at once into an empty table, and that each read all of it and cleaned it by a subquery, three were refused, and went on when sent again. Before the mark, three were refused for good.
+All four committed if the table had rows, or if each read only its day. After a rename, a file goes on only for a user who can still read that job. Days that stage in the same rows wait for a stopped one. The mark needs level 6, and is lost if
 someone compacts or rewrites those rows, or expires their snapshot.

@@ -10,11 +10,13 @@
 
 **Test.** `NewerWorkTest.aLateDayRebuildsItsMonthsSummary`.
 
-**Still open.** Three late days that 0.5.0 ran are refused after their first statement. Each has a test in `OpenRetryBugsTest` that is marked as expected to fail.
+**Still open.** These late days that 0.5.0 ran are refused after their first statement. Each has a test in `OpenRetryBugsTest` that is marked as expected to fail.
 
 | The later statement | Test |
 |---|---|
 | A partitioned summary that joins a table which the file does not change | `aLateDayRebuildsAPartitionedSummaryThatJoinsAnUnchangedTable` |
+| A partitioned summary that has a subquery, `VALUES` or `UNNEST`, or whose file later deletes from, updates or merges into its source | `aLateDayRebuildsASummaryThatHasASubqueryOrPrecedesARetention` |
+| Such a join in a transaction that deletes with a `WHERE` and inserts. A tester, a model, found it. Sparing what has no parameter would let a templated day through | `aLateDayRefillsASummaryThatJoinsAnUnchangedTable` |
 | A summary that is replaced whole and uses a parameter | `aLateDayRebuildsAWholeSummaryThatUsesAParameter` |
 | A `DELETE` and `INSERT`, once the next day has run `optimize` and an expiry | `aLateDayRefillsItsRowsAfterTheNextDaysOptimizeAndExpiry` |
 

@@ -5,9 +5,11 @@ import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.statements.catalog.CatalogReader;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -18,7 +20,8 @@ import java.util.stream.Stream;
  * loses nothing however late it runs. Each is used once.
  *
  * <ul>
- *   <li>A part of a table counts, unless it is made only from tables that the file has changed.
+ *   <li>A part of a table counts, unless one SELECT makes it only from tables that the file has
+ *       changed, and from which it takes no rows away afterwards.
  *   <li>A whole table counts if it is made from a parameter or from what the file has begun to
  *       stage, unless the file then takes those rows elsewhere.
  * </ul>
@@ -84,7 +87,7 @@ final class RunResults {
             || SqlFile.parametersOf(step).findAny().isPresent()
             || Stream.concat(sources.stream(), Stream.of(name).filter(_ -> !replaces(change)))
                 .anyMatch(each -> contentOf(each).isOfTheRun());
-    boolean isSummary = isSummary(sources);
+    boolean isSummary = readsOnlyTables(step) && isSummary(sources);
     use(sources);
     boolean isInPart =
         change instanceof Statement.Insert insert
@@ -136,17 +139,18 @@ final class RunResults {
 
   private boolean mayClearStagedRows(Script step, EntryName name) {
     return switch ((Statement.Change) step.statement()) {
-      case Statement.Delete _ -> !isRetention(step);
       case Statement.Insert insert -> insert.overwrites() && !partitioned.contains(name);
+      case Statement.RowChange _ -> true;
       case Statement.Change change -> replaces(change) || change instanceof Statement.Rename;
     };
   }
 
-  /** Whether a DELETE looks below or back from a constant that is not the run's own. */
-  private static boolean isRetention(Script step) {
-    return step.ownWords().stream().anyMatch(Set.of("<", "<=", "-")::contains)
-        && step.ownWords().stream().noneMatch(Set.of(">", ">=")::contains)
-        && !SqlFile.parametersOf(step).toList().containsAll(SqlFile.constantsOf(step).toList());
+  /** Whether a step is one SELECT that takes no rows from files or from its own text. */
+  private static boolean readsOnlyTables(Script step) {
+    List<String> words =
+        step.ownWords().stream().map(word -> word.toUpperCase(Locale.ROOT)).toList();
+    return Collections.frequency(words, "SELECT") == 1
+        && Collections.disjoint(words, Set.of("EXTERNAL", "VALUES", "UNNEST"));
   }
 
   private Content contentOf(EntryName name) {

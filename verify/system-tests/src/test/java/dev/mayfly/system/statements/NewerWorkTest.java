@@ -19,6 +19,7 @@ import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +39,10 @@ class NewerWorkTest {
   private static TestCluster cluster;
 
   @BeforeAll
-  static void start() throws IOException {
+  static void start() throws Exception {
     cluster = TestCluster.start(folder);
+    Path rows = Files.writeString(folder.resolve("arrived.csv"), "n\n1\n");
+    Command.run(cluster.folder(), "put", rows.toString(), "arrived/a.csv").assertSucceeded();
   }
 
   @AfterAll
@@ -425,6 +428,18 @@ class NewerWorkTest {
     assertThat(sql.rows("SELECT n FROM latest")).containsExactly("777");
   }
 
+  @Test
+  void soDoesOneWithNoParameterWhoseFailedJobHasKeptWork() throws IOException {
+    Analyst sql = withTables();
+    String file = "CREATE TABLE u AS ROWS; CREATE OR REPLACE TABLE t AS SELECT * FROM u";
+    failedAndMended(sql.withKey("latest"), file);
+    sql.run(NEWER);
+
+    sql.withKey("latest").assertRefused(file.replace("ROWS", ROWS), ".t has been written since");
+
+    assertThat(sql.rows("SELECT n FROM t")).contains("777");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -436,6 +451,13 @@ class NewerWorkTest {
             + " uses; TRUNCATE TABLE uses | 0",
         "UPDATE uses SET v = (SELECT CAST(n AS INT) FROM (ROWS)); INSERT OVERWRITE t SELECT 4, v"
             + " FROM uses, rates | 0",
+        "UPDATE uses SET v = (SELECT CAST(n AS INT) FROM (ROWS)); INSERT OVERWRITE t SELECT 4, v"
+            + " FROM uses, (VALUES 1) | 0",
+        "CREATE EXTERNAL TABLE arrived (n INT) LOCATION 'arrived'; UPDATE uses SET v = (SELECT"
+            + " CAST(n AS INT) FROM (ROWS)); INSERT OVERWRITE t SELECT 4, v FROM uses LEFT JOIN"
+            + " arrived ON v = n | 0",
+        "INSERT INTO uses SELECT CAST(n AS INT) FROM (ROWS); INSERT OVERWRITE t SELECT 4, v FROM"
+            + " uses; DELETE FROM uses WHERE v < CAST($day AS INT) + 9 | 0",
         "CREATE TABLE u AS ROWS; ALTER TABLE t EXECUTE optimize; INSERT OVERWRITE t VALUES (4, 5) |"
             + " 0",
         "CREATE TABLE u AS ROWS; INSERT OVERWRITE t VALUES (4, 5) | 1"
@@ -569,9 +591,7 @@ class NewerWorkTest {
       strings = {
         "INSERT OVERWRITE monthly SELECT 1, sum(n) FROM t WHERE day / 30 = CAST($day AS INT) / 30",
         "BEGIN; DELETE FROM monthly WHERE part = 1; INSERT INTO monthly SELECT 1, sum(n) FROM seen;"
-            + " COMMIT; DELETE FROM t WHERE day < 0",
-        "INSERT OVERWRITE monthly SELECT 1, sum(n) FROM t; DELETE FROM t WHERE day = CAST($day AS"
-            + " INT) - 90",
+            + " COMMIT",
         "CREATE OR REPLACE TABLE u AS SELECT sum(n) AS n FROM seen; INSERT OVERWRITE monthly SELECT"
             + " 1, n FROM u"
       })

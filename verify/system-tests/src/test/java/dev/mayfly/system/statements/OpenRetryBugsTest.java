@@ -14,8 +14,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A late day of a keyed file is refused though it is sound, or replaces newer rows. */
+/** A late day of a keyed file is refused though it is sound, or leaves wrong rows. */
 class OpenRetryBugsTest {
   /** It fails until the gate is open. */
   private static final String ADD =
@@ -85,6 +87,30 @@ class OpenRetryBugsTest {
         ".monthly has been written since");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1, sum(n) FROM facts; DELETE FROM facts WHERE day < 0",
+        "SELECT 1, sum(n) FROM facts; DELETE FROM facts WHERE day = CAST($day AS INT) - 90",
+        "SELECT 1, sum(n) FROM (SELECT DISTINCT * FROM facts)"
+      })
+  void aLateDayRebuildsASummaryThatHasASubqueryOrPrecedesARetention(String rest)
+      throws IOException {
+    showsThatALateDayIsRefused(
+        ADD + "INSERT OVERWRITE monthly " + rest, ".monthly has been written since");
+  }
+
+  @Test
+  void aLateDayRefillsASummaryThatJoinsAnUnchangedTable() throws IOException {
+    showsThatALateDayIsRefused(
+        ADD
+            + """
+            BEGIN; DELETE FROM whole WHERE true;
+            INSERT INTO whole SELECT sum(n) FROM facts JOIN months USING (day); COMMIT
+            """,
+        ".whole has been written since");
+  }
+
   @Test
   void aLateDayRebuildsAWholeSummaryThatUsesAParameter() throws IOException {
     showsThatALateDayIsRefused(
@@ -124,6 +150,29 @@ class OpenRetryBugsTest {
         "keyed-retry-replaces-newer-rows",
         "whole has [4]",
         () -> assertThat(rows).as("whole has %s", rows).containsExactly("5"));
+  }
+
+  @Test
+  void aFileThatFillsItsStageAgainDoesNotLoadWhatAStoppedRunLeft() throws IOException {
+    Analyst sql = withTables();
+    sql.run("CREATE TABLE stage (day INT); CREATE TABLE put_off (day INT)");
+    String file =
+        """
+        INSERT INTO stage SELECT CAST($day AS INT);
+        INSERT INTO facts SELECT day, CAST(rate AS INT) FROM stage, gate;
+        DELETE FROM stage WHERE day = CAST($day AS INT);
+        INSERT INTO stage SELECT * FROM put_off
+        """;
+    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.run(OPEN);
+
+    var _ = catchThrowable(() -> onDay(sql, 5).run(file));
+
+    List<String> days = sql.rows("SELECT day FROM facts ORDER BY day");
+    KnownBug.shows(
+        "keyed-file-loads-what-a-stopped-run-left",
+        "facts has [4, 5]",
+        () -> assertThat(days).as("facts has %s", days).doesNotContain("4"));
   }
 
   @Test
