@@ -52,6 +52,9 @@ class CutOffWritesTest {
   /** The link is so slow that no task ends before the kill. */
   private static void cutOff(TestCluster cluster, Analyst analyst, String sql) throws Exception {
     cluster.platform().changeProfile(Map.of("bandwidthMbit", 4));
+    // A sandbox keeps the link that it began with, so no warm one may be left.
+    cluster.nodes().stop("host-1");
+    cluster.nodes().start("host-1");
     var write = new FutureTask<>(() -> analyst.run(sql));
     Thread.startVirtualThread(write);
     JobStatus saved =
@@ -63,8 +66,8 @@ class CutOffWritesTest {
                         .findAny(),
                 Optional::isPresent)
             .orElseThrow();
-    cluster.killEveryWorker();
     cluster.platform().changeProfile(Map.of("bandwidthMbit", 625));
+    cluster.killEveryWorker();
     var _ = Eventually.get("it commits", write);
 
     JobStatus.Counts counts = new RunningJob(cluster, saved.id()).status().counts();
