@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.CatalogRecord;
+import dev.mayfly.proto.GrantRecord;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.WriteSpec;
@@ -105,6 +106,125 @@ class RestoredLinesTest {
     restore(better);
 
     assertThat(tables.entry("t").getGrantsList()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"revoke, false", "revoke, true", "give, false"})
+  void aRightStaysTakenThoughABackupWasTriedInWhichItsTableIsDropped(
+      String step, boolean viaEmpty) {
+    tables.define(ANA, creation("other"));
+    Runnable sunday = rig.backUpBucket();
+    createForBo("t");
+    tables.define(ANA, right(Action.GRANT, "t", "cy"));
+    Runnable monday = rig.backUpBucket();
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    Runnable tuesday = rig.backUpBucket();
+    restore(monday);
+    boolean revokes = step.equals("revoke");
+    tables.define(ROOT, revokes ? right(Action.REVOKE, "t", "bo") : write(step, Kind.TABLE));
+    if (viaEmpty) {
+      restore(sunday);
+    }
+    restore(tuesday);
+
+    restore(monday);
+
+    assertThat(tables.entry("t").getOwner()).isEqualTo(revokes ? "ana" : "");
+    assertThat(grantees()).isEqualTo(viaEmpty ? "" : revokes ? "cy" : "bo cy");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "revoke:n drop:t n:t, ''",
+    "drop:t revoke:n n:m m:t, ''",
+    "revoke:n t:old n:t drop:old, ''",
+    "revoke:n revoke:t grant:t drop:t n:t, ''",
+    "revoke:n drop:t n:t grant:t, bo",
+    "revoke:n drop:t n:m, bo",
+    "drop:t n:t, bo"
+  })
+  void aRevocationFollowsItsTableToTheNameThatItTakes(String steps, String left) {
+    restoreAfterSwap(steps);
+
+    assertThat(grantees()).isEqualTo(left);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t:old n:t revoke:t", "drop:t n:t t:u revoke:u"})
+  void aRevocationHoldsForEveryTableThatHadTheName(String steps) {
+    restoreAfterSwap(steps);
+
+    String left = grantees();
+    KnownBug.shows(
+        "restore-undoes-a-revocation-after-a-rename", "bo", () -> assertThat(left).isEmpty());
+  }
+
+  @Test
+  void aRevocationOnANamesakeHoldsThoughSuchABackupWasTried() {
+    createForBo("t");
+    tryABackupWithoutTheTableAfter(
+        () -> {
+          tables.define(ANA, tables.write(Action.DROP, "t"));
+          createForBo("t");
+          tables.define(ANA, right(Action.REVOKE, "t", "bo"));
+        });
+
+    assertThat(grantees()).isEmpty();
+  }
+
+  @Test
+  void aSchemaLosesItsReaderAfterAMoveThoughSuchABackupWasTried() {
+    NameSpec vault = NameSpec.newBuilder().setSchema("vault").build();
+    tables.define(ANA, creation("t"));
+    tables.define(ANA, WriteSpec.newBuilder().setName(vault).setKind(Kind.SCHEMA));
+    tables.define(ANA, right(Action.GRANT, "", "bo"));
+    tryABackupWithoutTheTableAfter(() -> tables.define(ROOT, write("move", Kind.TABLE)));
+
+    var left = tables.entry("").getGrantsList();
+    KnownBug.shows("second-backup-undoes-a-revocation", "bo", () -> assertThat(left).isEmpty());
+  }
+
+  private void tryABackupWithoutTheTableAfter(Runnable change) {
+    Runnable monday = rig.backUpBucket();
+    tables.define(ANA, tables.write(Action.DROP, "t"));
+    Runnable tuesday = rig.backUpBucket();
+    restore(monday);
+    change.run();
+    restore(tuesday);
+    restore(monday);
+  }
+
+  /** A step is an action and its table, or the two names of a rename. */
+  private void restoreAfterSwap(String steps) {
+    createForBo("t");
+    Runnable backup = rig.backUpBucket();
+    createForBo("n");
+    for (String step : steps.split(" ", -1)) {
+      String[] words = step.split(":", -1);
+      WriteSpec.Builder write =
+          switch (words[0]) {
+            case "grant" -> right(Action.GRANT, words[1], "bo");
+            case "revoke" -> right(Action.REVOKE, words[1], "bo");
+            case "drop" -> tables.write(Action.DROP, words[1]);
+            default -> tables.write(Action.RENAME, words[0]).setNewName(TableRig.name(words[1]));
+          };
+      assertThat(rig.status(tables.define(ANA, write)).state()).isEqualTo(JobState.SUCCEEDED);
+    }
+    restore(backup);
+  }
+
+  private void createForBo(String table) {
+    tables.define(ANA, creation(table));
+    tables.define(ANA, right(Action.GRANT, table, "bo"));
+  }
+
+  private WriteSpec.Builder right(Action action, String table, String user) {
+    return tables.write(action, table).setUser(user).addPrivileges(Right.SELECT);
+  }
+
+  private String grantees() {
+    return String.join(
+        " ", tables.entry("t").getGrantsList().stream().map(GrantRecord::getGrantee).toList());
   }
 
   private void restoreAfter(String steps, Kind kind) {

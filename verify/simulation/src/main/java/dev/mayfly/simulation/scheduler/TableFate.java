@@ -1,6 +1,7 @@
 package dev.mayfly.simulation.scheduler;
 
 import dev.mayfly.simulation.check.TableModel;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,9 +19,14 @@ record TableFate(List<TableModel> history, int lastUntraced) {
     String name = last.getKey();
     boolean revokedOnNamesake = false;
     boolean dropped = false;
+    Map<Integer, Integer> brought = revocationsBroughtTo(name, log);
     for (int commit = backup + 1; commit <= log; commit++) {
       if (isRevokedIn(commit, name)) {
         revokedOnNamesake = dropped || !last.getKey().equals(name);
+      }
+      if (brought.containsKey(commit)) {
+        String arrived = history.get(commit).tables().get(name).id();
+        revokedOnNamesake = brought.get(commit) > backup && !arrived.equals(last.getValue().id());
       }
       if (dropped) {
         continue;
@@ -39,6 +45,34 @@ record TableFate(List<TableModel> history, int lastUntraced) {
     }
     return last.getValue().granted()
         && (withId(log, id).isPresent() || !revokedOnNamesake || isLastOfNameGranted(name, log));
+  }
+
+  /** For each rename that brings a revocation to a name, the last one that then counts for it. */
+  private Map<Integer, Integer> revocationsBroughtTo(String name, int log) {
+    Map<Integer, Integer> brought = new HashMap<>();
+    Map<String, Integer> ofNames = new HashMap<>();
+    Map<String, Integer> ofTables = new HashMap<>();
+    for (int commit = lastUntraced + 1; commit <= log; commit++) {
+      for (String revoked : history.get(commit).revoked()) {
+        ofNames.put(revoked, commit);
+        ofTables.put(revoked, commit);
+      }
+      Map<String, Integer> next = new HashMap<>();
+      for (var table : history.get(commit).tables().entrySet()) {
+        String now = table.getKey();
+        String former =
+            withId(commit - 1, table.getValue().id()).map(Map.Entry::getKey).orElse(now);
+        Integer revocation = ofTables.get(former);
+        if (revocation != null) {
+          next.put(now, ofNames.merge(now, revocation, Math::max));
+          if (now.equals(name) && !former.equals(name)) {
+            brought.put(commit, ofNames.get(name));
+          }
+        }
+      }
+      ofTables = next;
+    }
+    return brought;
   }
 
   private boolean isRevokedIn(int commit, String name) {

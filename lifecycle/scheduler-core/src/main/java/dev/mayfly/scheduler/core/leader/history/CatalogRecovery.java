@@ -514,7 +514,7 @@ final class CatalogRecovery {
       after.addEntries(entry);
     }
     if (level() >= LEVEL_OF_RIGHTS) {
-      after.addAllDroppedRights(rebuilt.dropped().afterLoss(rebuilt.served(), logged.dropped()));
+      after.addAllDroppedRights(rights.ofDropped());
     }
     return after
         .setLast(

@@ -86,6 +86,32 @@ final class SurvivingRights {
     return kept;
   }
 
+  /** The new log must not remember a dropped entry with a right that the old one has taken. */
+  List<CatalogRecord> ofDropped() {
+    boolean changed = logHasChangedRights();
+    return rebuilt.dropped().afterLoss(rebuilt.served(), logged.dropped()).stream()
+        .map(rights -> changed && !DroppedRights.isNote(rights) ? afterLog(rights) : rights)
+        .toList();
+  }
+
+  private CatalogRecord afterLog(CatalogRecord dropped) {
+    CatalogRecord last = lastInLineOf(dropped);
+    if (last == null) {
+      return GrantLists.narrowed(dropped, null);
+    }
+    boolean hasItsName = dropped.equals(rebuilt.dropped().byName(dropped.getName()));
+    CatalogRecord kept = dropped;
+    for (CatalogRecord later : hasItsName ? laterStatesOf(dropped) : List.of(last)) {
+      kept = narrowed(kept, later, true);
+    }
+    return kept.toBuilder()
+        .setHandovers(Math.max(dropped.getHandovers(), last.getHandovers()))
+        .clearGrants()
+        .addAllGrants(
+            kept.getGrantsList().stream().filter(grant -> grant.getGrantor().isEmpty()).toList())
+        .build();
+  }
+
   /** A right on a schema reaches all that is in it, so to move an entry out can revoke one. */
   private static CatalogRecord afterMove(
       CatalogRecord schema, CatalogRecord member, Entries later) {

@@ -118,6 +118,10 @@ public final class DroppedRights {
       }
     }
     noteTakenRights(commit, before, writes);
+    commit.getChangedList().stream()
+        .flatMap(entry -> notesAfterRename(before.byId(entry.getId()), entry))
+        .toList()
+        .forEach(this::putNewest);
     while (bytes > MOST_BYTES) {
       CatalogRecord oldest = byId.pollFirstEntry().getValue();
       byName.remove(oldest.getName(), oldest);
@@ -141,6 +145,27 @@ public final class DroppedRights {
     }
   }
 
+  /** An entry brings its notes to the name that it takes. */
+  private Stream<CatalogRecord> notesAfterRename(
+      @Nullable CatalogRecord before, CatalogRecord after) {
+    if (before == null || before.getName().equals(after.getName())) {
+      return Stream.empty();
+    }
+    String line = Entries.lineOf(after);
+    String oldEnd = endOfNotes(before.getName());
+    return all().stream()
+        .filter(note -> isNote(note) && note.getOrigin().equals(line))
+        .filter(note -> note.getId().endsWith(oldEnd))
+        .map(
+            note -> {
+              String start = note.getId().substring(0, note.getId().length() - oldEnd.length());
+              String id = start + endOfNotes(after.getName());
+              CatalogRecord there = byId.getOrDefault(id, note);
+              CatalogRecord newer = isNewerNote(note, there) ? note : there;
+              return newer.toBuilder().setId(id).setOrigin(line).build();
+            });
+  }
+
   private static Stream<String> losersOf(CatalogRecord before, CatalogRecord after) {
     if (before.getOwner().equals(after.getOwner())
         && before.getGrantsList().equals(after.getGrantsList())) {
@@ -155,21 +180,27 @@ public final class DroppedRights {
   }
 
   private void note(NameSpec name, String user, String line, CommitId commit) {
-    String id = noteOf(name, user);
-    put(
+    putNewest(
         CatalogRecord.newBuilder()
-            .setId(id)
+            .setId(noteOf(name, user))
             .setOrigin(line)
             .setVersion(commit.getSequence())
             .setHeadFrom(commit)
             .build());
-    byId.putLast(id, Objects.requireNonNull(byId.get(id)));
+  }
+
+  private void putNewest(CatalogRecord note) {
+    put(note);
+    byId.putLast(note.getId(), note);
   }
 
   /** A grant counts for its name in any case. */
   private static String noteOf(NameSpec name, String user) {
-    return TAKEN
-        + String.join(" ", user.toLowerCase(Locale.ROOT), name.getSchema(), name.getName());
+    return TAKEN + user.toLowerCase(Locale.ROOT) + endOfNotes(name);
+  }
+
+  private static String endOfNotes(NameSpec name) {
+    return " " + name.getSchema() + " " + name.getName();
   }
 
   private static CatalogRecord withoutName(CatalogRecord rights) {
