@@ -4,6 +4,7 @@ import dev.mayfly.simulation.check.TableModel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -25,7 +26,7 @@ record TableFate(List<TableModel> history, int lastUntraced) {
         revokedOnNamesake = dropped || !last.getKey().equals(name);
       }
       if (brought.containsKey(commit)) {
-        String arrived = history.get(commit).tables().get(name).id();
+        String arrived = Objects.requireNonNull(history.get(commit).tables().get(name)).id();
         revokedOnNamesake = brought.get(commit) > backup && !arrived.equals(last.getValue().id());
       }
       if (dropped) {
