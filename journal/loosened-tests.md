@@ -533,12 +533,14 @@ A model that wrote none of these read each changed or deleted line of a test, or
 |---|---|---|---|
 | Simulation, `HEALTHY_LEASES_LAST`, a long step | A lease may run out of time after a step of over a twentieth of a life | **Weaker**, and narrowed | [The old check asked too much](bugs/simulated-step-outlasts-a-hand-off.md). But the excuse also covered a step that had ended long before the hand-off, and so a save that hangs. The step must now end in the last tenth of the life. The simulator still never tries the save before a long step |
 | Simulation, `HEALTHY_LEASES_LAST`, a cancel | A lease may end just before its job's cancel | **Weaker**, slightly | The leader does that on purpose. The excuse needs that ending, a cancel of that job, and a worker that had not dialled that leader, and the oracle sees the last two itself |
-| Simulation, `Upgrade` | All members are of the old release until the first marker is intended | **Weaker** | The workload changed after a seed failed. The moment that it leaves out is a limit of the product: a new cluster of two releases may raise its level and stop its older members |
+| Simulation, `Upgrade` | All members are of the old release until the first marker is intended | **Weaker** | The workload changed after a seed failed. The moment that it leaves out is a limit of the product: a new cluster of two releases may raise its level and stop its older members. A marked test of `FirstLevelTest` now shows it |
 | Simulation, `Simulation` | The losses after a run take the log and the bucket at one moment | As strict | No check changed. The old set-up made a loss that its checks did not know of |
 | Simulation, `TaskData` | [A commit reports one row](bugs/simulated-commits-report-no-rows.md), where it reported none | As strict | The workload changed after seeds failed, but it had contradicted itself, since it added files. The oracle is the same. A commit of no rows is now left to `GroupsTest` |
 | Simulation, `TableLosses`, `TableFate`, `TableModel` | The run's history gives one answer for each grant | Stricter | Either outcome passed in two cases, and now in none on a whole disk. The oracle no longer reads the log's grants. One answer is [reversed on purpose](bugs/restore-judges-a-dropped-table-by-its-namesake.md): a later table of the name takes a grant only if it was revoked there |
+| Simulation, `TableFate`, renames | A revocation follows its table to the name that it takes | As strict | Each grant still has one answer, and more must be gone. But the oracle follows the product, so it takes [two open shapes](bugs/restore-undoes-a-revocation-after-a-rename.md) for right. Only the marked test of `RestoredLinesTest` shows those |
 | Simulation, `Restores` | A grant must be gone whenever its table lacked it at its drop | As strict | That includes the old case. The new one, in which an earlier acceptance took the grant, has the opposite and safer answer. Each case still has only one |
-| `NewerWorkTest.aRetriedFileKeepsANewerTableThatALater…` | It has no mark, and five files | Stricter, but for one case | The old file, with no parameter and a partitioned table, was not among them. The reader ran it, and it is refused and keeps the newer row |
+| `NewerWorkTest.aRetriedFileKeepsANewerTableThatALater…` | It has no mark, and five files | Stricter, once mended | The old file, with no parameter and a partitioned table, was not among them. It is back as a test of its own, and passes |
+| `NewerWorkTest.aLateDayRebuildsItsMonthsSummary` | Two files with a `DELETE` for retention are no longer required to run | **Weaker**, with the product | The rule that let them through also let newer rows be replaced, and three new cases require those refusals. Both deletes are now marked cases of `OpenRetryBugsTest`. The test is newer than `612f9833` |
 | `KeyedFilesTest.aFileThatIsNotSureToRemove…` | It was deleted | Stricter | Both its files are cases of an unmarked test, which also requires the refusal and the exact total |
 | `Inserts` | Only a refused connection is sent again | Stricter | It is still **weaker** than in 0.5.0, by just the open bug that `GatewayFaultsTest` marks |
 | `KeyReachTest` | A store that gives no answer is refused again | Stricter | What is still open, a new store of no stated kind, has a marked test |
@@ -548,12 +550,14 @@ A model that wrote none of these read each changed or deleted line of a test, or
 | `ReadBudgetTest` | The bill for 500 tasks is held to 1.25 times its least | Stricter | Its marked twin has gone |
 | `CommitsTest.sixteenUsers…`, `MinioNodesTest`, `MisspelledFieldsTest`, `RowChangesTest` | They have one more mark or case | As strict | The old assertions stay. The first two now pin an open bug beside its mark, so a fix must change both |
 | `RetriesAfterLostDisksTest` | It waits for MinIO's mark to go before it empties the disk | As strict | Its own deletion raced with the mark's removal. The kill, the emptied disk and the assertions are the same |
-| `WorkerIT` | It has two new tests, which take up to 20 dials | As strict | No old test changed. A worker that only collects misses heartbeats, and the cause and message are still exact. Each passed four runs of four on a busy machine |
+| `CutOffWritesTest` | It restarts the host after it slows the link, and restores the link before the kill | As strict | A sandbox keeps the link that it began with, so a warm one could finish before the kill. It still requires a lost attempt, a resume and exact totals |
+| `WorkerIT.reportsAHeapThatIsSoFull…` | It has a mark, and the test of a full cache has gone | **Weaker**, with the product | [The fix was undone](bugs/thrashing-worker-counts-as-lost.md), and both tests had come with it. No test of `612f9833` changed. The mark accepts any exception |
 | `EarlierGrantsTest`, `PassedOnGrantsTest`, `LeaversTest`, the rigs and fixtures | They follow new signatures, or share their set-up | As strict | No case, expected value or limit changed |
 
-Each new marked test up to `dcb4a32a` was run with its failure printed, and each failed for the reason that it claims. Two depend on a measurement or a race.
+Each new marked test up to `dcb4a32a` was run with its failure printed, and each failed for the reason that it claims. Later ones were only read, except that of `WorkerIT`. Three depend on a measurement or a race.
 
 | Marked test | Could it pass by chance? |
 |---|---|
 | `OpenMinioBugsTest.aNodeThatIsKilledInItsFirstStart…` | Only if 15 kills in a row miss the lock. Four of five hit it, with MinIO's 503 each time. A start that merely took over 15 s would also count as the bug |
 | `LongValuesTest.soShouldASubscriptAfterAJoin` | Hardly. It counts allocated bytes, and took 90 MB where its limit was 40 MB |
+| `WorkerIT.reportsAHeapThatIsSoFull…` | Only if the JVM itself runs out of memory, and the task stops filling the heap before that. In five runs the worker twice sent only heartbeats, and three times hung up |
