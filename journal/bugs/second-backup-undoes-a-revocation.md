@@ -17,5 +17,5 @@ A second tester, also a model, showed that a first version missed the later entr
 No fix was tried. `aSchemaLosesItsReaderAfterAMoveThoughSuchABackupWasTried` is marked as expected to fail.
 
 **Cost.** Where the log does not know the line, a later restore also gives up grants that nobody revoked. It prints them.
-With the fix, the simulator's seed 1000002014 breaks `RIGHTS_HOLD`, as one of 4,000 catalog seeds: after several restores, a grant that it expects to stay is given up and printed. That is probably this cost, and it is not mended.
+With the fix, the simulator's seed 1000002014 breaks `RIGHTS_HOLD`, as one of 4,000 catalog seeds: after several restores, a grant that it expects to stay is given up and printed. That is this cost: the log had never known a table that a better backup had dropped. It is not mended.
 The fix was kept, since a revoked right that comes back unannounced is worse.
