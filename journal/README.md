@@ -27,6 +27,7 @@ The testers are models.
 | [two-nights-of-forty-terabytes](two-nights-of-forty-terabytes.md) | A first night and a next one at 40 TB, into a table |
 | [checking-the-first-fixes-of-the-sixth-release](checking-the-first-fixes-of-the-sixth-release.md) | What the fixes cost, the scripts, the table checker, and the leads that are left |
 | [checking-the-later-fixes-of-the-sixth-release](checking-the-later-fixes-of-the-sixth-release.md) | The table checker in the project, the scripts again, and more leads |
+| [checking-the-last-fixes-of-the-sixth-release](checking-the-last-fixes-of-the-sixth-release.md) | Where each bug stands by rank, the last regressions, the simulator's long runs, and leads |
 
 ## The log and the schedulers
 

@@ -51,13 +51,5 @@ In the third batch, three new testers made 8 finds, and four testers of fixes ma
 
 The testers, which are models, left these.
 
-- A table that is dropped and made again under its name was restored without its owner's or readers' access, though the manual promises the grants that it had.
-- `accept-loss` describes a lost statement of the command as only "query".
-- A retry whose only read of its table is `WHERE false` replaced newer rows once. Rolling forward to an abandoned snapshot may not count as newer work.
-- `Expiry.staying` goes by the worker's clock, and not by most schedulers'.
-- A paused gateway or store may use up the minute for planning, and so fail an accepted write.
-- A manifest whose `equality_ids` are longs, as pyiceberg's writer makes them, fails with a class cast.
-- A failover between the copies of `users` may skip the cancel of a removed user's jobs, and a scheduler that was down notes no leaver.
-- A user who had grants in advance, and was added after going back to 0.5.0, may be locked out by the next upgrade.
+- Rolling forward to an abandoned snapshot may not count as newer work.
 - Writes stalled once for 31 s after an upgrade, on a loaded machine.
-- A tester of the engine saw bundles in the log, but did not confirm that a merge read one. It did not try deletion vectors or name mapping.

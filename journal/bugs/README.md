@@ -46,6 +46,12 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A worker whose heap thrashes counts as lost](thrashing-worker-counts-as-lost.md) | `WorkerIT.reportsAHeapThatIsSoFullThatItOnlyCollects` |
 | [One follower's wrong note locked a user out of the whole cluster](one-followers-copy-locks-a-user-out.md) | `LeaversTest` |
 | [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `LeaversTest` |
+| [A late day's keyed file was refused at its summary by month](late-day-cannot-rebuild-its-summary.md) | `OpenRetryBugsTest` |
+| [A paused store used up a statement's time for planning](paused-store-uses-up-planning-time.md) | `PlanningTimeTest.norDoesAPlannerThatIsPaused` |
+| [An expiry after a roll-back dropped work whose snapshot stayed](expiry-after-a-roll-back-drops-kept-work.md) | `ResumedJobsTest.soItDoesIfACommitWithNoSnapshotCameBeforeTheJob` |
+| [A half-made copy of the bucket is trusted if its last marker was copied within a second](copy-within-a-second-of-the-last-marker.md) | `ChangedDiskTest.aCopyThatIsMadeWithinASecondOfTheLastMarkerIsRefused` |
+| [A revoked grant came back after a backup was tried in which its table is dropped](second-backup-undoes-a-revocation.md) | `RestoredLinesTest` |
+| [A restore undoes a revocation on the table that took the name, if a rename is involved](restore-undoes-a-revocation-after-a-rename.md) | `RestoredLinesTest` |
 
 ### Beyond any engine
 
@@ -769,19 +775,16 @@ An entry may name more tests than this one.
 | [A query was refused for a JSON field that it did not use](unused-json-field-fails-a-top-n-subquery.md) | `MisspelledFieldsTest.soMayOneWhoseRowIsOnlyCountedOrCarried` |
 | [One wrong machine misdated commits if it also ran the store](wrong-machine-with-the-store-misdates-commits.md) | `MajorityTimeTest.aStoreOnAWrongMachineDatesNoCommit` |
 | [A scan of many small tasks seemed to pay for finding the store's rate](scan-of-many-tasks-pays-for-finding-the-rate.md) | `ReadBudgetTest` |
-| [An expiry after a roll-back dropped work whose snapshot stayed](expiry-after-a-roll-back-drops-kept-work.md) | `ResumedJobsTest` |
 | [A checkpoint of over 768 KiB failed three kinds of sound job](large-window-partition-overflows-checkpoint.md) | `KeptFoldersTest`, `ManyKeptObjectsTest` |
 | [After an upgrade from 0.5.0, a plain `up` still dropped the cluster's options](upgraded-cluster-forgets-its-options.md) | `UpAgainTest` |
 | [`accept-loss` called a lost statement only "query"](accept-loss-calls-a-statement-query.md) | `BusyRestoresTest` |
 | [An expiry went by its worker's clock](expiry-goes-by-its-workers-clock.md) | `UpkeepTest` |
 | [A failover, a restart or a typo let a removed user's jobs go on](failover-skips-the-cancel-of-a-removed-users-jobs.md) | `UsersCopiesTest` |
 | [A manifest that stores an int as a long failed every scan](ints-stored-as-longs-fail-a-scan.md) | `IntegerWidthsTest` |
-| [A late day's keyed file was refused at its summary by month](late-day-cannot-rebuild-its-summary.md) | `NewerWorkTest` |
 | [`accept-loss` did not say that a lost log resets a capped day's spending](lost-log-resets-a-capped-days-spending.md) | `RestoresTest` |
 | [After a restore, a keyed file could not publish its lost output again](lost-output-of-a-file-cannot-be-replayed.md) | `CatalogTest` |
 | [Planning a `MERGE` took time in its columns times the square of its clauses](merge-plans-in-the-square-of-its-clauses.md) | `ChangeQueriesTest` |
 | [A repeat was refused if an old disk answered the read of its key's mark](old-disk-makes-a-keys-mark-look-damaged.md) | `RestoresTest` |
-| [A paused store used up a statement's time for planning](paused-store-uses-up-planning-time.md) | `PlanningTimeTest` |
 | [A query was refused just after a MinIO node had come back](query-is-refused-as-a-minio-node-returns.md) | `MinioDisksTest` |
 | [After a restore, the replay of a second night that reads the clock was refused](replay-of-a-second-night-is-refused.md) | `CatalogTest` |
 | [A restore took the rights on a dropped table away if another had been made under its name](restore-judges-a-dropped-table-by-its-namesake.md) | `RestoresTest` |
@@ -790,6 +793,8 @@ An entry may name more tests than this one.
 | [The simulator's commits reported no rows](simulated-commits-report-no-rows.md) | None |
 | [The simulator blamed a hand-off for a step that was longer than it](simulated-step-outlasts-a-hand-off.md) | None |
 | [An untrusted user's next try was not checked against the one before](untrusted-users-next-try-is-unchecked.md) | `GatewayOutcomeTest` |
+| [A retried load passed for a summary, and replaced newer rows](retried-load-passes-for-a-summary.md) | `NewerWorkTest` |
+| [The simulator misjudged four rare runs](simulator-misjudged-four-rare-runs.md) | `SimulationTest` |
 
 ## The 39 wrong answers of 0.4.0
 

@@ -10,4 +10,6 @@
 
 **Test.** `UpAgainTest.soItDoesAfterTheUpgradeOfAClusterThatAnEarlierReleaseStarted`, which failed without the fix.
 
+**Still open,** with no test. A cluster of 0.5.0 that has stopped before its upgrade has no such file either, and nothing in its folder tells a reboot from a `down`.
+
 **Cost.** None.
