@@ -1,6 +1,6 @@
 # Checking the last fixes of 0.6.0
 
-[The earlier checks](checking-the-later-fixes-of-the-sixth-release.md) have what the fixes cost. All testers are models.
+All testers are models.
 
 ## Where the bugs of 0.5.0 stand
 
@@ -45,6 +45,20 @@ CI's seeds had passed all along, but a longer run had not been made since the ca
 | be693c07 | 15,000 of the catalog, from 1,062,000,001 | 1 | The product ignored a revocation after a takeover |
 | be693c07 | 25,000 from 62,000,001 | 5 | [Four were the simulator's](bugs/simulator-misjudged-four-rare-runs.md), and [one is open](bugs/copy-within-a-second-of-the-last-marker.md) |
 | 299daaed | 4,000 of the catalog | 1 | Seed 1,000,002,014 gives up a grant that nobody revoked, and says so. It is open |
+| b23ea594 | 15,000 of the catalog, from 1,063,000,001 | 2 | Seeds 1,063,007,554 and 1,063,012,842 also give up a grant and say so. They were not traced |
+| b23ea594 | 85,000 from 63,000,001 | 0 | |
+
+## What all the fixes cost
+
+5d22c275 and b23ea594 ran alternately, [as before](checking-the-first-fixes-of-the-sixth-release.md#what-they-cost).
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| `bench full-size --size 10GB`, s | 12.2, 11.6, 10.9 | 11.9, 11.9, 11.1 |
+| A one-row `INSERT`, ms | 893, 879, 904 | 955, 993, 1,093 |
+| A sum of those rows, ms | 1,677, 1,631, 1,600 | 1,660, 1,632, 1,777 |
+
+At b23ea594 all twelve chaos scenarios, the upgrade from the real 0.5.0, and the table checker's seeds 9521 to 9525 passed.
 
 ## Two new tests that raced
 

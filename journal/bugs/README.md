@@ -48,7 +48,7 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `LeaversTest` |
 | [A late day's keyed file was refused at its summary by month](late-day-cannot-rebuild-its-summary.md) | `OpenRetryBugsTest` |
 | [A paused store used up a statement's time for planning](paused-store-uses-up-planning-time.md) | `PlanningTimeTest.norDoesAPlannerThatIsPaused` |
-| [An expiry after a roll-back dropped work whose snapshot stayed](expiry-after-a-roll-back-drops-kept-work.md) | `ResumedJobsTest.soItDoesIfACommitWithNoSnapshotCameBeforeTheJob` |
+| [An expiry after a roll-back dropped work whose snapshot stayed](expiry-after-a-roll-back-drops-kept-work.md) | None, for the part that is left |
 | [A half-made copy of the bucket is trusted if its last marker was copied within a second](copy-within-a-second-of-the-last-marker.md) | `ChangedDiskTest.aCopyThatIsMadeWithinASecondOfTheLastMarkerIsRefused` |
 | [A revoked grant came back after a backup was tried in which its table is dropped](second-backup-undoes-a-revocation.md) | `RestoredLinesTest` |
 | [A restore undoes a revocation on the table that took the name, if a rename is involved](restore-undoes-a-revocation-after-a-rename.md) | `RestoredLinesTest` |

@@ -19,7 +19,6 @@ import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.Gates;
 import dev.mayfly.system.jobs.RemaindersJob;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -168,26 +167,6 @@ class ResumedJobsTest {
     setRate("undone", "3");
     assertThat(PreparedResume.of(cluster.client(), failed).run().resume().from()).isEqualTo(failed);
     assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrderElementsOf(DUE);
-  }
-
-  @Test
-  void soItDoesIfACommitWithNoSnapshotCameBeforeTheJob() throws Exception {
-    Analyst sql = withABadRate("commented");
-    String read =
-        sql.rows("SELECT snapshot_id FROM \"uses$snapshots\" ORDER BY committed_at").getLast();
-    sql.run("COMMENT ON TABLE uses IS 'by day'");
-    String failed = failureOf(sql, "CREATE TABLE due AS " + QUERY);
-    sql.run("INSERT INTO uses VALUES (9, 9)");
-    sql.run("ALTER TABLE uses EXECUTE rollback_to_snapshot(" + read + ")");
-    sql.run("ALTER TABLE uses EXECUTE expire_snapshots(retention_threshold => '0s')");
-    setRate("commented", "3");
-
-    KnownBug.shows(
-        "expiry-after-a-roll-back-drops-kept-work",
-        "has no work left",
-        () ->
-            assertThat(PreparedResume.of(cluster.client(), failed).run().resume().from())
-                .isEqualTo(failed));
   }
 
   @Test
