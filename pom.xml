@@ -6,7 +6,7 @@
 
   <groupId>dev.mayfly</groupId>
   <artifactId>mayfly-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
 
   <name>Mayfly</name>

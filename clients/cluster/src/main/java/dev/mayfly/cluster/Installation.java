@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 public record Installation(Path home) {
   /** As in the root pom. */
-  public static final String VERSION = "0.6.0";
+  public static final String VERSION = "0.7.0";
 
   private static final String WORKER_CACHE = "cache";
 

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  */
 public record Release(String version, int oldestLevel, int level) {
   /** This build. Its version is as in the root pom. */
-  public static final Release CURRENT = new Release("0.6.0", 5, 6);
+  public static final Release CURRENT = new Release("0.7.0", 5, 7);
 
   /** The HTTP header in which a request or an answer states its release. */
   public static final String HEADER = "Mayfly-Release";

@@ -141,7 +141,7 @@ public final class ParquetWriter implements BatchWriter {
         new FileMetaData(1, elements, rows, groups)
             .setColumn_orders(
                 Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
-            .setCreated_by("mayfly version 0.6.0 (build 0)"),
+            .setCreated_by("mayfly version 0.7.0 (build 0)"),
         footer);
     if (footer.size() > Footer.LARGEST) {
       throw new BadInputException(
