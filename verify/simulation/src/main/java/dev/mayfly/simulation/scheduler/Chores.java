@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Does a leader's work in storage. A change can land long after that leader was deposed. */
-final class Chores {
+public final class Chores {
   private static final int LATEST_MS = 40_000;
 
   private final World world;
@@ -34,7 +34,7 @@ final class Chores {
   private final StorageClient storage;
   private final BooleanSupplier deposed;
 
-  Chores(World world, Bucket bucket, Node node, BooleanSupplier deposed) {
+  public Chores(World world, Bucket bucket, Node node, BooleanSupplier deposed) {
     this.world = world;
     this.bucket = bucket;
     this.deposed = deposed;
@@ -54,7 +54,7 @@ final class Chores {
     }
   }
 
-  private static boolean writes(Effect.StorageWork work) {
+  public static boolean writes(Effect.StorageWork work) {
     return switch (work) {
       case Effect.BesideWitness witnessed -> writes(witnessed.work());
       case Effect.Put _,
@@ -67,7 +67,8 @@ final class Chores {
     };
   }
 
-  private Event.ChoreResult run(Effect.StorageWork work) {
+  /** Does the work at once, with no fault. */
+  public Event.ChoreResult run(Effect.StorageWork work) {
     return switch (work) {
       case Effect.CheckOutput check -> check(check);
       case Effect.FindManifest(String path, String job) -> Listing.publishedBy(bucket, path, job);
