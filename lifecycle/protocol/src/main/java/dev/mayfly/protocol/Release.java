@@ -16,7 +16,10 @@ import java.util.regex.Pattern;
  */
 public record Release(String version, int oldestLevel, int level) {
   /** This build. Its version is as in the root pom. */
-  public static final Release CURRENT = new Release("0.7.0", 5, 7);
+  public static final Release CURRENT = new Release("0.7.0", 6, 7);
+
+  /** The first level of all. Every release reads the logs and snapshots of those since. */
+  public static final int FIRST_LEVEL = 5;
 
   /** The HTTP header in which a request or an answer states its release. */
   public static final String HEADER = "Mayfly-Release";
@@ -62,9 +65,14 @@ public record Release(String version, int oldestLevel, int level) {
                     : "upgrade the cluster, and raise its level to " + oldestLevel));
   }
 
+  /** That of an empty log, and the lowest that this release can replay. */
+  public int firstLevel() {
+    return Math.min(FIRST_LEVEL, oldestLevel);
+  }
+
   /** For a scheduler, which would come to a wrong state if it went on. */
-  public void requireSupportOf(int logLevel) {
-    if (!supports(logLevel)) {
+  public void requireReadable(int logLevel) {
+    if (logLevel < firstLevel() || logLevel > level) {
       throw new IllegalStateException(problemAt(logLevel, "this scheduler").orElseThrow());
     }
   }

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * methods must be called from one thread.
  */
 public final class SchedulerCore {
-  /** The level at which a new or an upgraded cluster begins. */
+  /** The lowest level at which this build leads. */
   public static final int LOG_FORMAT = Release.CURRENT.oldestLevel();
 
   /** The level of this build's plans and checkpoints. */
@@ -98,7 +98,7 @@ public final class SchedulerCore {
     this.settings = settings;
     this.random = random;
     this.effects = effects;
-    replace(new State(release.oldestLevel()));
+    replace(new State(release.firstLevel()));
   }
 
   /**
@@ -107,7 +107,7 @@ public final class SchedulerCore {
    * @throws JobFault once the whole entry is applied, if that reaction failed
    */
   public void apply(LogEntry entry, Instant now) {
-    release.requireSupportOf(entry.getFormatVersion());
+    release.requireReadable(entry.getFormatVersion());
     rules.enter(entry.getFormatVersion());
 
     JobFault fault = null;
@@ -115,13 +115,17 @@ public final class SchedulerCore {
       changes.clear();
       lastRecordAtMs = record.getAtMs();
       Verdict verdict = rules.apply(record);
-      release.requireSupportOf(state.level());
+      release.requireReadable(state.level());
       boolean granted = record.hasGrant() && verdict.outcome() == Outcome.DONE;
       effects.accept(
           new Effect.Applied(record, verdict.outcome(), granted ? state.lastToken() : 0));
       changes.forEach(change -> timeline.note(change, record.getAtMs()));
       if (record.hasCommit() && verdict.outcome() == Outcome.FENCED) {
         timeline.fenced(record.getCommit().getCommit().getLease().getToken(), record.getAtMs());
+      }
+      if (leader != null && record.hasRaiseLevel()) {
+        // Giving up a resume's reservation can hand its kept work back, which refuses the raise.
+        catchUpLevel(now);
       }
       if (leader != null) {
         Measurements.take(record, verdict.outcome(), changes, effects);
@@ -146,8 +150,13 @@ public final class SchedulerCore {
     commitClock = clock;
   }
 
-  /** Starts to lead. Every entry of earlier terms must have been applied. */
+  /**
+   * Starts to lead. Every entry of earlier terms must have been applied.
+   *
+   * @throws IllegalStateException if the log has unfinished jobs that are too old for this release
+   */
   public void lead(Instant now) {
+    catchUpLevel(now);
     leader =
         new Leader(
             state,
@@ -161,6 +170,12 @@ public final class SchedulerCore {
             setAside,
             commitClock,
             now);
+  }
+
+  private void catchUpLevel(Instant now) {
+    for (LogRecord.Builder record : CatchUpLevel.recordsFor(state, release)) {
+      effects.accept(new Effect.Propose(record.setAtMs(now.toEpochMilli()).build()));
+    }
   }
 
   /**
@@ -209,7 +224,7 @@ public final class SchedulerCore {
   /** As {@link #restore(byte[])}. The old state goes first, since the heap may not hold both. */
   public void restore(InputStream snapshot) {
     follow();
-    replace(new State(release.oldestLevel()));
+    replace(new State(release.firstLevel()));
     replace(Snapshots.read(snapshot, release));
   }
 

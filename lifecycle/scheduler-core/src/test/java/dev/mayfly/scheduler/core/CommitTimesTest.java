@@ -42,9 +42,4 @@ class CommitTimesTest {
 
     assertThat(tables.workerOf(insert).grant.getBases(0).getNowMs()).isEqualTo(1234);
   }
-
-  @Test
-  void nothingIsLoggedBeforeTheLevelIsRaised() {
-    assertThat(OpenCommits.closing(1, TableRig.beforeTheRaise().rig.core.state())).isEmpty();
-  }
 }

@@ -10,8 +10,6 @@ import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.CatalogRecord;
-import dev.mayfly.proto.LogRecord;
-import dev.mayfly.proto.RaiseLevel;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.core.state.catalog.GrantLists;
 import dev.mayfly.testports.KnownBug;
@@ -23,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grants that were passed on before level 6, when none named its grantor. */
 class EarlierGrantsTest {
-  private final RightsRig sql = RightsRig.withATeam(TableRig.beforeTheRaise());
+  private final RightsRig sql = RightsRig.withATeam(TableRig.sealedAtLevelFive());
 
   @ParameterizedTest
   @MethodSource("dev.mayfly.scheduler.core.RightsRig#waysToPassOn")
@@ -96,7 +94,7 @@ class EarlierGrantsTest {
   /** Its copies are those of the history above, so no trace can end only one of the two grants. */
   @Test
   void anAdministratorsGrantStaysIfHeLostAnOptionThatHeDidNotNeed() {
-    RightsRig twin = RightsRig.withATeam(TableRig.beforeTheRaise());
+    RightsRig twin = RightsRig.withATeam(TableRig.sealedAtLevelFive());
     grantAndLoseTheOption(twin, BO);
     grantAndLoseTheOption(sql, new Event.Caller("bo", true));
     assertThat(sql.rig.written).isNotEmpty().isEqualTo(twin.rig.written);
@@ -135,6 +133,7 @@ class EarlierGrantsTest {
     String copy = CatalogObjects.copyKey(sql.rig.core.state().catalog().lastServed());
     sql.run(BO, sql.right(GRANT, "t", "di"));
     assertThat(sql.rig.objects.remove(copy)).isTrue();
+    assertThat(sql.rig.objects.remove(CatalogObjects.spareOf(copy))).isTrue();
 
     raiseAndRevokeFromBo();
 
@@ -156,8 +155,9 @@ class EarlierGrantsTest {
   }
 
   private void raise() {
-    sql.rig.apply(LogRecord.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(6)));
-    assertThat(sql.rig.core.state().level()).isEqualTo(6);
+    assertThat(sql.rig.core.state().catalog().grantorsKnown()).isFalse();
+    sql.rig.sealsAsAtLevelFive = false;
+    sql.rig.failOver();
   }
 
   private void raiseAndRevokeFromBo() {

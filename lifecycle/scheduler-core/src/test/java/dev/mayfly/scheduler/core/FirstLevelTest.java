@@ -46,7 +46,7 @@ class FirstLevelTest {
     acceptLossAfter(emptyLog);
 
     assertThat(level()).isEqualTo(OLD);
-    assertThat(rig.markers).allMatch(key -> key.contains("-ours-"));
+    assertThat(rig.markers).allMatch(key -> MarkerKey.parse(key).orElseThrow().level() <= OLD);
   }
 
   @Test

@@ -98,25 +98,6 @@ class GroupsTest {
   }
 
   @Test
-  void noSparedJobIsLoggedBeforeTheRaise() {
-    Rig old = new Rig(1);
-    old.beginBeforeTheRaise();
-    TableRig early = new TableRig(old);
-    early.define(
-        ANA, WriteSpec.newBuilder().setName(TableRig.name("")).setKind(WriteSpec.Kind.SCHEMA));
-    early.define(ANA, creation("t"));
-    WriteSpec.Builder rollBack = early.write(Action.COMMIT, "t").setRolledBackTo(1);
-
-    String job =
-        early.submit(
-            ANA,
-            TransactionSpec.newBuilder()
-                .addWrites(rollBack.build().toBuilder().addSparedJobs(anas)));
-    assertThat(old.core.state().job(job).transaction().getWritesList())
-        .containsExactly(rollBack.build());
-  }
-
-  @Test
   void aRollBackThatPartsAGroupRefusesOnlyTheKeysThatItUndoes() {
     tables.commit(carrier, 1, List.of());
 

@@ -91,17 +91,6 @@ class KeptFoldersTest {
     assertThat(deadAmong(List.of(folderOf(first) + "7.state"))).isEmpty();
   }
 
-  @Test
-  void aWorkerMayKeepThemOnlyOnceTheLevelIsRaised() {
-    rig.submit(ANA, stage(1));
-    assertThat(rig.dial().grant.getMayKeepFolders()).isTrue();
-
-    Rig earlier = new Rig(4);
-    earlier.beginBeforeTheRaise();
-    earlier.submit(ANA, stage(1));
-    assertThat(earlier.dial().grant.getMayKeepFolders()).isFalse();
-  }
-
   private List<String> deadAmong(List<String> keys) {
     State state = rig.core.state();
     return state.job(job).deadAmong(keys, state.lastToken());

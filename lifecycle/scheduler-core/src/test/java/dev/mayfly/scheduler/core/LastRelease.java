@@ -27,7 +27,7 @@ final class LastRelease {
   private static final Map<String, EnumDescriptorProto> ENUMS = new HashMap<>();
 
   static {
-    try (InputStream in = LastRelease.class.getResourceAsStream("/messages-of-0.5.0.pb")) {
+    try (InputStream in = LastRelease.class.getResourceAsStream("/messages-of-0.6.0.pb")) {
       for (var file : FileDescriptorSet.parseFrom(in).getFileList()) {
         learn("." + file.getPackage(), file.getMessageTypeList(), file.getEnumTypeList());
       }
@@ -50,7 +50,7 @@ final class LastRelease {
 
   /** Until the level is raised, an entry may hold nothing new. */
   static void assertCouldRead(LogEntry entry) {
-    if (entry.getFormatVersion() != Release.CURRENT.oldestLevel()) {
+    if (entry.getFormatVersion() > Release.CURRENT.oldestLevel()) {
       return;
     }
     List<String> unknown = new ArrayList<>();
@@ -59,7 +59,7 @@ final class LastRelease {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    assertThat(unknown).as("what is logged before the raise, and new since 0.5.0").isEmpty();
+    assertThat(unknown).as("what is logged before the raise, and new since 0.6.0").isEmpty();
   }
 
   private static void check(String type, byte[] message, List<String> unknown) throws IOException {

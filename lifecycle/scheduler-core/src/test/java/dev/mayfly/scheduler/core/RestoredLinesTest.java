@@ -78,7 +78,7 @@ class RestoredLinesTest {
 
   @Test
   void anEntryThatLeftNoTraceInTheLogDoesNotGoBackToItsFormerOwner() {
-    TableRig earlier = TableRig.beforeTheRaise();
+    TableRig earlier = TableRig.sealedAtLevelFive();
     earlier.define(ANA, creation("t"));
     Runnable backup = earlier.rig.backUpBucket();
     earlier.define(ROOT, earlier.write(Action.SET_OWNER, "t").setUser("bo"));

@@ -69,6 +69,10 @@ final class Rig {
   Predicate<Effect.StorageWork> storageFails = _ -> false;
   Event.ChoreResult failure = new Event.Failed("503 SlowDown");
   boolean logStalled;
+
+  /** Whether seals lose the fields that level 6 added, so that the log is as level 5 left it. */
+  boolean sealsAsAtLevelFive;
+
   int clientLevel;
   SchedulerCore core;
   Instant now = Instant.parse("2027-01-05T00:00:00Z");
@@ -147,10 +151,15 @@ final class Rig {
    */
   void beginBeforeTheRaise() {
     int level = Release.CURRENT.oldestLevel();
+    beginAs(new Release("last", level, level));
+    handOverTo(Release.CURRENT);
+  }
+
+  /** Begins again as a new cluster of another release. Call it first. */
+  void beginAs(Release release) {
     markers.clear();
     core = new SchedulerCore(settings, "ours", random, effects::add);
-    handOverTo(new Release("last", level, level));
-    handOverTo(Release.CURRENT);
+    handOverTo(release);
   }
 
   /** A new cluster with an empty log, which is given this one's bucket. */
@@ -410,9 +419,24 @@ final class Rig {
     }
   }
 
+  private LogRecord asLogged(LogRecord record) {
+    if (!sealsAsAtLevelFive || !record.getCatalog().hasSeal()) {
+      return record;
+    }
+    var seal =
+        record.getCatalog().getSeal().toBuilder()
+            .clearKeepsOrigins()
+            .clearPassedOn()
+            .clearLapsed()
+            .clearTraced()
+            .clearReservePercent()
+            .clearClearsDroppedRoles();
+    return record.toBuilder().setCatalog(record.getCatalog().toBuilder().setSeal(seal)).build();
+  }
+
   private void perform(Effect effect) {
     switch (effect) {
-      case Effect.Propose(LogRecord record) -> proposed.add(record);
+      case Effect.Propose(LogRecord record) -> proposed.add(asLogged(record));
       case Effect.Send send ->
           on(send.connection()).forEach(worker -> worker.receive(send.message()));
       case Effect.Close close -> on(close.connection()).forEach(worker -> worker.connection = 0);

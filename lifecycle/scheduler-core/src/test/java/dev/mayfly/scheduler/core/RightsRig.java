@@ -70,7 +70,12 @@ final class RightsRig {
   }
 
   void run(Event.Caller user, WriteSpec.Builder write) {
-    assertThat(outcomeOf(tables.define(user, write))).isEqualTo(CommitStatus.Outcome.COMMITTED);
+    String job = tables.define(user, write);
+    if (rig.sealsAsAtLevelFive) {
+      // No trace of the grantors reaches the log, so each change of rights waits for another.
+      rig.passSeconds(1);
+    }
+    assertThat(outcomeOf(job)).isEqualTo(CommitStatus.Outcome.COMMITTED);
   }
 
   /** Grants or revokes SELECT, or the membership of a role. */

@@ -3,7 +3,6 @@ package dev.mayfly.scheduler.core;
 import static dev.mayfly.proto.WriteSpec.Action.CREATE;
 import static dev.mayfly.proto.WriteSpec.Action.DROP;
 import static dev.mayfly.proto.WriteSpec.Action.GRANT;
-import static dev.mayfly.proto.WriteSpec.Action.REVOKE;
 import static dev.mayfly.proto.WriteSpec.Action.SET_OWNER;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.BO;
@@ -67,17 +66,6 @@ class RoleNamesTest {
     assertThat(refusalOf(sql, sql.write(DROP, "@team"))).contains("owns s.t");
 
     sql.run(ROOT, sql.write(SET_OWNER, "t").setUser("ana"));
-    sql.run(ROOT, sql.write(DROP, "@team"));
-  }
-
-  @Test
-  void beforeTheRaiseSoDoesOneWithAGrant() {
-    RightsRig sql = withATeam(TableRig.beforeTheRaise());
-    sql.run(ANA, sql.right(GRANT, "t", "team"));
-
-    assertThat(refusalOf(sql, sql.write(DROP, "@team"))).contains("has a grant on s.t");
-
-    sql.run(ANA, sql.right(REVOKE, "t", "team"));
     sql.run(ROOT, sql.write(DROP, "@team"));
   }
 

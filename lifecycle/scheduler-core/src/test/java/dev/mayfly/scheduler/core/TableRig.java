@@ -53,6 +53,15 @@ final class TableRig {
     return tables;
   }
 
+  /** For a catalog whose commits so far were all made at level 5. */
+  static TableRig sealedAtLevelFive() {
+    TableRig tables = new TableRig(new Rig(8));
+    tables.rig.beginBeforeTheRaise();
+    tables.rig.sealsAsAtLevelFive = true;
+    tables.createSchema();
+    return tables;
+  }
+
   private void createSchema() {
     define(ANA, WriteSpec.newBuilder().setName(name("")).setKind(WriteSpec.Kind.SCHEMA));
   }

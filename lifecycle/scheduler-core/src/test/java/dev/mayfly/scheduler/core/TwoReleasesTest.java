@@ -12,7 +12,6 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -128,26 +127,6 @@ class TwoReleasesTest {
     assertThat(drained.working).as("the drained host has a task").isFalse();
     rig.passSeconds(30);
     assertThat(rig.dial("a").working || drained.working).as("the drain has ended").isTrue();
-  }
-
-  /** Nothing is logged, since the last release would not know the record. */
-  @Test
-  void aDrainOutlastsAFailoverBeforeTheLevelIsRaised() {
-    rig.beginBeforeTheRaise();
-    rig.submit(ANA, stage(1));
-    rig.handle(new Event.Drain("a", Duration.ofSeconds(30)));
-    ScriptedWorker drained = rig.dial("a");
-    rig.passSeconds(1);
-    assertThat(drained.working).isFalse();
-
-    rig.failOver();
-    drained.dial(false);
-    rig.passSeconds(1);
-
-    KnownBug.shows(
-        "failover-forgets-a-drain",
-        "the drained host has a task",
-        () -> assertThat(drained.working).as("the drained host has a task").isFalse());
   }
 
   @Test

@@ -44,7 +44,6 @@ public final class TableChecks {
 
   private final ReleaseChecks releases;
   private int served;
-  private int lastBelowLevelSix;
 
   TableChecks(World world, Accounts accounts, OutputChecks output, Bucket bucket) {
     this.world = world;
@@ -61,11 +60,6 @@ public final class TableChecks {
   /** The catalog after each number of commits. */
   public List<TableModel> history() {
     return List.copyOf(history);
-  }
-
-  /** The number of the last commit that was sealed before the cluster had level 6. */
-  public int lastBelowLevelSix() {
-    return lastBelowLevelSix;
   }
 
   int served() {
@@ -123,7 +117,6 @@ public final class TableChecks {
               : Branch.KEYED_APPEND_RODE_ALONG);
     }
     history.add(after);
-    lastBelowLevelSix = state.level() < 6 ? history.size() - 1 : lastBelowLevelSix;
     Invariant.WRITES_ARE_SERIALIZABLE.require(
         after.matches(state.catalog().sealed(), bucket),
         () -> "after job " + job.id + ", the tables are not " + history.getLast().tables());

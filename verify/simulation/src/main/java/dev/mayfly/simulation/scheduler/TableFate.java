@@ -7,13 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/**
- * What became of tables in a run's history, through all their replacements.
- *
- * @param lastUntraced the last commit below level 6. Up to there, the log keeps no trace of what is
- *     dropped or replaced
- */
-record TableFate(List<TableModel> history, int lastUntraced) {
+/** What became of tables in a run's history, through all their replacements. */
+record TableFate(List<TableModel> history) {
   /** Whether a table keeps its grant if a log at one commit meets a backup of an earlier one. */
   boolean keepsGrant(String id, int backup, int log) {
     var last = withId(backup, id).orElseThrow();
@@ -36,8 +31,6 @@ record TableFate(List<TableModel> history, int lastUntraced) {
       TableModel.Table replacement = history.get(commit).tables().get(last.getKey());
       if (same.isPresent()) {
         last = same.get();
-      } else if (commit <= lastUntraced) {
-        return isLastOfNameGranted(name, log);
       } else if (replacement == null) {
         dropped = true;
       } else {
@@ -53,7 +46,7 @@ record TableFate(List<TableModel> history, int lastUntraced) {
     Map<Integer, Integer> brought = new HashMap<>();
     Map<String, Integer> ofNames = new HashMap<>();
     Map<String, Integer> ofTables = new HashMap<>();
-    for (int commit = lastUntraced + 1; commit <= log; commit++) {
+    for (int commit = 1; commit <= log; commit++) {
       for (String revoked : history.get(commit).revoked()) {
         ofNames.put(revoked, commit);
         ofTables.put(revoked, commit);
@@ -85,9 +78,7 @@ record TableFate(List<TableModel> history, int lastUntraced) {
     for (int commit = log; commit > 0; commit--) {
       TableModel.Table table = history.get(commit).tables().get(name);
       if (table != null) {
-        return table.granted()
-            && (commit == log
-                || (commit >= lastUntraced && withId(commit + 1, table.id()).isEmpty()));
+        return table.granted() && (commit == log || withId(commit + 1, table.id()).isEmpty());
       }
     }
     return false;

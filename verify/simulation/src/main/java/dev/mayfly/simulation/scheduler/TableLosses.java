@@ -202,7 +202,7 @@ public final class TableLosses implements Bucket.Watcher {
   /** The run's history gives one right answer. On a partial disk, given-up copies may take more. */
   private void requireGrants(CatalogRecord entry, Catalog logged, int kept, boolean whole) {
     int last = (int) Math.min(logged.lastSealed().getSequence(), history.size() - 1);
-    var fate = new TableFate(history, around.oracle().tables().lastBelowLevelSix());
+    var fate = new TableFate(history);
     boolean granted = fate.keepsGrant(entry.getId(), kept, kept);
     boolean stays = granted && fate.keepsGrant(entry.getId(), kept, Math.max(kept, last));
     Invariant.RIGHTS_HOLD.require(

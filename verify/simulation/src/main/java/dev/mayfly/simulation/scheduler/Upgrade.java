@@ -18,10 +18,9 @@ import java.util.Objects;
  * member and each request draws one of two, so members also go back, and a job's tries may differ.
  */
 final class Upgrade {
-  /** They know lower levels than any real release, so that the level can rise often. */
-  static final Release NEW = new Release("new", 1, Release.CURRENT.level());
+  static final Release NEW = Release.CURRENT;
 
-  private static final Release OLD = new Release("old", 1, NEW.level() - 1);
+  private static final Release OLD = new Release("old", NEW.oldestLevel(), NEW.oldestLevel());
 
   final long endsAtMs;
   private final World world;

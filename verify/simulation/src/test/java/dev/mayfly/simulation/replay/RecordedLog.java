@@ -6,7 +6,6 @@ import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
-import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -58,7 +57,7 @@ record RecordedLog(long seed, byte[] start, List<LogEntry> entries, List<String>
     SchedulerCore core =
         new SchedulerCore(
             Settings.DEFAULTS,
-            _ -> StragglerPolicy.Remedy.WAIT,
+            null, // It never leads, and the last release has another type of policy.
             new Release("replay", 1, Release.CURRENT.level()),
             "replay",
             new Random(1),

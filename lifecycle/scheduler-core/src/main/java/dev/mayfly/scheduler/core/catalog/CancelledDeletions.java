@@ -21,14 +21,11 @@ import java.util.stream.Stream;
  * @param views by their next refresh
  */
 public record CancelledDeletions(List<EntryName> tables, List<EntryName> views) {
-  private static final int LEVEL_OF_RENEWALS = 6;
-
   /** The record that renews those of dropped entries, if no table is left for an expiry. */
   public static Optional<LogRecord.Builder> renewal(State state) {
     Catalog catalog = state.catalog();
     boolean isNeeded =
-        state.level() >= LEVEL_OF_RENEWALS
-            && in(catalog).tables().isEmpty()
+        in(catalog).tables().isEmpty()
             && cancelledIn(catalog).stream().anyMatch(EntryRelease::getDropped);
     return isNeeded
         ? Optional.of(

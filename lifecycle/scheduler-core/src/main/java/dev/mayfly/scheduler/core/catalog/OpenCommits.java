@@ -21,8 +21,6 @@ public final class OpenCommits {
   /** The log's times may be ahead of this leader's clock. */
   private static final Duration SKEW = Duration.ofMinutes(15);
 
-  private static final int LEVEL_OF_LOGGED_PAST = 6;
-
   private OpenCommits() {}
 
   /**
@@ -30,7 +28,7 @@ public final class OpenCommits {
    * the log holds one.
    */
   public static Optional<LogRecord.Builder> closing(long pastMs, State state) {
-    return state.level() < LEVEL_OF_LOGGED_PAST || pastMs <= state.pastMs()
+    return pastMs <= state.pastMs()
         ? Optional.empty()
         : Optional.of(
             LogRecord.newBuilder().setCatalog(CatalogStep.newBuilder().setPastMs(pastMs)));

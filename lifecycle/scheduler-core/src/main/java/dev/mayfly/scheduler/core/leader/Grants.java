@@ -11,7 +11,6 @@ import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.KeptFolders;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.core.state.Task;
@@ -51,7 +50,7 @@ record Grants(
             .setFastestBytesPerSecond(writes.fastestBytesPerSecond())
             .setQuickestAnswerMs(context.quickestAnswerMs())
             .setSpeeds(speedsFor(task.job()))
-            .setMayKeepFolders(context.state.level() >= KeptFolders.LEVEL)
+            .setMayKeepFolders(true)
             .setWhole(!task.canBeCut())
             .setAlone(!task.canBeCut() && task.stage().taskCount() <= FEW_TASKS)
             .setMeanTimeToLossMs(meanTimeToLossMs(task.stage()));

@@ -21,7 +21,6 @@ import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.retries.KeyPolicy;
-import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.LoggedVersions;
 import dev.mayfly.scheduler.core.state.StatementLine;
@@ -179,7 +178,7 @@ final class Requests {
         SubmitJob.newBuilder()
             .setJob(request.job())
             .setAnalyst(request.caller().analyst())
-            .setSpec(Groups.forLevel(context.state.level(), request.spec()))
+            .setSpec(request.spec())
             .setInputHash(request.inputHash())
             .setRenewUntilMs(reservationEndMs())
             .setMaxTasks(context.settings.maxTasks())

@@ -8,9 +8,6 @@ import java.util.SequencedMap;
 
 /** Until when each drained host is to get no task, for the next leader to know. */
 public final class DrainedHosts {
-  /** Drains are logged from this level. */
-  public static final int LEVEL = 6;
-
   private static final int MOST = 10_000;
 
   private final SequencedMap<String, SavedDrain> byHost = new LinkedHashMap<>();

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.state;
 
-import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.Offer;
 import dev.mayfly.proto.Rider;
 import dev.mayfly.proto.Right;
@@ -17,26 +16,7 @@ import java.util.Set;
  * riders, are sealed and served with it.
  */
 public final class Groups {
-  private static final int LEVEL_OF_SPARED_JOBS = 6;
-
   private Groups() {}
-
-  /** At an earlier level, a roll-back that parts a group refuses the keys of all its jobs. */
-  public static JobSpec forLevel(int level, JobSpec spec) {
-    if (level >= LEVEL_OF_SPARED_JOBS || !spec.hasTransaction()) {
-      return spec;
-    }
-    JobSpec.Builder earlier = spec.toBuilder();
-    for (int at = 0; at < spec.getTransaction().getWritesCount(); at++) {
-      WriteSpec write = spec.getTransaction().getWrites(at);
-      if (write.getSparedJobsCount() > 0) {
-        earlier.setTransaction(
-            earlier.getTransaction().toBuilder()
-                .setWrites(at, write.toBuilder().clearSparedJobs()));
-      }
-    }
-    return earlier.build();
-  }
 
   /**
    * Whether a job only adds rows to one table that it does not read, and so meets no change of

@@ -11,9 +11,6 @@ import java.util.Set;
  * that such a folder holds was written for the same task.
  */
 public final class KeptFolders {
-  /** The first level whose members know them. */
-  public static final int LEVEL = 6;
-
   private KeptFolders() {}
 
   static String folderOf(String key) {

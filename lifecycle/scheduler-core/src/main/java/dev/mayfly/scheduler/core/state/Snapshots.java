@@ -73,7 +73,7 @@ public final class Snapshots {
   public static State read(InputStream bytes, Release reader) {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     SavedState saved = next(in, SavedState.parser());
-    reader.requireSupportOf(saved.getFormatVersion());
+    reader.requireReadable(saved.getFormatVersion());
     State state = new State(saved.getFormatVersion());
     state.lastToken = saved.getLastToken();
     state.markers().load(saved.getMarkers());

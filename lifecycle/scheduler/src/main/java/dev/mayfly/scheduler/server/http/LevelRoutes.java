@@ -9,7 +9,6 @@ import dev.mayfly.scheduler.api.LevelStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
-import dev.mayfly.scheduler.core.state.DrainedHosts;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Peers;
 import java.time.Duration;
@@ -38,9 +37,8 @@ record LevelRoutes(Api.Services services, Releases releases) {
     Json.check(drain.seconds() >= 0 && drain.seconds() <= 3600, "seconds must be from 0 to 3600");
     String host = Json.text(drain.host(), "host", 255);
     var logged = DrainHost.newBuilder().setHost(host).setSeconds(drain.seconds());
-    if (services.driver().level() >= DrainedHosts.LEVEL
-        && !services.append(
-            services.log().status().term(), LogRecord.newBuilder().setDrainHost(logged))) {
+    if (!services.append(
+        services.log().status().term(), LogRecord.newBuilder().setDrainHost(logged))) {
       throw RefusedException.unavailable("the leader is changing");
     }
     var event = new Event.Drain(host, Duration.ofSeconds(drain.seconds()));

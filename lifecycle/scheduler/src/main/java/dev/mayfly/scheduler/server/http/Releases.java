@@ -55,7 +55,8 @@ final class Releases {
   }
 
   synchronized void admit(Release stated, String user, int level) {
-    Optional<String> problem = stated.problemAt(level, "this client");
+    // A leader's first records bring an older log up to that level.
+    Optional<String> problem = stated.problemAt(Math.max(level, own.oldestLevel()), "this client");
     if (problem.isPresent()) {
       throw Json.invalid(problem.get());
     }

@@ -4,7 +4,6 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.Rejection;
-import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobSource;
@@ -16,7 +15,6 @@ import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
-import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.server.loop.Driver;
 import java.util.List;
@@ -38,7 +36,7 @@ record Secrecy(Driver driver) {
       boolean lists = planned.getName().equals(SubmitRequest.LISTING);
       return planned.toBuilder().setConfidential(lists && !access.trusted()).build();
     }
-    JobSpec spec = atLevel(planned, access);
+    JobSpec spec = withTrust(planned, access);
     if (access.trusted() || transaction.reads().stream().noneMatch(Read::indirect)) {
       return spec;
     }
@@ -55,17 +53,8 @@ record Secrecy(Driver driver) {
     return spec.toBuilder().setConfidential(hides).build();
   }
 
-  private JobSpec atLevel(JobSpec planned, Access access) {
-    TransactionSpec.Builder logged = planned.getTransaction().toBuilder();
-    if (driver.level() >= Transactions.LEVEL_OF_ORIGINS) {
-      logged.setUntrusted(!access.trusted());
-    } else {
-      logged.clearReads();
-      planned
-          .getTransaction()
-          .getReadsList()
-          .forEach(read -> logged.addReads(read.toBuilder().clearName().clearPast()));
-    }
+  private JobSpec withTrust(JobSpec planned, Access access) {
+    var logged = planned.getTransaction().toBuilder().setUntrusted(!access.trusted());
     return planned.toBuilder().setTransaction(logged).build();
   }
 

@@ -90,7 +90,7 @@ public final class Driver implements AutoCloseable {
   private long ticks;
   private volatile boolean runsJobs;
   private volatile boolean leadsNoJob;
-  private volatile int level = SchedulerCore.LOG_FORMAT;
+  private volatile int level = Release.FIRST_LEVEL;
   private volatile boolean vouchedFor;
 
   /**
@@ -343,7 +343,7 @@ public final class Driver implements AutoCloseable {
     follow();
 
     leading = new Leading(term, new Proposals(), new Links(), new Waiters());
-    if (core.state().level() < Release.CURRENT.level()) {
+    if (core.state().level() == Release.FIRST_LEVEL) {
       earlierUsers.accept(NamedUsers.in(core.state()), false);
     }
     guarded(() -> core.lead(clock.instant()));
@@ -419,7 +419,8 @@ public final class Driver implements AutoCloseable {
         if (audit != null) {
           audit.add(applied);
         }
-        if (applied.record().hasRaiseLevel() && applied.outcome() == Outcome.DONE) {
+        if (applied.record().getRaiseLevel().getLevel() == Release.FIRST_LEVEL + 1
+            && applied.outcome() == Outcome.DONE) {
           earlierUsers.accept(NamedUsers.in(core.state()), true);
         }
         if (applied.record().hasSeal() && applied.outcome() == Outcome.DONE) {

@@ -27,7 +27,7 @@ import java.util.Set;
  * all other records have not changed.
  */
 final class Translation {
-  static final int LEVEL = Release.CURRENT.oldestLevel();
+  static final int LEVEL = Release.FIRST_LEVEL;
 
   private static final String REFUSED_SEAL =
       "Mayfly 0.4.0 refused to publish this job's result; its reason was not kept in the upgrade";

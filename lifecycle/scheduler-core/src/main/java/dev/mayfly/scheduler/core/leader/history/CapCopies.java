@@ -25,7 +25,6 @@ import java.util.regex.Pattern;
  * caps, so a log that has reached that marker knows them, or later ones.
  */
 public final class CapCopies {
-  private static final int FIRST_LEVEL = 6;
   private static final int LONGEST_BYTES = 8 << 20;
   private static final Pattern KEY = Pattern.compile(Layout.CAPS + "\\d{12}-\\p{XDigit}+");
   private static final Effect.ListKeys LIST = new Effect.ListKeys(Layout.CAPS);
@@ -51,7 +50,7 @@ public final class CapCopies {
 
   /** An earlier leader may have died before its copy, and an accepted disk may have an old one. */
   public void tick() {
-    if (busy || !vouching.trusted() || context.state.level() < FIRST_LEVEL) {
+    if (busy || !vouching.trusted()) {
       return;
     }
     if (due || era != context.state.markers().era()) {

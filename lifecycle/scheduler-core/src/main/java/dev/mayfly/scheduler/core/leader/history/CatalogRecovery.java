@@ -46,9 +46,6 @@ final class CatalogRecovery {
    */
   private static final long GAP = 1_000_000;
 
-  /** From this level on, a catalog knows its grantors and the rights of dropped entries. */
-  private static final int LEVEL_OF_RIGHTS = 6;
-
   /** How the name of a commit that accepts a loss begins, in the place of a job's id. */
   private static final String LOSS = "loss";
 
@@ -428,38 +425,28 @@ final class CatalogRecovery {
             .setPrevious(rebuilt.lastServed())
             .setAfterLoss(after)
             .build();
-    int level = level();
     Runnable store =
         () ->
             Steps.inTurn(
-                SpareCopies.keysOf(after.getLast(), level),
+                SpareCopies.keysOf(after.getLast()),
                 (key, next) ->
                     witness.run(
                         new Effect.Put(key, CatalogObjects.encode(closing)), _ -> next.run()),
-                () -> vouching.raiseLevel(level, () -> vouching.log(recordOf(after), then)));
-    marks.mend(() -> StoredReports.write(witness, level, after.getEra(), report, store));
-  }
-
-  private int level() {
-    return Math.max(context.state.level(), fence.foundLevel());
+                () ->
+                    vouching.raiseLevel(
+                        fence.foundLevel(), () -> vouching.log(recordOf(after), then)));
+    marks.mend(() -> StoredReports.write(witness, after.getEra(), report, store));
   }
 
   private LogRecord.Builder recordOf(SavedCatalog after) {
     RestoreCatalog.Builder restore =
         RestoreCatalog.newBuilder()
-            .setCatalog(inTheLog(after))
+            .setCatalog(after)
             .addAllKept(keptOfJobs)
             .addAllGivenUp(givenUpOfJobs)
             .addAllDamaged(damagedCommits)
             .setOthersUnknown(newestGap > shared.last());
     return LogRecord.newBuilder().setCatalog(CatalogStep.newBuilder().setRestore(restore));
-  }
-
-  /** An old log's jobs can hold up its raise. It then learns of grantors from the closing copy. */
-  private SavedCatalog inTheLog(SavedCatalog after) {
-    return context.state.level() >= LEVEL_OF_RIGHTS
-        ? after
-        : after.toBuilder().clearGrantorsKnown().clearDroppedRights().build();
   }
 
   /**
@@ -513,10 +500,8 @@ final class CatalogRecovery {
       Spans.undo(entry, lost == null ? entry.getVersion() : lost.version() - 1, era);
       after.addEntries(entry);
     }
-    if (level() >= LEVEL_OF_RIGHTS) {
-      after.addAllDroppedRights(rights.ofDropped());
-    }
     return after
+        .addAllDroppedRights(rights.ofDropped())
         .setLast(
             CommitId.newBuilder()
                 .setSequence(era)

@@ -14,12 +14,10 @@ import java.util.stream.Collectors;
 
 /** Reads the copies of commits, and puts back from their spares those that storage has lost. */
 public record SpareCopies(EntryCopies.Storage storage) {
-  private static final int FIRST_LEVEL = 6;
-
-  /** Where a cluster of some level stores a commit. */
-  public static List<String> keysOf(CommitId commit, int level) {
+  /** Where a commit is stored. */
+  public static List<String> keysOf(CommitId commit) {
     String copy = CatalogObjects.copyKey(commit);
-    return level < FIRST_LEVEL ? List.of(copy) : List.of(copy, CatalogObjects.spareOf(copy));
+    return List.of(copy, CatalogObjects.spareOf(copy));
   }
 
   /** Calls back with the bytes of a copy, which are sound if its spare is. */

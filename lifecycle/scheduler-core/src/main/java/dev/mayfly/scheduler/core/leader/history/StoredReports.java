@@ -12,14 +12,13 @@ import java.util.function.Consumer;
  * accepts the loss, and the leader or the operator's command may die before it is told.
  */
 final class StoredReports {
-  private static final int FIRST_LEVEL = 6;
   private static final int LONGEST_BYTES = 64 << 20;
   private static final String PREFIX = Layout.ROOT + "loss-reports/";
 
   private StoredReports() {}
 
-  static void write(DiskWitness witness, int level, long era, LossReport report, Runnable then) {
-    if (level < FIRST_LEVEL || report.lines().isEmpty()) {
+  static void write(DiskWitness witness, long era, LossReport report, Runnable then) {
+    if (report.lines().isEmpty()) {
       then.run();
     } else {
       ByteString text = ByteString.copyFromUtf8(String.join("\n", report.lines()));

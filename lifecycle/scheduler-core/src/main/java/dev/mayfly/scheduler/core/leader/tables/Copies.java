@@ -80,7 +80,7 @@ final class Copies {
       } else {
         CatalogCommit commit = commits.get(index);
         Steps.forAll(
-            SpareCopies.keysOf(commit.getSummary().getId(), context.state.level()),
+            SpareCopies.keysOf(commit.getSummary().getId()),
             (key, done) -> put(key, commit, done),
             () -> copy(index + 1));
       }

@@ -15,8 +15,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the copies for {@link EarlierGrantors}, once the level allows a seal to carry its result.
- * Until then no job seals that could change a right.
+ * Reads the copies for {@link EarlierGrantors}, so that a seal can carry its result. Until then no
+ * job seals that could change a right.
  */
 final class GrantorTrace {
   private final LeaderContext context;
@@ -32,8 +32,7 @@ final class GrantorTrace {
   }
 
   private boolean isDue() {
-    return context.state.level() >= Transactions.LEVEL_OF_ORIGINS
-        && !context.state.catalog().grantorsKnown();
+    return !context.state.catalog().grantorsKnown();
   }
 
   /** Starts, or starts again after a doubt of the bucket. Returns whether any job may seal. */

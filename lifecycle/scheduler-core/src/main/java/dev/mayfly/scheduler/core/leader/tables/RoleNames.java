@@ -17,12 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/**
- * Rights go by name, so a role neither takes a name that has any, nor leaves any under its own.
- *
- * @param clearsGrants whether a seal takes away the grants to a role that it drops
- */
-record RoleNames(Entries sealed, Job job, boolean clearsGrants) {
+/** Rights go by name, so a role neither takes a name that has any, nor leaves any under its own. */
+record RoleNames(Entries sealed, Job job) {
   private static final Set<WriteSpec.Action> NAMING =
       Set.of(WriteSpec.Action.CREATE, WriteSpec.Action.DROP, WriteSpec.Action.RENAME);
 
@@ -58,7 +54,7 @@ record RoleNames(Entries sealed, Job job, boolean clearsGrants) {
               sealed,
               new Proposal(job.id(), job.analyst(), earlier, null, Map.of()),
               List.of(),
-              SealCommit.newBuilder().setClearsDroppedRoles(clearsGrants).build(),
+              SealCommit.newBuilder().setClearsDroppedRoles(true).build(),
               CommitId.getDefaultInstance(),
               0));
       return Optional.of(entries);
@@ -70,7 +66,7 @@ record RoleNames(Entries sealed, Job job, boolean clearsGrants) {
   private Optional<String> problemOf(WriteSpec write, Entries entries) {
     return switch (write.getAction()) {
       case CREATE -> toTake(write.getName(), entries);
-      case DROP -> toLeave(write.getName(), !clearsGrants, entries);
+      case DROP -> toLeave(write.getName(), false, entries);
       default ->
           toLeave(write.getName(), true, entries).or(() -> toTake(write.getNewName(), entries));
     };

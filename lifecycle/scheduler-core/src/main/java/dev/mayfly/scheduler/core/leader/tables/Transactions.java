@@ -48,9 +48,6 @@ public final class Transactions {
   private static final long MOST_BYTES = 16 << 20;
   private static final int RESERVE_PERCENT = 20;
 
-  /** From this level, the log says who passed a grant on, and what a job read by which name. */
-  public static final int LEVEL_OF_ORIGINS = 6;
-
   private final LeaderContext context;
   private final Vouching vouching;
   private final Consumer<Job> proceed;
@@ -174,17 +171,12 @@ public final class Transactions {
               "a table or a view that it reads has been dropped, replaced, rolled back or"
                   + " expired"));
     } else if (!rejectIfOutdated(job)) {
-      if (keepsOrigins()
-          && ((isNew && transaction.getReadsCount() > 0) || keyTurn != transaction.getKeyTurn())) {
+      if ((isNew && transaction.getReadsCount() > 0) || keyTurn != transaction.getKeyTurn()) {
         propose(job, CatalogStep.newBuilder().setAdmit(keyTurn));
       }
       admitted.add(job);
       proceed.accept(job);
     }
-  }
-
-  private boolean keepsOrigins() {
-    return context.state.level() >= LEVEL_OF_ORIGINS;
   }
 
   /** Old rows of a materialized view can be judged only if they have the newest one's sources. */
@@ -281,7 +273,7 @@ public final class Transactions {
   public List<TableBase> basesOf(Job job) {
     List<TableBase> bases =
         job.intent().basesIn(catalog().sealed()).stream()
-            .map(base -> base.toBuilder().setWantsSurvivors(keepsOrigins()).build())
+            .map(base -> base.toBuilder().setWantsSurvivors(true).build())
             .toList();
     // A table may have gone since the stage was opened. The stage is then opened again, and waits.
     if (obstacleIn(catalog().sealed(), job).isPresent()) {
@@ -340,10 +332,8 @@ public final class Transactions {
               .setJudgedAfter(catalog().lastSealed().getSequence())
               .setMaxEntries(MOST_ENTRIES)
               .setMaxBytes(MOST_BYTES);
-      if (keepsOrigins()) {
-        seal.setKeepsOrigins(true).setClearsDroppedRoles(true).setReservePercent(RESERVE_PERCENT);
-        asSealed().noteGrants(job, seal);
-      }
+      seal.setKeepsOrigins(true).setClearsDroppedRoles(true).setReservePercent(RESERVE_PERCENT);
+      asSealed().noteGrants(job, seal);
       if (grantors.complete(job, seal)) {
         sealing.put(job, unbroken);
         propose(job, CatalogStep.newBuilder().setSeal(seal));
@@ -354,7 +344,7 @@ public final class Transactions {
   }
 
   private boolean rejectIfANameWouldPassOnRights(Job job) {
-    Optional<Obstacle> obstacle = new RoleNames(catalog().sealed(), job, keepsOrigins()).obstacle();
+    Optional<Obstacle> obstacle = new RoleNames(catalog().sealed(), job).obstacle();
     obstacle.ifPresent(found -> reject(job, found));
     return obstacle.isPresent();
   }
