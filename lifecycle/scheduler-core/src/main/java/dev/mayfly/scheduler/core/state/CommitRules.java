@@ -116,7 +116,7 @@ final class CommitRules {
         state.pastMs = Math.max(state.pastMs, step.getPastMs());
         yield Verdict.DONE;
       }
-      case STEP_NOT_SET ->
+      case FILED, STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
   }
