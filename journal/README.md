@@ -28,6 +28,7 @@ The testers are models.
 | [checking-the-first-fixes-of-the-sixth-release](checking-the-first-fixes-of-the-sixth-release.md) | What the fixes cost, the scripts, the table checker, and the leads that are left |
 | [checking-the-later-fixes-of-the-sixth-release](checking-the-later-fixes-of-the-sixth-release.md) | The table checker in the project, the scripts again, and more leads |
 | [checking-the-last-fixes-of-the-sixth-release](checking-the-last-fixes-of-the-sixth-release.md) | Where each bug stands by rank, the last regressions, the simulator's long runs, and leads |
+| [where-the-time-goes](where-the-time-goes/README.md) | 0.6.0 at full size: each phase, what the machines did, and why the last were last |
 
 ## The log and the schedulers
 
@@ -44,6 +45,7 @@ The testers are models.
 | [declining-an-upgrade](declining-an-upgrade.md) | A new version reads the log without opening it, and declines while old jobs run |
 | [translating-an-old-log](translating-an-old-log.md) | The outcomes of 0.4.0's records are read from their sequels, and the result is logged |
 | [levels](levels.md) | One number names all formats, and one record raises it |
+| [leaving-level-five](leaving-level-five.md) | A leader raises a log that it can read but not serve |
 | [sizes-of-worker](sizes-of-worker.md) | Each size has its own queue and its part of the slots |
 | [upgrades-with-jobs-running](upgrades-with-jobs-running.md) | Each level has an alias of each function, and a made-up next release tests it |
 | [one-clock-for-a-job](one-clock-for-a-job.md) | Followers keep the leader's time |
