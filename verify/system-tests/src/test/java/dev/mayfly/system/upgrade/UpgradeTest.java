@@ -8,6 +8,7 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Ports;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.KeyMarks;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
@@ -47,7 +48,7 @@ class UpgradeTest {
   @AutoClose Ports.Claim claim;
 
   static List<String> releases() {
-    return List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0");
+    return List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
   }
 
   private void unpack(String release) throws Exception {
@@ -238,50 +239,75 @@ class UpgradeTest {
     }
   }
 
-  @Test
-  void tablesViewsGrantsKeysAndKeptWorkCarryOver() throws Exception {
-    unpack("0.5.0");
+  @ParameterizedTest
+  @ValueSource(strings = {"0.5.0", "0.6.0"})
+  void tablesViewsGrantsAndKeysCarryOverAndOutlastTheRaise(String release) throws Exception {
+    unpack(release);
     Path cluster = folder.resolve("finished");
     Path cy = folder.resolve("cy");
     Command.run(cluster, UP).assertSucceeded();
     try {
-      assertThat(Command.run(cluster, "level").assertSucceeded()).contains("is at level 5");
+      assertThat(Command.run(cluster, "level").assertSucceeded()).contains("is at level 6");
       assertThat(sql(cy, "SELECT * FROM shop.totals")).contains("Lima,10", "Oslo,10").hasSize(3);
       assertThat(sql(cy, "SELECT * FROM shop.oslo")).containsExactly("amount", "10");
       Command.run(cy, "sql", "SELECT * FROM shop.sales").assertFailedWith("shop.sales");
 
-      sql(cluster, folder.resolve("load.sql"), "--param=amount=10", "--key=load/10");
+      repeatSingleStatements(cluster, cy);
+      Path mended = Files.writeString(folder.resolve("numbers.csv"), "n\n2\n3\n");
+      Command.run(cluster, "put", mended, "numbers").assertSucceeded();
+      sql(cluster, folder.resolve("kept.sql"), "--key=numbers");
+
+      raise(cluster);
+
       sql(cluster, folder.resolve("night.sql"), "--key=night");
-      sql(cy, "INSERT INTO shop.notes VALUES (1)", "--key=note");
-      assertThat(sql(cluster, "SELECT * FROM shop.sales ORDER BY city"))
-          .containsExactly("city,amount,rate", "Lima,5,0.25", "Lima,5,0.25", "Oslo,10,0.5");
+      sql(cluster, folder.resolve("kept.sql"), "--key=numbers");
+      repeatSingleStatements(cluster, cy);
+      assertThat(sql(cluster, "SELECT n FROM shop.notes ORDER BY n"))
+          .containsExactly("n", "1", "2", "3");
       assertThat(sql(cluster, "DESCRIBE shop.sales"))
           .anyMatch(row -> row.matches("(?i)rate,real.*"));
-
-      String joined = " FROM shop.sales s JOIN (VALUES 'Oslo') t (city) USING (city)";
-      sql(cluster, "CREATE VIEW shop.joined AS SELECT s.*" + joined, "--dialect=trino");
-      assertThat(sql(cluster, "SHOW CREATE VIEW shop.joined").toString().replace("\"", ""))
-          .as("a view that 0.5.0 can read too")
-          .contains("SELECT s.amount, s.rate" + joined);
-      assertThat(sql(cluster, "SELECT * FROM shop.joined"))
-          .containsExactly("amount,rate", "10,0.5");
 
       sql(cluster, folder.resolve("load.sql"), "--param=amount=30", "--key=load/30");
       sql(cluster, "REFRESH MATERIALIZED VIEW shop.totals");
       assertThat(sql(cy, "SELECT * FROM shop.totals")).contains("Lima,14", "Oslo,40").hasSize(3);
-
-      Path mended = Files.writeString(folder.resolve("numbers.csv"), "n\n2\n3\n");
-      Command.run(cluster, "put", mended, "numbers").assertSucceeded();
-      sql(cluster, folder.resolve("kept.sql"), "--key=numbers");
-      assertThat(sql(cluster, "SELECT n FROM shop.notes ORDER BY n"))
-          .containsExactly("n", "1", "2", "3");
     } finally {
       Command.run(cluster, "down").assertSucceeded();
     }
   }
 
+  private void repeatSingleStatements(Path cluster, Path cy) throws Exception {
+    sql(cluster, folder.resolve("load.sql"), "--param=amount=10", "--key=load/10");
+    sql(cy, "INSERT INTO shop.notes VALUES (1)", "--key=note");
+    assertThat(sql(cluster, "SELECT * FROM shop.sales ORDER BY city"))
+        .containsExactly("city,amount,rate", "Lima,5,0.25", "Lima,5,0.25", "Oslo,10,0.5");
+  }
+
+  /** As the manual says, it first gives up the work that failed jobs have kept. */
+  private static void raise(Path cluster) throws Exception {
+    String obstacles = Command.run(cluster, "level").assertSucceeded();
+    for (var job :
+        Pattern.compile("job (\\w+) of an earlier").matcher(obstacles).results().toList()) {
+      Command.run(cluster, "cancel", job.group(1)).assertSucceeded();
+    }
+    Command.run(cluster, "level", "--raise", Release.CURRENT.level()).assertSucceeded();
+  }
+
   @Test
-  void aNameThatLeftUnderTheLastReleaseIsNotTakenOver() throws Exception {
+  void anUnfinishedJobOfLevelFiveStopsTheStart() throws Exception {
+    unpack("0.5.0");
+    Path cluster = folder.resolve("unfinished");
+    Map<Path, String> bucket = digests(cluster.resolve("storage-1"));
+
+    Command up = Command.run(cluster, UP);
+    Command.run(cluster, "down").assertSucceeded();
+
+    String job = Files.readString(folder.resolve("unfinished-job")).strip();
+    up.assertFailedWith(job, "Start the release that ran them again");
+    assertThat(digests(cluster.resolve("storage-1"))).isNotEmpty().isEqualTo(bucket);
+  }
+
+  @Test
+  void aNameThatLeftAtLevelFiveIsNotTakenOver() throws Exception {
     unpack("0.5.0");
     Path cluster = folder.resolve("finished");
     Path users = cluster.resolve("users");
