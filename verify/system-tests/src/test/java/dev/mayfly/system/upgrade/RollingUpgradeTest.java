@@ -84,7 +84,7 @@ class RollingUpgradeTest {
       }
       Eventually.until("the host has trained the cache", this::workersHaveACache);
       Audit log = cluster.audit();
-      assertThat(log.done("raise_level")).as("a new cluster's own, and the operator's").hasSize(2);
+      assertThat(log.done("raise_level")).as("a new cluster's two, and the operator's").hasSize(3);
       assertThat(log.done("fail")).isEmpty();
       assertThat(log.endings()).doesNotContain("FAILED");
       assertThat(log.results().stream().map(each -> List.of(each.job(), each.stage(), each.task())))

@@ -289,7 +289,9 @@ class UpgradeTest {
         Pattern.compile("job (\\w+) of an earlier").matcher(obstacles).results().toList()) {
       Command.run(cluster, "cancel", job.group(1)).assertSucceeded();
     }
-    Command.run(cluster, "level", "--raise", Release.CURRENT.level()).assertSucceeded();
+    Eventually.until(
+        "the leader has listened for older clients",
+        () -> Command.run(cluster, "level", "--raise", Release.CURRENT.level()).status() == 0);
   }
 
   @Test
