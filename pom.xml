@@ -44,6 +44,7 @@
     <module>stand-ins/platform</module>
     <module>stand-ins/storage-server</module>
     <module>verify/simulation</module>
+    <module>verify/fleet-model</module>
     <module>verify/chaos</module>
     <module>verify/system-tests</module>
     <module>verify/test-ports</module>

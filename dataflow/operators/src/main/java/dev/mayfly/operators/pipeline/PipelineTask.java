@@ -45,6 +45,21 @@ public final class PipelineTask implements ResumableTask {
     this.sinkSpec = sink;
   }
 
+  /** Where its rows come from. */
+  public Source.Spec source() {
+    return sourceSpec;
+  }
+
+  /** What it does to them, in order. */
+  public List<Operator.Spec> operators() {
+    return List.of(operatorSpecs);
+  }
+
+  /** Where they go. */
+  public Sink.Spec sink() {
+    return sinkSpec;
+  }
+
   /** The part of a task's memory that the planner may set aside for tables of a known size. */
   public static long mostReserved(long memoryBudget) {
     return memoryBudget * 2 / 3;

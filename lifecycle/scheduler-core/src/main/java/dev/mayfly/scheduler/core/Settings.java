@@ -84,14 +84,18 @@ public record Settings(
   }
 
   public Settings withSlots(int count) {
-    return withFleet(count, functions);
+    return withFleet(count, functions, speeds);
   }
 
   public Settings withFunctions(List<String> names) {
-    return withFleet(slots, names);
+    return withFleet(slots, names, speeds);
   }
 
-  private Settings withFleet(int count, List<String> names) {
+  public Settings withSpeeds(ClusterSpeeds profile) {
+    return withFleet(slots, functions, profile);
+  }
+
+  private Settings withFleet(int count, List<String> names, ClusterSpeeds profile) {
     return new Settings(
         count,
         names,
@@ -109,6 +113,6 @@ public record Settings(
         maxJobsPerAnalyst,
         maxTasks,
         maxHeldBytes,
-        speeds);
+        profile);
   }
 }

@@ -1,0 +1,94 @@
+package dev.mayfly.fleetmodel;
+
+import dev.mayfly.fleetmodel.ground.Ground;
+import dev.mayfly.fleetmodel.job.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The named scenarios, and the options that vary them. */
+public final class ScenarioOptions {
+  /** The three runs that were measured, and the one that no rig can carry. */
+  enum Name {
+    NIGHT(Workload.Form.NEXT_NIGHT, 40e12, 2.7e9, 3000, 625),
+    WEEK(Workload.Form.FIRST_NIGHT, 40e12, 2.7e9, 3000, 625),
+    WIDE(Workload.Form.QUERY, 5.12e12, 0.34e9, 10_000, 80),
+    WIDE_FULL(Workload.Form.QUERY, 40e12, 2.7e9, 10_000, 625);
+
+    private final Workload.Form form;
+    private final double bytes;
+    private final double fileBytes;
+    private final int slots;
+    private final int linkMbit;
+
+    Name(Workload.Form form, double bytes, double fileBytes, int slots, int linkMbit) {
+      this.form = form;
+      this.bytes = bytes;
+      this.fileBytes = fileBytes;
+      this.slots = slots;
+      this.linkMbit = linkMbit;
+    }
+  }
+
+  @Parameters(
+      paramLabel = "SCENARIO",
+      description =
+          "night or week, on 3,000 workers; wide, on 10,000 with slow links and less input; or"
+              + " wide_full, with 40 TB on 10,000 full links.")
+  private Name name = Name.NIGHT;
+
+  @Option(names = "--workers", description = "Scales the input and the rig's store with them.")
+  private @Nullable Integer workers;
+
+  @Option(names = "--cloud", description = "A core for each worker and S3, in place of the rig.")
+  private boolean cloud;
+
+  @Option(names = "--store-times", description = "Makes the store so many times as fast.")
+  private double storeTimes = 1;
+
+  @Option(names = "--worker-mb", split = ",", description = "The sizes on offer. Default: 2048.")
+  private List<Integer> workerMb = List.of(2048);
+
+  @Option(names = "--skew", description = "Of the accounts, as Zipf's exponent. Default: 1.1.")
+  private double skew = 1.1;
+
+  @Option(names = "--accounts", description = "Default: 1000000.")
+  private int accounts = 1_000_000;
+
+  @Option(names = "--faults", description = "Percent of the invocations. Default: 5.")
+  private double faults = 5;
+
+  @Option(
+      names = "--trouble",
+      split = ",",
+      paramLabel = "HARM@MOMENT",
+      description =
+          "leader, hosts, store or blips; or kill, freeze, crawl or stall, which strike one worker."
+              + " The moments are half and end, of the scan; writing, its last segment; and result.")
+  private List<String> troubles = new ArrayList<>();
+
+  public Scenario scenario() {
+    int slots = Objects.requireNonNullElse(workers, name.slots);
+    if (slots < 1 || accounts < 1 || skew < 0 || storeTimes <= 0 || faults < 0 || faults > 100) {
+      throw new IllegalArgumentException("counts and rates must be positive, and --faults a percentage");
+    }
+    double scale = (double) slots / name.slots;
+    Workload workload =
+        new Workload(name.form, (long) (name.bytes * scale), (long) name.fileBytes, skew, accounts);
+    Ground ground =
+        cloud
+            ? Ground.CLOUD.withStoreTimes(storeTimes)
+            : Ground.RIG.withStoreTimes(storeTimes * scale);
+    return new Scenario(
+        workload,
+        slots,
+        name.linkMbit,
+        List.copyOf(workerMb),
+        ground,
+        faults / 100,
+        troubles.stream().map(Trouble::parse).toList());
+  }
+}

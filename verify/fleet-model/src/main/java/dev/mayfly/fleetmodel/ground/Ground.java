@@ -1,0 +1,54 @@
+package dev.mayfly.fleetmodel.ground;
+
+/**
+ * The machines under a fleet. journal/a-model-of-the-full-size.md says where each figure is from.
+ *
+ * @param fullLinksPerHost how many workers with full links share a host, or zero if each has its
+ *     own core. Workers with slower links share the same hosts as 3,000 with full ones
+ * @param relayNanosPerByte what a host computes to bring a worker its input
+ * @param readMs the usual time until a read's first byte
+ * @param writeMs the same until a write's answer, besides its bytes' time
+ * @param choreMs what one piece of the leader's work in the store takes
+ * @param hungWrites the part of all writes that hang
+ * @param oneQueue whether the exchange's reads, writes and bytes all use up the same machines,
+ *     while input comes from elsewhere. Otherwise all reads share one rate, and writes another
+ */
+public record Ground(
+    double fullLinksPerHost,
+    double relayNanosPerByte,
+    double readMs,
+    double writeMs,
+    double choreMs,
+    double hungWrites,
+    double readsPerSecond,
+    double writesPerSecond,
+    double bytesPerSecond,
+    boolean oneQueue) {
+  /** The time in which cores, links and the store are shared out once. */
+  public static final int ROUND_MS = 50;
+
+  public static final double ROUND_SECONDS = ROUND_MS / 1000.0;
+
+  /** The fleet that measured 0.6.0: 220 hosts of 8 virtual cores, and 32 MinIO nodes. */
+  public static final Ground RIG =
+      new Ground(3000.0 / 220, 2.2, 60, 120, 250, 1e-4, 2200, 2500, 4e9, true);
+
+  /** Lambda and S3 as they are documented. No run has checked it. */
+  public static final Ground CLOUD =
+      new Ground(0, 0, 30, 60, 60, 1e-4, 5500, 3500, Double.POSITIVE_INFINITY, false);
+
+  /** The same, with a store that is so many times as large. */
+  public Ground withStoreTimes(double factor) {
+    return new Ground(
+        fullLinksPerHost,
+        relayNanosPerByte,
+        readMs,
+        writeMs,
+        choreMs,
+        hungWrites,
+        readsPerSecond * factor,
+        writesPerSecond * factor,
+        bytesPerSecond * factor,
+        oneQueue);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.mayfly.fleetmodel.worker;
+
+import dev.mayfly.fleetmodel.ground.Ground;
+import dev.mayfly.fleetmodel.ground.Host;
+import dev.mayfly.fleetmodel.job.Work;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** A process, which gets faster as its code is compiled, and may outlive its invocation. */
+final class Sandbox {
+  private static final double MB_PER_CORE = 1769;
+
+  /** What a scan computes for each byte at first, beyond the usual, with compiling and collecting. */
+  private static final double COLD_NANOS_PER_BYTE = 8;
+
+  /** That falls by a factor of e with every so many bytes. */
+  private static final double BYTES_TO_WARM = 600e6;
+
+  private static final double SECONDS_TO_BOOT = 0.3;
+
+  final Host host;
+  final int memoryMb;
+
+  /** What it has yet to compute before it can dial. */
+  double secondsToBoot = SECONDS_TO_BOOT;
+
+  /** The part of its speed that a fault leaves it. */
+  double health = 1;
+
+  /** All the reads that it has sent, and those that were turned away. */
+  double reads;
+
+  double throttledReads;
+
+  private final Set<Work.Code> loaded = EnumSet.noneOf(Work.Code.class);
+  private double coldNanosPerByte = COLD_NANOS_PER_BYTE;
+
+  Sandbox(Host host, int memoryMb) {
+    this.host = host;
+    this.memoryMb = memoryMb;
+  }
+
+  /** The most that its task can compute in a round, in seconds of the median host's core. */
+  double secondsInARound() {
+    return Ground.ROUND_SECONDS * Math.min(1, memoryMb / MB_PER_CORE) * health / host.slowness;
+  }
+
+  /** What it must compute before this code runs. */
+  double load(Work.Code code) {
+    return loaded.add(code) ? code.secondsAtFirst : 0;
+  }
+
+  double coldNanosPerByte() {
+    return coldNanosPerByte;
+  }
+
+  void scanned(double bytes) {
+    coldNanosPerByte /= 1 + bytes / BYTES_TO_WARM;
+  }
+}
