@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.mayfly</groupId>
-      <artifactId>mayfly-scheduler-core</artifactId>
+      <artifactId>mayfly-fleet-model</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

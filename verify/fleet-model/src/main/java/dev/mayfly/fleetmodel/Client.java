@@ -65,7 +65,8 @@ final class Client {
             .workerMemoryMb(widest.getMemoryMb())
             .build();
     ask(
-        number -> new Event.Reserve(number, ANALYST, request, PublishedVersion.getDefaultInstance()),
+        number ->
+            new Event.Reserve(number, ANALYST, request, PublishedVersion.getDefaultInstance()),
         answer -> {
           job = answer.status().id();
           world.after(UPLOADING_MS, this::submit);

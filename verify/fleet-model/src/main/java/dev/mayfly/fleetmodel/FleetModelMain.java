@@ -63,10 +63,16 @@ public final class FleetModelMain implements Callable<Integer> {
     for (String name : fullest.byName().keySet()) {
       System.out.printf(
           "| %s | %s | %s | %s | %s |%n",
-          name, cell(runs, name, 0), cell(runs, name, 0.5), cell(runs, name, 0.95), cell(runs, name, 1));
+          name,
+          cell(runs, name, 0),
+          cell(runs, name, 0.5),
+          cell(runs, name, 0.95),
+          cell(runs, name, 1));
     }
     Figures slowest =
-        runs.stream().max(Comparator.comparingDouble(each -> each.get(Figures.SECONDS))).orElseThrow();
+        runs.stream()
+            .max(Comparator.comparingDouble(each -> each.get(Figures.SECONDS)))
+            .orElseThrow();
     System.out.printf("%nThe slowest seed is %d.%n", firstSeed + runs.indexOf(slowest));
     return 0;
   }

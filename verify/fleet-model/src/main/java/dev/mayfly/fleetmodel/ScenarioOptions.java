@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -58,6 +59,9 @@ public final class ScenarioOptions {
   @Option(names = "--accounts", description = "Default: 1000000.")
   private int accounts = 1_000_000;
 
+  @Option(names = "--no-early-merges", description = "Leaves them out of the plan.")
+  private boolean unmerged;
+
   @Option(names = "--faults", description = "Percent of the invocations. Default: 5.")
   private double faults = 5;
 
@@ -67,17 +71,32 @@ public final class ScenarioOptions {
       paramLabel = "HARM@MOMENT",
       description =
           "leader, hosts, store or blips; or kill, freeze, crawl or stall, which strike one worker."
-              + " The moments are half and end, of the scan; writing, its last segment; and result.")
+              + " The moments are half and end, of the scan; writing, its last segment; and"
+              + " result.")
   private List<String> troubles = new ArrayList<>();
 
-  public Scenario scenario() {
+  /** The scenario of a command line such as {@code night --workers 300}. */
+  public static Scenario parse(String... arguments) {
+    ScenarioOptions options = new ScenarioOptions();
+    new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
+    return options.scenario();
+  }
+
+  Scenario scenario() {
     int slots = Objects.requireNonNullElse(workers, name.slots);
     if (slots < 1 || accounts < 1 || skew < 0 || storeTimes <= 0 || faults < 0 || faults > 100) {
-      throw new IllegalArgumentException("counts and rates must be positive, and --faults a percentage");
+      throw new IllegalArgumentException(
+          "counts and rates must be positive, and --faults a percentage");
     }
     double scale = (double) slots / name.slots;
     Workload workload =
-        new Workload(name.form, (long) (name.bytes * scale), (long) name.fileBytes, skew, accounts);
+        new Workload(
+            name.form,
+            (long) (name.bytes * scale),
+            (long) name.fileBytes,
+            skew,
+            accounts,
+            !unmerged);
     Ground ground =
         cloud
             ? Ground.CLOUD.withStoreTimes(storeTimes)

@@ -69,7 +69,9 @@ final class Tallies {
         count(
             backup ->
                 isBackup(backup)
-                    && byTask.getOrDefault(List.of(backup.stage(), backup.task()), List.of()).stream()
+                    && byTask
+                        .getOrDefault(List.of(backup.stage(), backup.task()), List.of())
+                        .stream()
                         .noneMatch(each -> isBefore(each, backup) && !isHealthy(each))));
     figures.put(
         "Leases of healthy workers that were ended",
@@ -115,7 +117,9 @@ final class Tallies {
     }
   }
 
-  /** When each slot last finished or gave back a task of the stages that have this in their name. */
+  /**
+   * When each slot last finished or gave back a task of the stages that have this in their name.
+   */
   private double[] ends(String name) {
     double[] ends =
         sorted(

@@ -64,8 +64,7 @@ public record Trouble(Harm harm, Moment moment) {
     if (run.partScanned() < (moment == Moment.HALF ? 0.5 : 0.97)) {
       return false;
     }
-    List<ModelledWorker> exposed =
-        run.platform.workers().stream().filter(this::isExposed).toList();
+    List<ModelledWorker> exposed = run.platform.workers().stream().filter(this::isExposed).toList();
     if (exposed.isEmpty()) {
       return false;
     }

@@ -18,6 +18,8 @@ public final class Host {
   /** Threads queued for a core for 55% of the time on hosts that were 72% busy. */
   private static final double QUEUED_PER_LOAD = 0.75;
 
+  private static final double WAITING_AT_FULL_LOAD = 0.55;
+
   public final String name;
 
   /** In seconds of one core. */
@@ -34,6 +36,11 @@ public final class Host {
     cores =
         new FairShare(
             shared ? CORES * (1 - stolen) * Ground.ROUND_SECONDS : Double.POSITIVE_INFINITY);
+  }
+
+  /** The part of a core that one thread can get, since it queues behind others that wake. */
+  public double mostOfACore() {
+    return 1 - WAITING_AT_FULL_LOAD * cores.load() * cores.load();
   }
 
   /** The part of the time in which a worker that computes has a thread waiting for a core. */

@@ -92,7 +92,7 @@ final class ExchangeWork implements Work {
     }
     double groups = read.groups(segments.keys);
     if (!last) {
-      long state = (long) groups * STATE_BYTES_PER_GROUP;
+      long state = (long) (groups * STATE_BYTES_PER_GROUP);
       return new Flush(groups * ExchangeSink.SECONDS_PER_GROUP, state, false, 0);
     }
     if (workload.form() == Workload.Form.NEXT_NIGHT) {
@@ -101,7 +101,8 @@ final class ExchangeWork implements Work {
       groups = read.groups(segments.keys);
     }
     if (code.operators().stream().anyMatch(PartKeeper.Spec.class::isInstance)) {
-      into.addSegments(file(newKey.apply(PartKeeper.extension(0)), groups, read.bytes(segments.keys)));
+      into.addSegments(
+          file(newKey.apply(PartKeeper.extension(0)), groups, read.bytes(segments.keys)));
     }
     double each =
         workload.form() == Workload.Form.QUERY ? CSV_BYTES_PER_RESULT : PARQUET_BYTES_PER_RESULT;

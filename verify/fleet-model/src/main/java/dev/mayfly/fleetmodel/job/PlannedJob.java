@@ -7,13 +7,13 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.pipeline.PipelineTask;
+import dev.mayfly.operators.row.Closures;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
-import dev.mayfly.operators.row.Closures;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.worker.task.StageSpecs;
@@ -61,6 +61,10 @@ public final class PlannedJob {
       StageSpec.Builder spec =
           StageSpecs.withoutTasks(stage, code)
               .setCommits(stage.code() instanceof CommitWork.Marker);
+      if (stage.merges() != null && !workload.mergesEarly()) {
+        // Later stages go by their numbers, so an empty one keeps its place.
+        spec.clearMerges().addTasks(TaskSpec.newBuilder().setEnd(1));
+      }
       for (TaskGraph.Task task : stage.tasks()) {
         spec.addTasks(
             TaskSpec.newBuilder()

@@ -14,21 +14,19 @@ record Tables(Workload workload, int firstDay, int slots, Speeds speeds) impleme
   static final int CLICK_BYTES = 76;
   static final int ACCOUNT_BYTES = 26;
 
-  private static final String QUERY =
-      """
-      CREATE EXTERNAL TABLE clicks (
-        ts BIGINT, account_id BIGINT, user_id BIGINT, url VARCHAR, bytes BIGINT, duration_ms BIGINT%s
-      ) LOCATION 'clicks/';
-      CREATE EXTERNAL TABLE billing (
-        account_id BIGINT, plan VARCHAR, region VARCHAR, rate DECIMAL(8,4)
-      ) LOCATION 'billing/';
-      SELECT account_id, ts / 86400000 AS day,
-             count(*) AS clicks, sum(bytes) AS bytes, sum(bytes * rate) AS cost
-      FROM clicks JOIN billing USING (account_id) GROUP BY account_id, day
-      """;
-
   String query() {
-    return QUERY.formatted(isDaily() ? ", dt DATE" : "");
+    return """
+    CREATE EXTERNAL TABLE clicks (
+      ts BIGINT, account_id BIGINT, user_id BIGINT, url VARCHAR, bytes BIGINT, duration_ms BIGINT%s
+    ) LOCATION 'clicks/';
+    CREATE EXTERNAL TABLE billing (
+      account_id BIGINT, plan VARCHAR, region VARCHAR, rate DECIMAL(8,4)
+    ) LOCATION 'billing/';
+    SELECT account_id, ts / 86400000 AS day,
+           count(*) AS clicks, sum(bytes) AS bytes, sum(bytes * rate) AS cost
+    FROM clicks JOIN billing USING (account_id) GROUP BY account_id, day
+    """
+        .formatted(isDaily() ? ", dt DATE" : "");
   }
 
   private boolean isDaily() {

@@ -5,8 +5,10 @@ package dev.mayfly.fleetmodel.job;
  *
  * @param bytes of the whole week, as CSV
  * @param skew the exponent of the accounts' Zipf distribution
+ * @param mergesEarly false only to show what early merges gain
  */
-public record Workload(Form form, long bytes, long fileBytes, double skew, int accounts) {
+public record Workload(
+    Form form, long bytes, long fileBytes, double skew, int accounts, boolean mergesEarly) {
   static final int DAYS = 7;
 
   /** How the query is asked. */

@@ -33,7 +33,8 @@ final class ModelledAttempt {
   private static final double STEPS_PER_SECOND = 1000;
 
   /** A checkpoint that is being packed or uploaded. */
-  private record Saving(Saved.Sequel sequel, Checkpoint checkpoint, Upload upload, long beganAtMs) {}
+  private record Saving(
+      Saved.Sequel sequel, Checkpoint checkpoint, Upload upload, long beganAtMs) {}
 
   private record Packed(Saved saved, Upload upload) {}
 
@@ -105,7 +106,8 @@ final class ModelledAttempt {
   }
 
   void save(Action.Save save) {
-    askedFor = save.last() || askedFor == Saved.Sequel.STOPS ? Saved.Sequel.STOPS : Saved.Sequel.CONTINUES;
+    askedFor =
+        save.last() || askedFor == Saved.Sequel.STOPS ? Saved.Sequel.STOPS : Saved.Sequel.CONTINUES;
     cutsAsked = save.cuts().isEmpty() ? cutsAsked : save.cuts();
   }
 
@@ -187,12 +189,14 @@ final class ModelledAttempt {
     double paid = Math.min(owed, seconds);
     owed -= paid;
     double ready = Math.min(inflow.total, inflow.fetched) - inflow.taken;
-    double bytes = stepping ? Math.clamp((seconds - paid) / secondsPerByte(), 0, Math.max(0, ready)) : 0;
+    double bytes =
+        stepping ? Math.clamp((seconds - paid) / secondsPerByte(), 0, Math.max(0, ready)) : 0;
     double stepped = bytes * secondsPerByte();
     inflow.taken = inflow.total - inflow.taken - bytes < 0.5 ? inflow.total : inflow.taken + bytes;
     if (inflow.isInput()) {
       sandbox.scanned(bytes);
     }
+    sandbox.packed(packing == null ? 0 : paid);
     // A task's last groups are packed in steps, and those of a snapshot in one call.
     boolean packsInSteps = packing != null && packing.sequel() == Saved.Sequel.FINISHES;
     progress += Math.ceil(STEPS_PER_SECOND * (stepped + (packsInSteps ? paid : 0)));
@@ -299,7 +303,8 @@ final class ModelledAttempt {
     billedBytes = inflow.fetched;
     Duration pause = Duration.ofMillis(site.nowMs() - saving.beganAtMs());
     Saved saved =
-        new Saved(saving.sequel(), saving.checkpoint(), usage, pause, upload.bytes, upload.requests);
+        new Saved(
+            saving.sequel(), saving.checkpoint(), usage, pause, upload.bytes, upload.requests);
     unsent.add(new Packed(saved, upload));
     if (unsent.size() == 1) {
       queueUpload();

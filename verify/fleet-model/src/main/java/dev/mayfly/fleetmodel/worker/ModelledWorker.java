@@ -11,12 +11,13 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.simulation.world.Node;
 import dev.mayfly.simulation.world.World;
 import dev.mayfly.worker.lease.Action;
 import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.lease.LeaseKeeper;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,15 +46,16 @@ public final class ModelledWorker {
 
   private final Platform platform;
   private final LeaderProcess leader;
-  private final Node process;
   private final LeaseKeeper keeper;
   private final Map<Integer, Long> connections = new HashMap<>();
+  private final Deque<BiConsumer<LeaseKeeper, Duration>> unheard = new ArrayDeque<>();
   private @Nullable ModelledAttempt attempt;
   private ModelledAttempt.@Nullable Ahead ahead;
 
   /** The attempt that has asked for its share of this round. */
   private @Nullable ModelledAttempt asking;
 
+  private boolean alive = true;
   private long frozenUntilMs;
   private long cutUntilMs;
   private long wakeAtMs;
@@ -64,7 +66,6 @@ public final class ModelledWorker {
     this.sandbox = sandbox;
     site = platform.site;
     leader = platform.leader;
-    process = new Node(site.world());
     startedAtMs = site.nowMs();
     RandomGenerator random = site.world().newRandom();
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
@@ -85,7 +86,7 @@ public final class ModelledWorker {
   }
 
   boolean isAlive() {
-    return process.isAlive();
+    return alive;
   }
 
   boolean isWorking() {
@@ -111,6 +112,7 @@ public final class ModelledWorker {
 
   /** Asks for its share of a round. */
   void ask() {
+    hearTheNews();
     asking = isAwake() ? attempt : null;
     if (asking != null) {
       asking.ask();
@@ -132,7 +134,10 @@ public final class ModelledWorker {
       workedMs += Ground.ROUND_MS;
       asking.advance();
     }
-    if (sandbox.secondsToBoot <= 0 && site.nowMs() >= wakeAtMs) {
+    long collectionMs = sandbox.collectionMs();
+    if (collectionMs > 0) {
+      pause(collectionMs);
+    } else if (sandbox.secondsToBoot <= 0 && site.nowMs() >= wakeAtMs) {
       tell(LeaseKeeper::tick);
     }
   }
@@ -151,7 +156,18 @@ public final class ModelledWorker {
   }
 
   private void tellAfter(long delayMs, BiConsumer<LeaseKeeper, Duration> news) {
-    process.after(delayMs, () -> tell(news));
+    site.world().after(delayMs, () -> tellOnceAwake(news));
+  }
+
+  private void tellOnceAwake(BiConsumer<LeaseKeeper, Duration> news) {
+    unheard.add(news);
+    hearTheNews();
+  }
+
+  private void hearTheNews() {
+    while (isAwake() && !unheard.isEmpty()) {
+      tell(unheard.remove());
+    }
   }
 
   private void perform(Action action) {
@@ -233,7 +249,7 @@ public final class ModelledWorker {
 
   private void exit(Event.InvocationResult result) {
     if (isAlive()) {
-      process.kill();
+      alive = false;
       attempt = null;
       List.copyOf(connections.keySet()).forEach(this::close);
       platform.ended(this, result);
@@ -247,8 +263,11 @@ public final class ModelledWorker {
 
   public void freeze(long durationMs) {
     harmed = true;
-    frozenUntilMs = site.nowMs() + durationMs;
-    process.pause(durationMs);
+    pause(durationMs);
+  }
+
+  private void pause(long durationMs) {
+    frozenUntilMs = Math.max(frozenUntilMs, site.nowMs() + durationMs);
     if (attempt != null) {
       attempt.overslept(durationMs);
     }

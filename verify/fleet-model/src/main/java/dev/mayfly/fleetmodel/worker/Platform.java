@@ -38,7 +38,9 @@ public final class Platform {
   /** The fleet's size at which the rig's hosts were counted. */
   private static final int FULL_FLEET = 3000;
 
-  /** @param caller the leader's term that hears of the end, or null for a duplicate */
+  /**
+   * @param caller the leader's term that hears of the end, or null for a duplicate
+   */
   record Call(long invocation, Function function, @Nullable Node caller) {}
 
   static final class Function {
@@ -111,7 +113,7 @@ public final class Platform {
       report(call, Event.InvocationResult.THROTTLED);
     } else {
       function.wholeAtMs = wholeAtMs;
-      Sandbox cold = new Sandbox(nextHost(), function.memoryMb);
+      Sandbox cold = new Sandbox(nextHost(), function.memoryMb, random);
       double coldMs =
           SHORTEST_COLD_MS * Math.pow(LONGEST_COLD_MS / SHORTEST_COLD_MS, random.nextDouble());
       site.world().after((long) coldMs, () -> start(call, cold));

@@ -1,0 +1,3 @@
+# A model of the full size
+
+The calibration is under way.
