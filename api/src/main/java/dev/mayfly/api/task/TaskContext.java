@@ -129,6 +129,9 @@ public interface TaskContext {
    */
   void report(Finding finding);
 
+  /** Says that the task has taken in so many more rows, for the table of where its time went. */
+  default void countRows(long rows) {}
+
   /** The heap, in bytes, that the task may fill, shared values included. */
   long memoryBudget();
 

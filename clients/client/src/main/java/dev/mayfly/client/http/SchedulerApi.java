@@ -32,6 +32,8 @@ import dev.mayfly.scheduler.api.SpendingStatus;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.Vouched;
 import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.api.times.Decision;
+import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
@@ -191,6 +193,21 @@ public final class SchedulerApi implements LeaderChecks {
   /** Lists a job's attempts. */
   public List<Attempt> attempts(String job) throws IOException {
     return List.of(get(path(job) + "/attempts", Attempt[].class));
+  }
+
+  /** The same, each with its account. */
+  public List<Attempt> accounts(String job) throws IOException {
+    return List.of(get(path(job) + "/attempts?accounts=1", Attempt[].class));
+  }
+
+  /** Lists the splits, backups and merges that the leader ordered for a job, with its reasons. */
+  public List<Decision> decisions(String job) throws IOException {
+    return List.of(get(path(job) + "/decisions", Decision[].class));
+  }
+
+  /** Says where a job's time went. */
+  public JobTimes times(String job) throws IOException {
+    return get(path(job) + "/times", JobTimes.class);
   }
 
   public JobSource source(String job) throws IOException {

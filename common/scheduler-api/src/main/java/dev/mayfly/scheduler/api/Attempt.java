@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.api;
 
+import dev.mayfly.scheduler.api.times.Account;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param ending how it ended, as {@code Ending} in log.proto
  * @param checkpoints when its checkpoints were committed
  * @param fencedAt when its holder was first refused after it had ended, or zero
+ * @param account null unless it was asked for and its worker gave one
+ * @param stalledOn with an account: "read" or "write", if by its last heartbeat storage had left
+ *     one unanswered for long
  */
 public record Attempt(
     int stage,
@@ -23,4 +27,26 @@ public record Attempt(
     @Nullable String ending,
     @Nullable String detail,
     List<Long> checkpoints,
-    long fencedAt) {}
+    long fencedAt,
+    @Nullable Account account,
+    @Nullable String stalledOn) {
+
+  /** The same in about half the space. */
+  public Attempt withoutAccount() {
+    return new Attempt(
+        stage,
+        task,
+        token,
+        worker,
+        host,
+        startPosition,
+        startedAt,
+        endedAt,
+        ending,
+        detail,
+        checkpoints,
+        fencedAt,
+        null,
+        null);
+  }
+}

@@ -69,6 +69,7 @@ public final class ExchangeSource implements Source {
   /** The position of each of this task's reads. */
   private final List<Long> starts = new ArrayList<>();
 
+  private final TaskContext context;
   private final double positionsPerByte;
   private final Fetcher fetcher;
   private final Blocks codec = new Blocks();
@@ -83,7 +84,7 @@ public final class ExchangeSource implements Source {
   private ExchangeSource(
       List<Type> types, Setup setup, List<Read> all, List<Contents> known, long from, long to)
       throws IOException {
-    TaskContext context = setup.context();
+    context = setup.context();
     GroupSketch groups = new GroupSketch();
     long allBytes = 0;
     for (Contents segment : known) {
@@ -133,6 +134,7 @@ public final class ExchangeSource implements Source {
       return NOTHING;
     }
     codec.decode(block, batch);
+    context.countRows(batch.size());
     return batch;
   }
 

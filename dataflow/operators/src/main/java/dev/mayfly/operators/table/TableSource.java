@@ -47,6 +47,7 @@ public final class TableSource implements Source {
     for (Finding finding : scan.takeFindings()) {
       context.report(judge == null ? finding : judge.apply(finding));
     }
+    context.countRows(batch == null ? 0 : batch.size());
     context.resumeWouldTake(scan.sinceResumable());
     return batch;
   }

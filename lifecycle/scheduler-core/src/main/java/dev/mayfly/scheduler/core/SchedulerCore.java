@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.leader.Leader;
 import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
+import dev.mayfly.scheduler.core.report.JobRecord;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.report.Reports;
 import dev.mayfly.scheduler.core.report.Timeline;
@@ -280,6 +281,11 @@ public final class SchedulerCore {
 
   public Optional<List<Attempt>> attempts(String job) {
     return Optional.ofNullable(state.job(job)).map(_ -> timeline.attempts(job));
+  }
+
+  /** How a job ran, as far as this member remembers. */
+  public Optional<JobRecord> recordOf(String id) {
+    return job(id).map(job -> timeline.recordOf(job, settings.slots(), settings.speeds()));
   }
 
   /** Empty unless this member leads. */

@@ -257,7 +257,7 @@ final class ScriptedWorker {
     send(FromWorker.newBuilder().setCommit(commit));
   }
 
-  private void send(FromWorker.Builder message) {
+  void send(FromWorker.Builder message) {
     rig.handle(new Event.Received(connection, message.build()));
   }
 }

@@ -105,7 +105,14 @@ class UntrustedUsersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"GET, ''", "GET, /source", "GET, /attempts", "POST, /cancel"})
+  @CsvSource({
+    "GET, ''",
+    "GET, /source",
+    "GET, /attempts",
+    "GET, /times",
+    "GET, /decisions",
+    "POST, /cancel"
+  })
   void anothersJobIsLikeNone(String method, String part) {
     String path = "/v1/jobs/" + anasJob + part;
 

@@ -3,6 +3,7 @@ package dev.mayfly.worker.runner;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.protocol.OwnCode;
+import dev.mayfly.worker.account.Ledger;
 import dev.mayfly.worker.lease.Saved;
 import dev.mayfly.worker.lease.Saved.Sequel;
 import dev.mayfly.worker.task.Failures;
@@ -150,9 +151,12 @@ public final class AttemptRunner {
 
   private void finish(CompletableFuture<Saved> last) throws Exception {
     attempt.closeTask();
+    attempt.ledger().flushing(1);
     printed.flush().get();
     periodic.get();
-    reports.saved(token, last.get());
+    Saved saved = last.get();
+    attempt.ledger().enter(Ledger.Stage.REPORTING);
+    reports.saved(token, saved);
   }
 
   private void fail(Throwable thrown) {
@@ -171,6 +175,7 @@ public final class AttemptRunner {
         failure = Failures.describe(unprintable).build();
       }
       flushed.join();
+      attempt.ledger().enter(Ledger.Stage.REPORTING);
       reports.failed(token, failure);
     }
   }

@@ -4,6 +4,8 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.storage.SentReads;
+import dev.mayfly.worker.account.Bookkeeper;
+import dev.mayfly.worker.account.Processor;
 import dev.mayfly.worker.lease.Action;
 import dev.mayfly.worker.lease.Action.Reason;
 import dev.mayfly.worker.lease.Hindrance;
@@ -39,13 +41,15 @@ final class Session implements ControlConnection.Listener, AttemptListener {
   private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
 
   /** What the process lends to each invocation. */
-  record Equipment(Route route, Sandbox sandbox, TaskThread taskThread, Console console) {}
+  record Equipment(
+      Route route, Sandbox sandbox, TaskThread taskThread, Console console, Processor processor) {}
 
   private final String workerId;
   private final long began;
   private final Duration lifetime;
   private final Equipment equipment;
   private final LeaseKeeper keeper;
+  private final Bookkeeper books;
   private final Map<Integer, ControlConnection> connections = new HashMap<>();
   private @Nullable AttemptRunner run;
   private Action.@Nullable End end;
@@ -65,6 +69,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
     this.began = began;
     this.lifetime = lifetime;
     this.equipment = equipment;
+    books = new Bookkeeper(equipment.processor());
     keeper = new LeaseKeeper(identity, lifetime, random, this::perform);
     keeper.inheritDedication(dedicatedTo);
   }
@@ -121,6 +126,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
         TaskAttempt attempt = run.attempt();
         Hindrance lost = new Hindrance(attempt.storageDelay(), starvation.until(now, late));
         keeper.hindered(run.token(), lost, now);
+        books.starved(lost.host());
         keeper.progressed(run.token(), attempt.phase(), attempt.position(), attempt.progress());
         keeper.replayTakes(run.token(), attempt.replay());
         keeper.stalledOn(run.token(), attempt.stalledKey());
@@ -154,7 +160,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
     } else if (action instanceof Action.Send(int id, var message)) {
       ControlConnection connection = connections.get(id);
       if (connection != null) {
-        connection.send(message);
+        connection.send(books.withAccount(message));
       }
     } else if (action instanceof Action.Close(int id)) {
       ControlConnection connection = connections.remove(id);
@@ -162,6 +168,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
         connection.close();
       }
     } else if (action instanceof Action.Start(var grant)) {
+      long grantedAt = System.nanoTime();
       LeaseRef lease = grant.getLease();
       String task = lease.getJob() + " " + lease.getStage() + " " + lease.getTask();
       equipment.console().announce("attempt-start " + task + " " + lease.getToken());
@@ -169,6 +176,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       starvation = new Starvation(now());
       equipment.sandbox().setLifetime(lifetime);
       run = new AttemptRunner(equipment.sandbox(), grant, workerId, equipment.console(), this);
+      books.open(lease.getToken(), run.attempt().ledger(), grantedAt);
       equipment.taskThread().start(run);
     } else if (action instanceof Action.Save(long _, boolean last, List<Long> cuts)) {
       if (run != null) {
@@ -225,6 +233,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
         now -> {
           if (run != null && run.token() == token) {
             equipment.console().announce("attempt-running " + token);
+            books.settle();
             keeper.restored(token, now);
           }
         });

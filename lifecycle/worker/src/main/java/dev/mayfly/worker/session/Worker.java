@@ -7,6 +7,7 @@ import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.worker.account.Processor;
 import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.runner.TaskThread;
@@ -24,6 +25,7 @@ import java.util.Random;
 /** A warm sandbox, which serves one invocation after another. */
 public final class Worker implements AutoCloseable {
   private final SecureRandom secrets = new SecureRandom();
+  private final Processor processor = new Processor();
   private final Route route;
   private final Sandbox sandbox;
   private final Console console;
@@ -99,7 +101,8 @@ public final class Worker implements AutoCloseable {
     secrets.nextBytes(secret);
     Identity identity =
         new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb, startedAtMs);
-    Session.Equipment equipment = new Session.Equipment(route, sandbox, taskThread, console);
+    Session.Equipment equipment =
+        new Session.Equipment(route, sandbox, taskThread, console, processor);
     Session session =
         new Session(
             identity, began, lifetime, new Random(secrets.nextLong()), equipment, dedicatedTo);
@@ -112,5 +115,6 @@ public final class Worker implements AutoCloseable {
   public void close() {
     taskThread.close();
     sandbox.close();
+    processor.close();
   }
 }

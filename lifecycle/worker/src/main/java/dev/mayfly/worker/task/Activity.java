@@ -2,6 +2,7 @@ package dev.mayfly.worker.task;
 
 import dev.mayfly.proto.Usage;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.worker.account.Ledger;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Map;
@@ -18,6 +19,8 @@ final class Activity {
   static final Duration SENDING_STALL = Duration.ofSeconds(4);
 
   private record Wait(String key, long sinceNanos, boolean sending) {}
+
+  final Ledger ledger = new Ledger(System::nanoTime);
 
   private final AtomicLong progress = new AtomicLong();
   private final AtomicLong steps = new AtomicLong();
@@ -94,13 +97,22 @@ final class Activity {
     progress.addAndGet(bytes);
   }
 
-  void received(long bytes) {
+  void received(long bytes, boolean ofAFile) {
     moved(bytes);
     delay.moved(bytes);
+    inputBytes.addAndGet(ofAFile ? bytes : 0);
+    ledger.received(bytes, ofAFile);
   }
 
-  void receivedInput(long bytes) {
-    inputBytes.addAndGet(bytes);
+  /** As {@link #awaits}, for a read, which ends with {@link #readAnswered}. */
+  void awaitsRead(String key) {
+    awaits(key);
+    ledger.reading(1);
+  }
+
+  void readAnswered() {
+    ledger.reading(-1);
+    answered();
   }
 
   void read() {

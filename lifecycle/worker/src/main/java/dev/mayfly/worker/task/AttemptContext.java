@@ -156,6 +156,11 @@ record AttemptContext(
   }
 
   @Override
+  public void countRows(long rows) {
+    reads.activity.ledger.tookRows(rows);
+  }
+
+  @Override
   public void report(Finding finding) {
     findings.add(finding);
   }

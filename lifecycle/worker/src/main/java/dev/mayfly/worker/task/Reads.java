@@ -99,7 +99,7 @@ final class Reads {
   List<InputFile> list(String prefix, String after, int wanted) throws IOException {
     activity.checkLive();
     activity.wrote();
-    activity.awaits(prefix);
+    activity.awaitsRead(prefix);
     try {
       List<ObjectInfo> page = BucketKey.page(store, prefix, after, wanted);
       activity.moved(1 + page.size());
@@ -109,7 +109,7 @@ final class Reads {
     } catch (IOException e) {
       throw new StorageException("list", prefix, e, S3Store.isDenial(e));
     } finally {
-      activity.answered();
+      activity.readAnswered();
     }
   }
 
@@ -168,13 +168,15 @@ final class Reads {
     }
     activity.read();
     Stream stream;
-    activity.awaits(range.key());
+    long began = System.nanoTime();
+    activity.awaitsRead(range.key());
     try {
       stream = new Stream(range, range.readFrom(store), delivery);
+      activity.ledger.readAnswered(System.nanoTime() - began);
     } catch (IOException e) {
       throw blame(range, delivery, e);
     } finally {
-      activity.answered();
+      activity.readAnswered();
     }
     open.add(stream);
     if (!range.checksum().equals(Checksum.NONE)) {
@@ -281,10 +283,7 @@ final class Reads {
       if (delivery != null) {
         delivery.add(buffer, offset, count);
       }
-      activity.received(count);
-      if (range.etag() != null) {
-        activity.receivedInput(count);
-      }
+      activity.received(count, range.etag() != null);
       remaining -= count;
       if (remaining == 0) {
         close();
@@ -307,7 +306,7 @@ final class Reads {
 
     private int fill(byte[] buffer, int offset, int length) throws IOException {
       requireOpen();
-      activity.awaits(range.key());
+      activity.awaitsRead(range.key());
       try {
         int count = in.read(buffer, offset, length);
         if (count < 0) {
@@ -319,7 +318,7 @@ final class Reads {
         requireOpen();
         throw blame(range, delivery, e);
       } finally {
-        activity.answered();
+        activity.readAnswered();
       }
     }
 

@@ -16,6 +16,7 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.storage.DiskSeen;
+import dev.mayfly.worker.account.Ledger;
 import dev.mayfly.worker.lease.Saved;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -98,6 +99,7 @@ public final class TaskAttempt implements AutoCloseable {
     byte[] codeBytes = code.get();
     InputStream state = reads.open(grant.getHead().getState());
     phase = Phase.RUNNING;
+    ledger().enter(Ledger.Stage.RESTORING);
 
     Thread.currentThread().setContextClassLoader(loader);
     task = (ResumableTask) Objects.requireNonNull(Closures.deserialize(codeBytes, loader));
@@ -123,6 +125,7 @@ public final class TaskAttempt implements AutoCloseable {
     if (!Reads.isVerified(state)) {
       reads.verify(grant.getHead().getState().getStored());
     }
+    ledger().enter(Ledger.Stage.STEPPING);
   }
 
   private CompletableFuture<byte[]> fetch(Blob blob) {
@@ -307,6 +310,11 @@ public final class TaskAttempt implements AutoCloseable {
   /** A true loss must still be reported within this worker's life. */
   private Duration timeToCheckALoss() {
     return Duration.ofMillis(Math.min(sandbox.lifetime().toMillis() / 8, LONGEST_LOSS_CHECK_MS));
+  }
+
+  /** Where its time goes. */
+  public Ledger ledger() {
+    return activity.ledger;
   }
 
   /** What the attempt is doing. */

@@ -216,13 +216,16 @@ final class Writes {
     open.clear();
   }
 
-  private static void await(CompletableFuture<Void> upload) throws IOException {
+  private void await(CompletableFuture<Void> upload) throws IOException {
+    activity.ledger.flushing(1);
     try {
       upload.get();
     } catch (InterruptedException e) {
       throw interrupted();
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
+    } finally {
+      activity.ledger.flushing(-1);
     }
   }
 
@@ -321,6 +324,7 @@ final class Writes {
         if (segment) {
           ref = ObjectRefs.toRef(object).toBuilder().addAllBlockCrc32C(blockCrcs).build();
           segments.add(this);
+          activity.ledger.gaveRows(rows);
           uncommittedBytes += ref.getSerializedSize();
         }
       }
@@ -346,10 +350,13 @@ final class Writes {
     private void enqueue(Transfer transfer) throws IOException {
       int length = count;
       int charge = Math.max(length, LEAST_CHARGE);
+      activity.ledger.flushing(1);
       try {
         window.acquire(charge);
       } catch (InterruptedException e) {
         throw interrupted();
+      } finally {
+        activity.ledger.flushing(-1);
       }
       crc.update(buffer, 0, length);
       if (segment && publishes && size + length > InputFile.BLOCK_BYTES) {
@@ -361,8 +368,11 @@ final class Writes {
         handedOver += length;
       }
       WriteTurns pacing = size > FREE_BYTES ? turns : WriteTurns.AT_ONCE;
+      activity.ledger.awaitingTurn(1);
+      CompletableFuture<Void> turn =
+          pacing.ask(length).whenComplete((_, _) -> activity.ledger.awaitingTurn(-1));
       tail =
-          CompletableFuture.allOf(tail, pacing.ask(length))
+          CompletableFuture.allOf(tail, turn)
               .thenRunAsync(() -> run(transfer, length), sandbox.transfers())
               .whenComplete(
                   (_, failure) -> {
@@ -381,6 +391,8 @@ final class Writes {
     }
 
     private void run(Transfer transfer, int length) {
+      long began = System.nanoTime();
+      activity.ledger.writing(1);
       try {
         activity.checkLive();
         activity.wrote();
@@ -391,11 +403,13 @@ final class Writes {
         }
         transfer.run();
         activity.moved(length + 1L);
+        activity.ledger.wrote(length, System.nanoTime() - began);
       } catch (IOException e) {
         abort();
         throw new CompletionException(new StorageException("write", key, e));
       } finally {
         activity.answered();
+        activity.ledger.writing(-1);
       }
     }
 

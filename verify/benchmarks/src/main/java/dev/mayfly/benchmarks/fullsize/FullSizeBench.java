@@ -183,9 +183,9 @@ public final class FullSizeBench implements Callable<Integer> {
             () -> Analyst.submit(bed.folder(), shape.sql(clicks)),
             new ProgressLines(Duration.ofSeconds(10)));
     Bill bill = new Bill(run, before.growth(), slots);
-    Timeline stages =
-        new Timeline(run.status(), bed.client().api().attempts(run.status().id()), slots);
+    Timeline stages = Timeline.of(bed.client().api(), run.status(), slots);
     save(stages);
+    stages.addTo(report, run.seconds(), ideal);
     Report.progress("%.1f s to the manifest; checking the answer", run.seconds());
 
     report.figure("query", shape.toString());
@@ -207,7 +207,6 @@ public final class FullSizeBench implements Callable<Integer> {
     report.figure("faults fired", bed.platform().faults().byKindSince(faultsBefore));
     report.figure("counts", run.status().counts());
     report.figure("seconds to plan and submit", run.secondsToSubmit());
-    stages.addTo(report);
     bill.addTo(report, ideal);
     run.addHeadline(report);
   }

@@ -128,12 +128,11 @@ final class Nights {
     Bill bill = new Bill(run, before.growth(), slots);
     Report own = report.labelled(label + ": ");
     own.figure("faults fired", bed.platform().faults().byKindSince(faultsBefore));
-    Timeline stages =
-        new Timeline(run.status(), bed.client().api().attempts(run.status().id()), slots);
+    Timeline stages = Timeline.of(bed.client().api(), run.status(), slots);
     archive.save(stages);
     Report.progress(
         "%s: %.1f s and $%.2f; checking the answer", label, run.seconds(), bill.dollars());
-    stages.addTo(own);
+    stages.addTo(own, run.seconds(), ideal);
     bill.addTo(own, ideal);
     own.figure("seconds to plan and submit", run.secondsToSubmit());
     run.addHeadline(own);

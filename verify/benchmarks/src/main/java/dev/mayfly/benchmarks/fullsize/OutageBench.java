@@ -127,8 +127,7 @@ public final class OutageBench implements Callable<Integer> {
         outages.requireStruck();
       }
       bed.check(run.status().output(), answer);
-      return new Outcome(
-          run, new Timeline(run.status(), bed.client().api().attempts(run.status().id()), workers));
+      return new Outcome(run, Timeline.of(bed.client().api(), run.status(), workers));
     }
   }
 

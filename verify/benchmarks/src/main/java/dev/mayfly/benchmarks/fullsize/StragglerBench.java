@@ -193,7 +193,7 @@ public final class StragglerBench implements Callable<Integer> {
     }
     bed.platform().inject(Injection.all(FaultKind.KILL));
     bed.check(status.output(), answer);
-    Timeline timeline = new Timeline(status, bed.client().api().attempts(job), workers);
+    Timeline timeline = Timeline.of(bed.client().api(), status, workers);
     Report.progress(
         "%s, %s: %.1f s, %d attempts",
         clicks.format(), name, timeline.seconds(), timeline.attempts().size());

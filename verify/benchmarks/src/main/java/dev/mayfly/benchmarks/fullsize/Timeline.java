@@ -1,55 +1,31 @@
 package dev.mayfly.benchmarks.fullsize;
 
 import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.times.TimeTable;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.times.Decision;
+import dev.mayfly.scheduler.api.times.JobTimes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Where a job's time went. Times are seconds since the scheduler took the job. */
-record Timeline(JobStatus job, List<Attempt> attempts, int workers) {
-  void addTo(Report report) {
-    List<Double> starts =
-        attempts.stream().map(each -> at(each.startedAt())).sorted().limit(workers).toList();
-    report.figure(
-        "seconds until a slot's first task",
-        String.format(
-            Locale.ROOT,
-            "median %.1f, last %.1f",
-            Report.percentile(starts, 0.5),
-            Report.percentile(starts, 1)));
-    attempts.stream()
-        .collect(Collectors.groupingBy(Attempt::stage, TreeMap::new, Collectors.toList()))
-        .forEach(
-            (stage, ran) ->
-                report.figure("stage " + stage, describe(job.stages().get(stage), ran)));
-    double lastEnd = attempts.stream().mapToDouble(each -> at(each.endedAt())).max().orElse(0);
-    report.figure("seconds to publish", at(job.endedAt()) - lastEnd);
+record Timeline(
+    JobStatus job, List<Attempt> attempts, int workers, List<Decision> decisions, JobTimes times) {
+  static Timeline of(SchedulerApi api, JobStatus job, int workers) throws IOException {
+    return new Timeline(
+        job, api.accounts(job.id()), workers, api.decisions(job.id()), api.times(job.id()));
   }
 
-  private String describe(JobStatus.Stage stage, List<Attempt> ran) {
-    List<Double> ends = ran.stream().map(each -> at(each.endedAt())).toList();
-    Map<String, Long> endings =
-        ran.stream()
-            .collect(
-                Collectors.groupingBy(
-                    each -> String.valueOf(each.ending()), TreeMap::new, Collectors.counting()));
-    return String.format(
-        Locale.ROOT,
-        "%.1f to %.1f s (90%% of attempts had ended by %.1f), %.1f s a slot, %d tasks, %s; %s",
-        ran.stream().mapToDouble(each -> at(each.startedAt())).min().orElse(0),
-        Report.percentile(ends, 1),
-        Report.percentile(ends, 0.9),
-        ran.stream().mapToDouble(this::length).sum() / workers,
-        stage.tasks(),
-        endings,
-        stage.name());
+  /** Takes the seconds from the launch of the job's command. */
+  void addTo(Report report, double seconds, Ideal ideal) {
+    String counted = "the least bytes over all links, or else the least work over all cores";
+    report.times(
+        times, TimeTable.of(times, new TimeTable.Launch(seconds, ideal.seconds(), counted)));
   }
 
   double seconds() {

@@ -1,6 +1,7 @@
 package dev.mayfly.benchmarks.harness;
 
 import com.google.errorprone.annotations.FormatMethod;
+import dev.mayfly.scheduler.api.times.JobTimes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -17,12 +18,19 @@ public final class Report {
   private final String label;
   private final List<Target> targets;
   private final Map<String, Object> figures;
+  private final Map<String, JobTimes> timesOfJobs;
 
   public Report(boolean json) {
-    this(json, "", new ArrayList<>(), new LinkedHashMap<>());
+    this(json, "", new ArrayList<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
   }
 
-  private Report(boolean json, String label, List<Target> targets, Map<String, Object> figures) {
+  private Report(
+      boolean json,
+      String label,
+      List<Target> targets,
+      Map<String, Object> figures,
+      Map<String, JobTimes> timesOfJobs) {
+    this.timesOfJobs = timesOfJobs;
     this.json = json;
     this.label = label;
     this.targets = targets;
@@ -31,7 +39,7 @@ public final class Report {
 
   /** The same report, for one of several cases. Its figures' names start with this. */
   public Report labelled(String start) {
-    return new Report(json, start, targets, figures);
+    return new Report(json, start, targets, figures, timesOfJobs);
   }
 
   /** Says what is going on, apart from the report. */
@@ -42,6 +50,13 @@ public final class Report {
 
   public void figure(String name, Object value) {
     figures.put(label + name, value instanceof Double number ? (Object) round(number) : value);
+  }
+
+  /** Shows where a job's time went at once, since a later job may fail. JSON has the figures. */
+  public void times(JobTimes times, List<String> table) {
+    timesOfJobs.put(label + "times", times);
+    String text = label + String.join("\n", table) + "\n";
+    (json ? System.err : System.out).println(text);
   }
 
   public void atMost(String name, double limit, double measured) {
@@ -61,6 +76,7 @@ public final class Report {
   public void print() {
     if (json) {
       Map<String, Object> whole = new LinkedHashMap<>(Map.of("targets", targets));
+      whole.putAll(timesOfJobs);
       whole.putAll(figures);
       System.out.println(JsonMapper.shared().writeValueAsString(whole));
       return;

@@ -72,7 +72,7 @@ class HiddenValuesTest {
   /** These tell only when a request was made, or how long it waited. */
   private static final Pattern OF_THE_MOMENT =
       Pattern.compile(
-          "id|.*Uri|output|manifest|.*At|at|keptUntil|waited|(elapsed|queued)TimeMillis");
+          "id|.*Uri|output|manifest|.*At|at|keptUntil|waited|wholeMs|(elapsed|queued)TimeMillis");
 
   private static final List<String> ROWS = List.of("1|100", "2|200");
 
@@ -256,7 +256,14 @@ class HiddenValuesTest {
       }
       for (JsonNode job : ask(bo, "GET", "/v1/jobs")) {
         for (String route :
-            List.of("GET ", "GET /attempts", "GET /source", "POST /limits", "POST /cancel")) {
+            List.of(
+                "GET ",
+                "GET /attempts",
+                "GET /times",
+                "GET /decisions",
+                "GET /source",
+                "POST /limits",
+                "POST /cancel")) {
           String[] parts = route.split(" ", -1);
           String path = "/v1/jobs/" + job.get("id").asString() + parts[1];
           answers.add(route + " " + lasting(ask(bo, parts[0], path)));

@@ -105,6 +105,7 @@ public final class Leader {
     context =
         new LeaderContext(
             state,
+            timeline,
             settings,
             release,
             random,

@@ -141,6 +141,7 @@ record Reception(
     if (attempt == null) {
       route(proxy, message);
     } else {
+      timeline.heard(attempt.lease, message);
       context.serve(attempt.lease.task().job(), () -> route(proxy, message));
     }
   }

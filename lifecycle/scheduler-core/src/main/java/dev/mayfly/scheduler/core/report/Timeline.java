@@ -2,29 +2,43 @@ package dev.mayfly.scheduler.core.report;
 
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.protocol.Accounts;
+import dev.mayfly.protocol.RequestTimes;
 import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.times.Account;
+import dev.mayfly.scheduler.api.times.Decision;
+import dev.mayfly.scheduler.api.times.JobTimes;
+import dev.mayfly.scheduler.api.times.Part;
 import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent attempts that this member has applied. It is not in snapshots, so it may start
- * part-way through a job after a restart.
+ * part-way through a job after a restart. Accounts and decisions are not in the log either, so a
+ * member has only those of the time in which it led.
  */
 public final class Timeline {
   private static final int MOST_ATTEMPTS = 100_000;
   private static final int MOST_CHECKPOINTS = 200;
   private static final int MOST_CHECKPOINTS_IN_ALL = 1_000_000;
   private static final int MOST_DETAIL = 200;
+  private static final int MOST_DECISIONS = 100_000;
 
   private static final class Entry {
     final LeaseRef lease;
@@ -37,6 +51,11 @@ public final class Timeline {
     long fencedAtMs;
     @Nullable Ending ending;
     String detail = "";
+    @Nullable ReportedAccount reported;
+    @Nullable String stalledOn;
+
+    /** Whether its account came with the message that ends it. */
+    boolean closed;
 
     Entry(Lease lease) {
       this.lease = lease.ref();
@@ -59,12 +78,35 @@ public final class Timeline {
           ending == null ? null : ending.name(),
           detail.isEmpty() ? null : detail,
           List.copyOf(checkpoints),
-          fencedAtMs);
+          fencedAtMs,
+          account(),
+          stalledOn);
+    }
+
+    /** A worker that gave its last word did not see the time that its grant spent in the log. */
+    private @Nullable Account account() {
+      if (reported == null) {
+        return null;
+      }
+      long wholeMicros = endedAtMs == 0 ? 0 : 1000 * (endedAtMs - startedAtMs);
+      return reported.account().filledTo(wholeMicros, closed ? Part.LOG : Part.UNREPORTED);
     }
   }
 
+  /** It lasts as long as one of the job's attempts is remembered. */
+  private static final class OfJob {
+    final Deque<Entry> entries = new ArrayDeque<>(1);
+    final RequestTimes reads = new RequestTimes();
+    final RequestTimes writes = new RequestTimes();
+  }
+
+  private record Decided(
+      String job, long atMs, int stage, int task, Enum<?> action, Enum<?> reason) {}
+
   private final SequencedMap<Long, Entry> byToken = new LinkedHashMap<>();
-  private final Map<String, Deque<Entry>> byJob = new HashMap<>();
+  private final Map<String, OfJob> byJob = new HashMap<>();
+  private final Map<String, Deque<Decided>> decisionsByJob = new HashMap<>();
+  private final Deque<Decided> decisions = new ArrayDeque<>();
   private int checkpointsInAll;
 
   /** Notes a change made by a record that was proposed at {@code atMs}. */
@@ -93,13 +135,14 @@ public final class Timeline {
       Entry oldest = byToken.pollFirstEntry().getValue();
       checkpointsInAll -= oldest.checkpoints.size();
       byJob.computeIfPresent(
-          oldest.lease.getJob(), (_, own) -> own.remove(oldest) && own.isEmpty() ? null : own);
+          oldest.lease.getJob(),
+          (_, own) -> own.entries.remove(oldest) && own.entries.isEmpty() ? null : own);
     }
     return byToken.computeIfAbsent(
         lease.token(),
         _ -> {
           Entry entry = new Entry(lease);
-          byJob.computeIfAbsent(entry.lease.getJob(), _ -> new ArrayDeque<>(1)).add(entry);
+          byJob.computeIfAbsent(entry.lease.getJob(), _ -> new OfJob()).entries.add(entry);
           return entry;
         });
   }
@@ -112,8 +155,68 @@ public final class Timeline {
     }
   }
 
+  /** Notes the account in a message from the holder of a lease, if it is about that lease. */
+  public void heard(Lease lease, FromWorker message) {
+    if (!message.hasAccount() || Accounts.tokenOf(message) != lease.token()) {
+      return;
+    }
+    Entry entry = entry(lease);
+    if (entry.closed) {
+      return;
+    }
+    entry.reported = new ReportedAccount(message.getAccount());
+    entry.closed = Accounts.endsAttempt(message);
+    Heartbeat beat = message.getHeartbeat();
+    boolean writes =
+        beat.getWaitsFor() == Heartbeat.Wait.WRITE || beat.getPhase() == Heartbeat.Phase.SAVING;
+    entry.stalledOn = !beat.getAwaitsStorage() ? null : writes ? "write" : "read";
+    OfJob job = byJob.get(entry.lease.getJob());
+    if (entry.closed && job != null) {
+      job.reads.addAll(message.getAccount().getReadTimesList());
+      job.writes.addAll(message.getAccount().getWriteTimesList());
+    }
+  }
+
+  /** Notes what the leader has ordered for a task, or with -1 for the whole stage. */
+  public void decided(Stage stage, int task, Enum<?> action, Enum<?> reason, long atMs) {
+    Decided decided = new Decided(stage.job().id(), atMs, stage.index(), task, action, reason);
+    decisions.add(decided);
+    decisionsByJob.computeIfAbsent(decided.job(), _ -> new ArrayDeque<>(1)).add(decided);
+    if (decisions.size() > MOST_DECISIONS) {
+      Decided oldest = decisions.remove();
+      decisionsByJob.computeIfPresent(
+          oldest.job(), (_, own) -> own.remove(oldest) && own.isEmpty() ? null : own);
+    }
+  }
+
   /** A job's attempts, in the order of their grants. */
   public List<Attempt> attempts(String job) {
-    return byJob.getOrDefault(job, new ArrayDeque<>(0)).stream().map(Entry::attempt).toList();
+    return byJob.getOrDefault(job, new OfJob()).entries.stream().map(Entry::attempt).toList();
+  }
+
+  /** All that is remembered of a job. */
+  public JobRecord recordOf(JobStatus job, int slots, ClusterSpeeds speeds) {
+    OfJob own = byJob.getOrDefault(job.id(), new OfJob());
+    List<Decision> decided =
+        decisionsByJob.getOrDefault(job.id(), new ArrayDeque<>(0)).stream()
+            .map(
+                each ->
+                    new Decision(
+                        each.atMs(),
+                        each.stage(),
+                        each.task(),
+                        words(each.action()),
+                        words(each.reason())))
+            .toList();
+    return new JobRecord(
+        job, attempts(job.id()), decided, requests(own.reads), requests(own.writes), slots, speeds);
+  }
+
+  private static String words(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  private static JobTimes.Requests requests(RequestTimes times) {
+    return new JobTimes.Requests(times.total(), times.millisAt(0.5), times.millisAt(0.99));
   }
 }

@@ -1,37 +1,36 @@
 package dev.mayfly.scheduler.server.chores;
 
+import dev.mayfly.proto.Ending;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.times.Decision;
+import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.report.JobRecord;
 import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Keeps ended jobs' attempts in storage, since a member remembers only the most recent, and none
- * from before its snapshot. They are only ever shown, so any leader may write them again.
+ * Keeps how ended jobs ran in storage, since a member remembers only the most recent attempts, none
+ * from before its snapshot, and accounts only from the time in which it led. They are only ever
+ * shown, so any leader may write them again.
  */
 public final class TimelineArchive implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TimelineArchive.class);
   private static final Duration ROUND = Duration.ofMillis(200);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
-  private static final JsonMapper JSON = JsonMapper.shared();
 
   /** A job as it stands. A zombie that is refused after the end changes its timeline. */
   private record Ended(String job, long grants, long fenced) {}
@@ -51,13 +50,26 @@ public final class TimelineArchive implements AutoCloseable {
     thread.start();
   }
 
+  /** Returns the stored summary of a job, without parsing the rest. */
+  public Optional<JobTimes> times(String job) throws IOException {
+    return read(job, "times", JobTimes.class);
+  }
+
   /** Returns the stored attempts of a job, or none. */
-  public List<Attempt> read(String job) throws IOException {
-    try (InputStream in =
-        new GZIPInputStream(new ByteArrayInputStream(store.get(Layout.timelineKey(job))))) {
-      return List.of(JSON.readValue(in, Attempt[].class));
+  public List<Attempt> attempts(String job) throws IOException {
+    return read(job, "attempts", Attempt[].class).map(List::of).orElse(List.of());
+  }
+
+  /** Returns the stored decisions about a job, or none. */
+  public List<Decision> decisions(String job) throws IOException {
+    return read(job, "decisions", Decision[].class).map(List::of).orElse(List.of());
+  }
+
+  private <T> Optional<T> read(String job, String field, Class<T> type) throws IOException {
+    try {
+      return TimelineObject.read(store.get(Layout.timelineKey(job)), field, type);
     } catch (NoSuchObjectException e) {
-      return List.of();
+      return Optional.empty();
     }
   }
 
@@ -77,7 +89,10 @@ public final class TimelineArchive implements AutoCloseable {
       written.retainAll(new HashSet<>(ended));
       for (Ended each : ended) {
         if (!written.contains(each)) {
-          write(each, driver.query(core -> core.attempts(each.job())).get().orElse(List.of()));
+          Optional<JobRecord> record = driver.query(core -> core.recordOf(each.job())).get();
+          if (record.isPresent()) {
+            write(record.get());
+          }
           written.add(each);
         }
       }
@@ -96,16 +111,23 @@ public final class TimelineArchive implements AutoCloseable {
         .toList();
   }
 
-  private void write(Ended ended, List<Attempt> attempts) throws IOException {
-    String key = Layout.timelineKey(ended.job());
-    if (attempts.isEmpty() || (attempts.size() < ended.grants() && store.head(key).isPresent())) {
+  private void write(JobRecord record) throws IOException {
+    String key = Layout.timelineKey(record.job().id());
+    List<Attempt> attempts = record.attempts();
+    if (attempts.isEmpty() || (!isFirstHand(record) && store.head(key).isPresent())) {
       return;
     }
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(bytes)) {
-      out.write(JSON.writeValueAsBytes(attempts));
-    }
-    store.put(key, bytes.toByteArray());
+    store.put(key, TimelineObject.of(record, driver.level()));
+  }
+
+  /** Whether it is whole, and comes from the leader that heard the job's last result. */
+  public static boolean isFirstHand(JobRecord record) {
+    return record.attempts().size() >= record.job().counts().grants()
+        && record.attempts().stream()
+            .filter(attempt -> Ending.FINISHED.name().equals(attempt.ending()))
+            .max(Comparator.comparingLong(Attempt::endedAt))
+            .map(last -> last.account() != null)
+            .orElse(true);
   }
 
   @Override

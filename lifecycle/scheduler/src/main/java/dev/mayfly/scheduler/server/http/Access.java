@@ -27,8 +27,8 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
   /** A route that is not named here is closed to an untrusted token. */
   private static final Pattern OPEN_TO_ALL =
       Pattern.compile(
-          "GET /v1/(me|cluster|spending|totals|incidents|jobs|jobs/[^/]+(/attempts|/source|/statement)?)|POST"
-              + " /v1/jobs/[^/]+/(cancel|limits)");
+          "GET /v1/(me|cluster|spending|totals|incidents|jobs|jobs/[^/]+(/attempts|/times"
+              + "|/decisions|/source|/statement)?)|POST /v1/jobs/[^/]+/(cancel|limits)");
 
   /** Refuses a request, such as {@code POST /v1/jobs}, unless this user may send it. */
   void require(String request) {

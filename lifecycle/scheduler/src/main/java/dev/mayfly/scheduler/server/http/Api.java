@@ -117,6 +117,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     IncidentRoutes incidents = new IncidentRoutes(services);
     StatementRoutes statements =
         new StatementRoutes(services.driver(), services.log(), services.time());
+    TimeRoutes times = new TimeRoutes(services.driver(), services.log(), services.timelines());
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog =
         new CatalogRoutes(requests, services.driver(), services.log(), services.time());
@@ -145,7 +146,9 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("POST " + PUT + "/release", SMALL_BODY, evenIfStale(puts::release)),
             new Route("GET /v1/jobs", 0, onLeader(jobs::list)),
             new Route("GET /v1/totals", 0, onLeader(jobs::totals)),
-            new Route("GET " + JOB + "/attempts", 0, evenBeforeALook(ifSeen(jobs::attempts))),
+            new Route("GET " + JOB + "/attempts", 0, evenBeforeALook(ifSeen(times::attempts))),
+            new Route("GET " + JOB + "/times", 0, evenBeforeALook(ifSeen(times::times))),
+            new Route("GET " + JOB + "/decisions", 0, evenBeforeALook(ifSeen(times::decisions))),
             new Route("GET " + JOB + "/source", 0, evenBeforeALook(ifSeen(jobs::source))),
             new Route(
                 "GET " + JOB + "/seal",

@@ -11,7 +11,6 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.replication.ReplicatedLog;
-import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobSource;
@@ -31,7 +30,6 @@ import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.retries.Loops;
 import dev.mayfly.scheduler.server.chores.AbandonedQueries;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
-import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
@@ -43,10 +41,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,7 +50,6 @@ import org.jspecify.annotations.Nullable;
 /** What the leader answers about jobs and the fleet. Each method blocks its caller. */
 final class JobRoutes {
   private static final Duration LONGEST_POLL = Duration.ofMinutes(1);
-  private static final Duration TIMELINE_READ = Duration.ofSeconds(3);
   static final int KEY_CHARACTERS = 200;
   private static final int FULL_DISK_RETRY_SECONDS = 30;
 
@@ -67,7 +60,6 @@ final class JobRoutes {
   private final ReplicatedLog log;
   private final StoredOutputs outputs;
 
-  private final TimelineArchive timelines;
   private final AbandonedQueries abandonedQueries;
   private final LimitPolicy limits;
   private final Supplier<List<String>> silentNodes;
@@ -81,7 +73,6 @@ final class JobRoutes {
     log = services.log();
     outputs = services.outputs();
 
-    timelines = services.timelines();
     abandonedQueries = services.abandonedQueries();
     limits = services.limits();
     silentNodes = services.silentStorageNodes();
@@ -391,39 +382,6 @@ final class JobRoutes {
 
   private List<JobStatus> jobsSeenBy(Access access) {
     return read(SchedulerCore::jobs).stream().filter(access::sees).toList();
-  }
-
-  List<Attempt> attempts(Call call) {
-    JobStatus job = job(call.job());
-    List<Attempt> remembered =
-        await(driver.query(core -> core.attempts(call.job()))).orElse(List.of());
-    if (!job.state().ended() || remembered.size() >= job.counts().grants()) {
-      return remembered;
-    }
-    List<Attempt> stored = storedAttempts(job.id());
-    return stored.size() > remembered.size() ? stored : remembered;
-  }
-
-  /** Storage is tried for minutes, and a caller would take that silence for the scheduler's. */
-  private List<Attempt> storedAttempts(String job) {
-    String problem = await(driver.query(SchedulerCore::cluster)).storageProblem();
-    if (problem == null) {
-      var read = new FutureTask<>(() -> timelines.read(job));
-      Thread.startVirtualThread(read);
-      try {
-        return read.get(TIMELINE_READ.toMillis(), TimeUnit.MILLISECONDS);
-      } catch (ExecutionException e) {
-        problem = Objects.requireNonNull(e.getCause()).getMessage();
-      } catch (TimeoutException e) {
-        problem = "it has not answered for " + TIMELINE_READ.toSeconds() + " s";
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw RefusedException.unavailable("the scheduler is stopping");
-      } finally {
-        read.cancel(true);
-      }
-    }
-    throw RefusedException.unavailable("the timeline is in storage, which fails: " + problem);
   }
 
   JobSource source(Call call) {

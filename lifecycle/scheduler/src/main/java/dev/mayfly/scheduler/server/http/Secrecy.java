@@ -14,6 +14,8 @@ import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.api.times.Decision;
+import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -73,8 +75,11 @@ record Secrecy(Driver driver) {
       case JobSource source when !call.access().throughGateway() ->
           new JobSource(source.text(), source.cut(), "");
       case JobSearch.Found found -> new JobSearch.Found(shown(found.jobs()), found.digest());
-      case List<?> list when !list.isEmpty() && list.getFirst() instanceof Attempt ->
-          await(driver.query(core -> hides(core.state().job(call.job())))) ? List.of() : list;
+      case JobTimes times -> hidesJobOf(call) ? times.concealed() : times;
+      case List<?> list
+          when !list.isEmpty()
+              && (list.getFirst() instanceof Attempt || list.getFirst() instanceof Decision) ->
+          hidesJobOf(call) ? List.of() : list;
       case List<?> list -> list.stream().map(each -> shown(call, each)).toList();
       // The problems are in the words of a store or a worker, which may quote anyone's keys.
       case ClusterStatus cluster -> cluster.withoutDetails();
@@ -91,6 +96,10 @@ record Secrecy(Driver driver) {
                 jobs.stream()
                     .map(job -> hides(core.state().job(job.id())) ? job.concealed(HIDDEN) : job)
                     .toList()));
+  }
+
+  private boolean hidesJobOf(Call call) {
+    return await(driver.query(core -> hides(core.state().job(call.job()))));
   }
 
   /** Even a plan that never ran tells of values. */

@@ -10,8 +10,10 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.JobFault;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.ForgottenStatements;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.Task;
 import java.time.Instant;
@@ -35,6 +37,7 @@ public final class LeaderContext {
   public final RandomGenerator random;
 
   private final Consumer<Effect> effects;
+  private final Timeline timeline;
   private final Set<String> setAside;
   private final CommitClock commitClock;
   private long wallMs;
@@ -44,6 +47,7 @@ public final class LeaderContext {
 
   public LeaderContext(
       State state,
+      Timeline timeline,
       Settings settings,
       Release release,
       RandomGenerator random,
@@ -54,6 +58,7 @@ public final class LeaderContext {
     this.setAside = setAside;
     this.commitClock = commitClock;
     this.state = state;
+    this.timeline = timeline;
     forgotten = state.forgottenStatements();
     this.settings = settings;
     classes = new WorkerClasses(settings.functionSpecs(), release);
@@ -150,6 +155,16 @@ public final class LeaderContext {
                     .setStage(task.stage().index())
                     .setTask(task.index())
                     .setFailed(failed)));
+  }
+
+  /**
+   * Records, for people, an order that should end a stage sooner. The constants' names are shown as
+   * words.
+   *
+   * @param task its index, or -1 if the order concerns the whole stage
+   */
+  public void decided(Stage stage, int task, Enum<?> action, Enum<?> reason) {
+    timeline.decided(stage, task, action, reason, wallMs);
   }
 
   public void send(long connection, ToWorker.Builder message) {

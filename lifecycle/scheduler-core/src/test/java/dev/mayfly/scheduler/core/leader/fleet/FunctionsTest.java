@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.State;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -42,6 +43,7 @@ class FunctionsTest {
   private final LeaderContext context =
       new LeaderContext(
           new State(SchedulerCore.LOG_FORMAT),
+          new Timeline(),
           Settings.DEFAULTS.withFunctions(List.of("a", "b", "c")),
           Release.CURRENT,
           new Random(1),
