@@ -265,7 +265,8 @@ class UpgradeTest {
       assertThat(sql(cluster, "SELECT n FROM shop.notes ORDER BY n"))
           .containsExactly("n", "1", "2", "3");
       assertThat(sql(cluster, "DESCRIBE shop.sales"))
-          .anyMatch(row -> row.matches("(?i)rate,real.*"));
+          .as("what each release took FLOAT for")
+          .anyMatch(row -> row.startsWith(release.equals("0.5.0") ? "rate,real" : "rate,double"));
 
       sql(cluster, folder.resolve("load.sql"), "--param=amount=30", "--key=load/30");
       sql(cluster, "REFRESH MATERIALIZED VIEW shop.totals");
