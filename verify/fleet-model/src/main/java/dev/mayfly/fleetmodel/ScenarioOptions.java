@@ -70,9 +70,9 @@ public final class ScenarioOptions {
       split = ",",
       paramLabel = "HARM@MOMENT",
       description =
-          "leader, hosts, store or blips; or kill, freeze, crawl or stall, which strike one worker."
-              + " The moments are half and end, of the scan; writing, its last segment; and"
-              + " result.")
+          "leader, hosts, store or blips; or kill, freeze, crawl, stall or hang, which strike one"
+              + " worker. The moments are start, early, half and end, of the scan; writing, its"
+              + " last segment; and result.")
   private List<String> troubles = new ArrayList<>();
 
   /** The scenario of a command line such as {@code night --workers 300}. */

@@ -2,6 +2,8 @@ package dev.mayfly.fleetmodel;
 
 import dev.mayfly.fleetmodel.job.Work;
 import dev.mayfly.fleetmodel.worker.ModelledWorker;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -36,11 +38,17 @@ public record Trouble(Harm harm, Moment moment) {
     /** One worker goes at a tenth of its speed. */
     CRAWL,
     /** One worker's task stands still, and its heartbeats go on. */
-    STALL
+    STALL,
+    /** The worker with the most to read gets no answer to two tries of its next write. */
+    HANG
   }
 
   /** When it happens, and so to whom. */
   public enum Moment {
+    /** The scan has just begun. */
+    START,
+    /** A fifth of the input has been read. */
+    EARLY,
     /** Half of the input has been read. */
     HALF,
     /** Nearly all of it has. */
@@ -61,7 +69,7 @@ public record Trouble(Harm harm, Moment moment) {
 
   /** Strikes if its moment has come, and returns whether it has. */
   boolean strike(Run run, RandomGenerator random) {
-    if (run.partScanned() < (moment == Moment.HALF ? 0.5 : 0.97)) {
+    if (run.partScanned() < partScanned()) {
       return false;
     }
     List<ModelledWorker> exposed = run.platform.workers().stream().filter(this::isExposed).toList();
@@ -81,14 +89,26 @@ public record Trouble(Harm harm, Moment moment) {
       case KILL -> toOne.accept(ModelledWorker::kill);
       case FREEZE -> toOne.accept(each -> each.freeze(OUTAGE_MS));
       case CRAWL -> toOne.accept(each -> each.slowTo(0.1));
+      case HANG ->
+          Collections.max(exposed, Comparator.comparingDouble(ModelledWorker::bytesLeft))
+              .hangNextWrite(2);
       case STALL -> toOne.accept(each -> each.slowTo(0));
     }
     return true;
   }
 
+  private double partScanned() {
+    return switch (moment) {
+      case START -> 0.01;
+      case EARLY -> 0.2;
+      case HALF -> 0.5;
+      case END, WRITING, RESULT -> 0.97;
+    };
+  }
+
   private boolean isExposed(ModelledWorker worker) {
     return switch (moment) {
-      case HALF, END -> worker.runs(Work.Code.SCAN);
+      case START, EARLY, HALF, END -> worker.runs(Work.Code.SCAN);
       case WRITING -> worker.runs(Work.Code.SCAN) && worker.isWritingItsLast();
       case RESULT -> worker.runs(Work.Code.RESULT);
     };

@@ -31,7 +31,7 @@ public record Ground(
 
   /** The fleet that measured 0.6.0: 220 hosts of 8 virtual cores, and 32 MinIO nodes. */
   public static final Ground RIG =
-      new Ground(3000.0 / 220, 2.2, 60, 120, 250, 1e-4, 2200, 2500, 4e9, true);
+      new Ground(3000.0 / 220, 2.2, 60, 120, 250, 2e-4, 2200, 2500, 4e9, true);
 
   /** Lambda and S3 as they are documented. No run has checked it. */
   public static final Ground CLOUD =

@@ -8,7 +8,13 @@ public final class Store {
   private static final double INPUT_READS_PER_SECOND = 5500;
 
   /** Of the logarithm of a request's latency. */
-  private static final double SPREAD_OF_LATENCIES = 0.5;
+  private static final double SPREAD_OF_LATENCIES = 0.6;
+
+  /** How many times longer a request waits at a store whose one queue is full. */
+  private static final double WAIT_AT_FULL_LOAD = 2.5;
+
+  private static final double HANGS_AGAIN = 0.4;
+  private static final int MOST_HUNG_TRIES = 3;
 
   /** One kind of transfer. Its queue is shared out in seconds of the whole store. */
   public static final class Lane {
@@ -84,16 +90,24 @@ public final class Store {
   }
 
   public long writeLatencyMs() {
-    return around(ground.writeMs());
+    return around(ground.writeMs() * crowding());
   }
 
   public long choreMs() {
     return around(ground.choreMs());
   }
 
-  /** Draws whether a write that begins now gets no answer on its connection. */
-  public boolean hangs() {
-    return toHang-- > 0 || random.nextDouble() < ground.hungWrites();
+  /** Draws how many tries in a row of a write that begins now get no answer. */
+  public int hungTries() {
+    int tries = toHang-- > 0 || random.nextDouble() < ground.hungWrites() ? 1 : 0;
+    while (tries > 0 && tries < MOST_HUNG_TRIES && random.nextDouble() < HANGS_AGAIN) {
+      tries++;
+    }
+    return tries;
+  }
+
+  private double crowding() {
+    return ground.oneQueue() ? 1 + (WAIT_AT_FULL_LOAD - 1) * second.load() * second.load() : 1;
   }
 
   private long around(double medianMs) {

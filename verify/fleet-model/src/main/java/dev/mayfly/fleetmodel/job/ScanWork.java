@@ -10,8 +10,8 @@ import java.util.function.UnaryOperator;
 record ScanWork(
     Workload workload, TaskGraph.Stage stage, int origin, ExchangeSink sink, Speeds speeds)
     implements Work {
-  /** The median host parsed and totalled 310 MB in a CPU-second, and collected a little. */
-  private static final double NANOS_PER_BYTE = 3.3;
+  /** The median host took 3.2 ns, of which a tenth went on what any running task uses. */
+  private static final double NANOS_PER_BYTE = 2.9;
 
   private static final double BYTES_PER_ACCOUNT_SENT = 3.09;
 

@@ -32,6 +32,9 @@ final class ModelledAttempt {
   /** About how many steps a task takes while it computes for a second. */
   private static final double STEPS_PER_SECOND = 1000;
 
+  /** What its threads and its host use for it, however few bytes come. */
+  private static final double IDLING_CORES = 0.04;
+
   /** A checkpoint that is being packed or uploaded. */
   private record Saving(
       Saved.Sequel sequel, Checkpoint checkpoint, Upload upload, long beganAtMs) {}
@@ -101,7 +104,7 @@ final class ModelledAttempt {
         opened != null && isOpen
             ? opened.inflow()
             : new Inflow(site, sandbox, work, end - firstPosition);
-    fetchedAtMs = site.nowMs() + (isOpen ? 0 : site.store().readLatencyMs()) + worker.fetchDelayMs;
+    fetchedAtMs = site.nowMs() + (isOpen ? 0 : site.store().readLatencyMs());
     owed = sandbox.load(work.code());
   }
 
@@ -127,6 +130,10 @@ final class ModelledAttempt {
 
   Work.Code code() {
     return work.code();
+  }
+
+  double bytesLeft() {
+    return inflow.total - inflow.taken;
   }
 
   boolean isWritingItsLast() {
@@ -157,7 +164,8 @@ final class ModelledAttempt {
     double ready = Math.min(inflow.total, inflow.fetched + coming) - inflow.taken;
     wantedSeconds = Math.min(most, owed) + Math.min(appetite, ready) * secondsPerByte();
     double relaying = inflow.isInput() ? coming * site.ground().relayNanosPerByte() * 1e-9 : 0;
-    wantedCores = (wantedSeconds + relaying) * sandbox.host.slowness;
+    wantedCores =
+        (wantedSeconds + relaying + Ground.ROUND_SECONDS * IDLING_CORES) * sandbox.host.slowness;
     sandbox.host.cores.ask(wantedCores);
     if (!unsent.isEmpty()) {
       unsent.element().upload().ask();

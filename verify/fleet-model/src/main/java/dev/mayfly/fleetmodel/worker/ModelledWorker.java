@@ -38,9 +38,6 @@ public final class ModelledWorker {
   /** How long it has held tasks. */
   long workedMs;
 
-  /** How much longer than usual it takes to fetch each task. */
-  long fetchDelayMs;
-
   /** Whether a fault has struck it. */
   boolean harmed;
 
@@ -95,6 +92,10 @@ public final class ModelledWorker {
 
   public boolean runs(Work.Code code) {
     return attempt != null && attempt.code() == code;
+  }
+
+  public double bytesLeft() {
+    return attempt == null ? 0 : attempt.bytesLeft();
   }
 
   /** Whether it has packed its last checkpoint, which the store has yet to take. */
@@ -291,8 +292,8 @@ public final class ModelledWorker {
     sandbox.health = part;
   }
 
-  public void fetchSlowly(long delayMs) {
-    harmed = true;
-    fetchDelayMs = delayMs;
+  /** So many tries of its next write get no answer. The worker itself is sound. */
+  public void hangNextWrite(int tries) {
+    sandbox.triesToHang = tries;
   }
 }

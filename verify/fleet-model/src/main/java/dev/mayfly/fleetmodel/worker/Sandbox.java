@@ -39,6 +39,9 @@ final class Sandbox {
   /** The part of its speed that a fault leaves it. */
   double health = 1;
 
+  /** So many tries of its next write get no answer. */
+  int triesToHang;
+
   /** All the reads that it has sent, and those that were turned away. */
   double reads;
 

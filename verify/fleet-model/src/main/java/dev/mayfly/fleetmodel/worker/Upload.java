@@ -2,6 +2,7 @@ package dev.mayfly.fleetmodel.worker;
 
 import dev.mayfly.fleetmodel.ground.Store;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RetryLimits;
 
 /**
  * The writes of one checkpoint. Bytes leave as soon as the sockets have room, so the worker sees
@@ -13,8 +14,8 @@ final class Upload {
 
   private static final double SOCKET_BYTES = 4 << 20;
 
-  /** How long a write that hangs takes to be given up and sent again. */
-  private static final long HUNG_MS = 6000;
+  /** The silence after which a write is sent again. It doubles with each try. */
+  private static final long STALL_MS = RetryLimits.DEFAULT.stall().toMillis();
 
   /** When a worker says that the store keeps it waiting, for a large write and a small one. */
   private static final long LARGE_STALL_MS = 4000;
@@ -59,7 +60,9 @@ final class Upload {
     servedFromMs = beganAtMs;
     if (requests > 0) {
       for (int request = 0; request <= requestsInTurn; request++) {
-        servedFromMs += store.writeLatencyMs() + (store.hangs() ? HUNG_MS : 0);
+        int hung = Math.max(store.hungTries(), sandbox.triesToHang);
+        sandbox.triesToHang = 0;
+        servedFromMs += store.writeLatencyMs() + STALL_MS * ((1L << hung) - 1);
       }
       store.writes.count(requests, 0);
     }
