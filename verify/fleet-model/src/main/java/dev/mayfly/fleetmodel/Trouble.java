@@ -39,7 +39,7 @@ public record Trouble(Harm harm, Moment moment) {
     CRAWL,
     /** One worker's task stands still, and its heartbeats go on. */
     STALL,
-    /** The worker with the most to read gets no answer to two tries of its next write. */
+    /** Of those that are saving and keep their whole range, the one with the most to read gets no answer to two tries of its write. */
     HANG
   }
 
@@ -47,7 +47,7 @@ public record Trouble(Harm harm, Moment moment) {
   public enum Moment {
     /** The scan has just begun. */
     START,
-    /** A fifth of the input has been read. */
+    /** Three tenths of the input have been read. */
     EARLY,
     /** Half of the input has been read. */
     HALF,
@@ -100,7 +100,7 @@ public record Trouble(Harm harm, Moment moment) {
   private double partScanned() {
     return switch (moment) {
       case START -> 0.01;
-      case EARLY -> 0.2;
+      case EARLY -> 0.3;
       case HALF -> 0.5;
       case END, WRITING, RESULT -> 0.97;
     };
@@ -108,7 +108,7 @@ public record Trouble(Harm harm, Moment moment) {
 
   private boolean isExposed(ModelledWorker worker) {
     return switch (moment) {
-      case START, EARLY, HALF, END -> worker.runs(Work.Code.SCAN);
+      case START, EARLY, HALF, END -> worker.runs(Work.Code.SCAN) && (harm != Harm.HANG || worker.isPackingWithNoCut());
       case WRITING -> worker.runs(Work.Code.SCAN) && worker.isWritingItsLast();
       case RESULT -> worker.runs(Work.Code.RESULT);
     };

@@ -136,6 +136,10 @@ final class ModelledAttempt {
     return inflow.total - inflow.taken;
   }
 
+  boolean isPackingWithNoCut() {
+    return packing != null && packing.checkpoint().getCutsCount() == 0;
+  }
+
   boolean isWritingItsLast() {
     return !stepping && !unsent.isEmpty();
   }

@@ -98,6 +98,10 @@ public final class ModelledWorker {
     return attempt == null ? 0 : attempt.bytesLeft();
   }
 
+  public boolean isPackingWithNoCut() {
+    return attempt != null && attempt.isPackingWithNoCut();
+  }
+
   /** Whether it has packed its last checkpoint, which the store has yet to take. */
   public boolean isWritingItsLast() {
     return attempt != null && attempt.isWritingItsLast();
