@@ -1,6 +1,7 @@
 package dev.mayfly.fleetmodel;
 
 import dev.mayfly.fleetmodel.ground.Ground;
+import dev.mayfly.fleetmodel.job.Format;
 import dev.mayfly.fleetmodel.job.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +42,19 @@ public final class ScenarioOptions {
               + " wide_full, with 40 TB on 10,000 full links.")
   private Name name = Name.NIGHT;
 
-  @Option(names = "--workers", description = "Scales the input and the rig's store with them.")
+  @Option(
+      names = "--workers",
+      description = "Scales the input, and the bytes that the rig's store can move, with them.")
   private @Nullable Integer workers;
+
+  @Option(names = "--gigabytes", description = "Of the week's clicks, as CSV.")
+  private @Nullable Double gigabytes;
+
+  @Option(names = "--file-mb", description = "Of each file, as CSV.")
+  private @Nullable Double fileMb;
+
+  @Option(names = "--format", description = "csv, gzip or parquet. Default: csv.")
+  private Format format = Format.CSV;
 
   @Option(names = "--cloud", description = "A core for each worker and S3, in place of the rig.")
   private boolean cloud;
@@ -92,15 +104,19 @@ public final class ScenarioOptions {
     Workload workload =
         new Workload(
             name.form,
-            (long) (name.bytes * scale),
-            (long) name.fileBytes,
+            (long) (gigabytes == null ? name.bytes * scale : gigabytes * 1e9),
+            (long) (fileMb == null ? name.fileBytes : fileMb * 1e6),
+            format,
             skew,
             accounts,
             !unmerged);
+    if (workload.bytes() < 1e6 || workload.fileBytes() < 1e3) {
+      throw new IllegalArgumentException("the input needs a megabyte, and each file a kilobyte");
+    }
     Ground ground =
         cloud
-            ? Ground.CLOUD.withStoreTimes(storeTimes)
-            : Ground.RIG.withStoreTimes(storeTimes * scale);
+            ? Ground.CLOUD.withStoreTimes(storeTimes, storeTimes)
+            : Ground.RIG.withStoreTimes(storeTimes, storeTimes * scale);
     return new Scenario(
         workload,
         slots,

@@ -39,7 +39,10 @@ public record Trouble(Harm harm, Moment moment) {
     CRAWL,
     /** One worker's task stands still, and its heartbeats go on. */
     STALL,
-    /** Of those that are saving and keep their whole range, the one with the most to read gets no answer to two tries of its write. */
+    /**
+     * Of those that are saving and keep their whole range, the one with the most to read gets no
+     * answer to two tries of its write.
+     */
     HANG
   }
 
@@ -108,7 +111,8 @@ public record Trouble(Harm harm, Moment moment) {
 
   private boolean isExposed(ModelledWorker worker) {
     return switch (moment) {
-      case START, EARLY, HALF, END -> worker.runs(Work.Code.SCAN) && (harm != Harm.HANG || worker.isPackingWithNoCut());
+      case START, EARLY, HALF, END ->
+          worker.runs(Work.Code.SCAN) && (harm != Harm.HANG || worker.isPackingWithNoCut());
       case WRITING -> worker.runs(Work.Code.SCAN) && worker.isWritingItsLast();
       case RESULT -> worker.runs(Work.Code.RESULT);
     };

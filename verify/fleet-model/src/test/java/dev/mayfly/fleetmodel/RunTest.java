@@ -13,7 +13,13 @@ class RunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"night", "week", "wide", "night --no-early-merges"})
+  @ValueSource(
+      strings = {
+        "night",
+        "week --format parquet",
+        "wide --format gzip --file-mb 50",
+        "night --no-early-merges"
+      })
   void aJobReadsAllItsInputAndEndsNearItsLimit(String line) {
     Scenario scenario = scenario(line);
     Run run = new Run(scenario, 1);

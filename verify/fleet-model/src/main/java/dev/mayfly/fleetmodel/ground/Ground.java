@@ -8,7 +8,7 @@ package dev.mayfly.fleetmodel.ground;
  * @param relayNanosPerByte what a host computes to bring a worker its input
  * @param readMs the usual time until a read's first byte
  * @param writeMs the same until a write's answer, besides its bytes' time
- * @param choreMs what one piece of the leader's work in the store takes
+ * @param listMs what the leader's listing of a folder, or its check of many files, takes
  * @param hungWrites the part of all writes that hang
  * @param oneQueue whether the exchange's reads, writes and bytes all use up the same machines,
  *     while input comes from elsewhere. Otherwise all reads share one rate, and writes another
@@ -18,7 +18,7 @@ public record Ground(
     double relayNanosPerByte,
     double readMs,
     double writeMs,
-    double choreMs,
+    double listMs,
     double hungWrites,
     double readsPerSecond,
     double writesPerSecond,
@@ -31,24 +31,24 @@ public record Ground(
 
   /** The fleet that measured 0.6.0: 220 hosts of 8 virtual cores, and 32 MinIO nodes. */
   public static final Ground RIG =
-      new Ground(3000.0 / 220, 2.2, 60, 120, 250, 2e-4, 2200, 2500, 4e9, true);
+      new Ground(3000.0 / 220, 2.2, 60, 120, 550, 1e-4, 2200, 2500, 4e9, true);
 
   /** Lambda and S3 as they are documented. No run has checked it. */
   public static final Ground CLOUD =
-      new Ground(0, 0, 30, 60, 60, 1e-4, 5500, 3500, Double.POSITIVE_INFINITY, false);
+      new Ground(0, 0, 30, 60, 80, 1e-4, 5500, 3500, Double.POSITIVE_INFINITY, false);
 
-  /** The same, with a store that is so many times as large. */
-  public Ground withStoreTimes(double factor) {
+  /** The same, with a store that takes so many times as many requests, and bytes. */
+  public Ground withStoreTimes(double requests, double bytes) {
     return new Ground(
         fullLinksPerHost,
         relayNanosPerByte,
         readMs,
         writeMs,
-        choreMs,
+        listMs,
         hungWrites,
-        readsPerSecond * factor,
-        writesPerSecond * factor,
-        bytesPerSecond * factor,
+        readsPerSecond * requests,
+        writesPerSecond * requests,
+        bytesPerSecond * bytes,
         oneQueue);
   }
 }

@@ -93,8 +93,8 @@ public final class Store {
     return around(ground.writeMs() * crowding());
   }
 
-  public long choreMs() {
-    return around(ground.choreMs());
+  public long listMs() {
+    return around(ground.listMs());
   }
 
   /** Draws how many tries in a row of a write that begins now get no answer. */

@@ -89,8 +89,7 @@ record FirstPlan(Workload workload, Segments segments, int slots, Speeds speeds)
     for (int index = 0; index < STORED_SEGMENTS; index++) {
       Totals totals =
           Totals.none((double) index / STORED_SEGMENTS, (index + 1.0) / STORED_SEGMENTS);
-      double clicks = (double) workload.bytesToScan() / Tables.CLICK_BYTES;
-      Arrays.fill(totals.clicks(), 0, Workload.DAYS, clicks);
+      Arrays.fill(totals.clicks(), 0, Workload.DAYS, workload.clicksOfADay());
       String key = "earlier/" + index + "." + PartKeeper.extension(0);
       objects.add(PlannedJob.objectOf(segments.add(key, totals, STORED_BUCKETS)));
     }

@@ -10,9 +10,6 @@ import java.util.function.UnaryOperator;
 record ScanWork(
     Workload workload, TaskGraph.Stage stage, int origin, ExchangeSink sink, Speeds speeds)
     implements Work {
-  /** The median host took 3.2 ns, of which a tenth went on what any running task uses. */
-  private static final double NANOS_PER_BYTE = 2.9;
-
   private static final double BYTES_PER_ACCOUNT_SENT = 3.09;
 
   /** As the readers choose it. */
@@ -26,7 +23,24 @@ record ScanWork(
   @Override
   public Intake intake() {
     double request = Math.max(USUAL_REQUEST, 1.25 * (double) speeds.bytesPerRead(tasks()));
-    return new Intake(1, Math.min(request, (double) workload.fileBytes()), NANOS_PER_BYTE);
+    Format format = format();
+    return new Intake(
+        format.partRead,
+        Math.min(request, (double) workload.storedFileBytes() * format.partRead),
+        format.nanosPerClick / format.bytesPerClick / format.partRead);
+  }
+
+  @Override
+  public long shown(long position) {
+    return format() == Format.GZIP ? position - position % workload.storedFileBytes() : position;
+  }
+
+  private boolean readsClicks() {
+    return stage.name().contains(Tables.CLICKS);
+  }
+
+  private Format format() {
+    return readsClicks() ? workload.format() : Format.CSV;
   }
 
   private int tasks() {
@@ -36,7 +50,7 @@ record ScanWork(
   @Override
   public Flush flush(
       long from, long to, boolean last, Checkpoint.Builder into, UnaryOperator<String> newKey) {
-    if (stage.name().contains(Tables.CLICKS)) {
+    if (readsClicks()) {
       return sink.flush(totals(from, to), last, into, newKey);
     }
     double rows = (double) (to - from) / Tables.ACCOUNT_BYTES;
@@ -48,7 +62,7 @@ record ScanWork(
 
   private Totals totals(long from, long to) {
     Totals totals = Totals.none(0, 1);
-    double clicks = (double) (to - from) / Tables.CLICK_BYTES;
+    double clicks = (double) (to - from) / workload.format().bytesPerClick;
     switch (workload.form()) {
       case QUERY -> Arrays.fill(totals.clicks(), 0, Workload.DAYS, clicks / Workload.DAYS);
       case FIRST_NIGHT -> totals.clicks()[origin * Workload.DAYS / tasks()] = clicks;

@@ -1,5 +1,6 @@
 package dev.mayfly.fleetmodel.job;
 
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
@@ -11,7 +12,6 @@ import java.util.List;
 /** The listings that the planner sees, of the seven days from {@code firstDay}. */
 record Tables(Workload workload, int firstDay, int slots, Speeds speeds) implements Catalog {
   static final String CLICKS = "clicks/";
-  static final int CLICK_BYTES = 76;
   static final int ACCOUNT_BYTES = 26;
 
   String query() {
@@ -39,20 +39,20 @@ record Tables(Workload workload, int firstDay, int slots, Speeds speeds) impleme
       return List.of(
           new InputFile(location + "all.csv", (long) ACCOUNT_BYTES * workload.accounts(), "1"));
     }
-    long ofADay = workload.bytes() / Workload.DAYS;
-    long count = Math.ceilDiv(ofADay, workload.fileBytes());
     List<InputFile> files = new ArrayList<>();
     for (int day = firstDay; day < firstDay + Workload.DAYS; day++) {
       String start = CLICKS + (isDaily() ? "dt=" + LocalDate.ofEpochDay(day) + "/" : day + "-");
-      for (long file = 0; file < count; file++) {
-        files.add(new InputFile("%s%07d.csv".formatted(start, file), ofADay / count, "1"));
+      for (long file = 0; file < workload.filesOfADay(); file++) {
+        String key = "%s%07d.%s".formatted(start, file, workload.format().extension);
+        files.add(new InputFile(key, workload.storedFileBytes(), "1"));
       }
     }
     return files;
   }
 
+  /** The planner then does without the footers that it would have sampled. */
   @Override
   public InputStream read(InputFile file, long offset, long length) {
-    throw new UnsupportedOperationException("the model has no bytes of " + file.key());
+    throw new BadInputException("the model has no bytes of " + file.key());
   }
 }

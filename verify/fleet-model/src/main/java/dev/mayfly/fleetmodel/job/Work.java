@@ -42,6 +42,11 @@ public interface Work {
 
   Intake intake();
 
+  /** The position that the task gives when it has read so far. */
+  default long shown(long position) {
+    return position;
+  }
+
   /**
    * Adds to a checkpoint what the positions {@code [from, to)} yield.
    *

@@ -4,11 +4,18 @@ package dev.mayfly.fleetmodel.job;
  * The nightly query, and its clicks.
  *
  * @param bytes of the whole week, as CSV
+ * @param fileBytes of each file, as CSV
  * @param skew the exponent of the accounts' Zipf distribution
  * @param mergesEarly false only to show what early merges gain
  */
 public record Workload(
-    Form form, long bytes, long fileBytes, double skew, int accounts, boolean mergesEarly) {
+    Form form,
+    long bytes,
+    long fileBytes,
+    Format format,
+    double skew,
+    int accounts,
+    boolean mergesEarly) {
   static final int DAYS = 7;
 
   /** How the query is asked. */
@@ -23,6 +30,19 @@ public record Workload(
 
   /** The bytes that must cross the links. */
   public long bytesToScan() {
-    return form == Form.NEXT_NIGHT ? bytes / DAYS : bytes;
+    int days = form == Form.NEXT_NIGHT ? 1 : DAYS;
+    return (long) ((double) (days * filesOfADay() * storedFileBytes()) * format.partRead);
+  }
+
+  double clicksOfADay() {
+    return (double) bytes / DAYS / Format.CSV.bytesPerClick;
+  }
+
+  long filesOfADay() {
+    return Math.ceilDiv(bytes / DAYS, fileBytes);
+  }
+
+  long storedFileBytes() {
+    return (long) (clicksOfADay() * format.bytesPerClick) / filesOfADay();
   }
 }

@@ -177,8 +177,15 @@ public final class LeaderProcess {
   private void start(Effect.Chore chore) {
     (Chores.writes(chore.work()) ? store.writes : store.reads).count(1, 0);
     term.after(
-        store.choreMs(),
+        latencyMs(chore.work()),
         () -> handle(new Event.ChoreEnded(chore.chore(), chores.run(chore.work()))));
+  }
+
+  private long latencyMs(Effect.StorageWork work) {
+    if (work instanceof Effect.Get || work instanceof Effect.FindKey) {
+      return store.readLatencyMs();
+    }
+    return Chores.writes(work) ? store.writeLatencyMs() : store.listMs();
   }
 
   private void answer(long request, Effect answer) {

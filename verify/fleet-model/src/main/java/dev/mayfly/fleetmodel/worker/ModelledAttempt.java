@@ -15,6 +15,7 @@ import dev.mayfly.worker.lease.Action;
 import dev.mayfly.worker.lease.Hindrance;
 import dev.mayfly.worker.lease.LeaseKeeper;
 import dev.mayfly.worker.lease.Saved;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt, as the task thread runs it: it loads its code, computes what has come, and stands
- * still to pack each checkpoint, which then uploads beside it. Its state is the position up to
- * which its rows have been passed on.
+ * still to pack each checkpoint, which then uploads beside it. Its state says how far it has read,
+ * and how far its rows have been passed on.
  */
 final class ModelledAttempt {
   private static final long READ_STALL_MS = 250;
@@ -94,11 +95,9 @@ final class ModelledAttempt {
     work = site.job().workOf(grant, sandbox.memoryMb);
     intake = work.intake();
     end = grant.getEnd();
-    firstPosition = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
-    passedOnTo =
-        grant.hasHead()
-            ? Long.parseLong(grant.getHead().getState().getInline().toStringUtf8())
-            : grant.getStart();
+    ByteBuffer state = grant.getHead().getState().getInline().asReadOnlyByteBuffer();
+    firstPosition = grant.hasHead() ? state.getLong() : grant.getStart();
+    passedOnTo = grant.hasHead() ? state.getLong() : grant.getStart();
     boolean isOpen = opened != null && opened.isFor(grant);
     inflow =
         opened != null && isOpen
@@ -148,6 +147,11 @@ final class ModelledAttempt {
     return inflow.taken >= inflow.total
         ? end
         : Math.min(end - 1, firstPosition + (long) (inflow.taken / intake.bytesPerPosition()));
+  }
+
+  private long shownPosition() {
+    long position = position();
+    return position == end ? end : Math.max(grant.getStart(), work.shown(position));
   }
 
   private double secondsPerByte() {
@@ -270,13 +274,15 @@ final class ModelledAttempt {
   private void pack(Saved.Sequel asked) {
     long position = position();
     boolean last = asked == Saved.Sequel.FINISHES;
-    Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setPosition(position);
+    Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setPosition(shownPosition());
     Work.Flush flush = work.flush(passedOnTo, position, last, checkpoint, this::newKey);
     passedOnTo = flush.passesOn() ? position : passedOnTo;
     Saved.Sequel sequel = asked;
     if (!last) {
+      byte[] state =
+          ByteBuffer.allocate(2 * Long.BYTES).putLong(position).putLong(passedOnTo).array();
       checkpoint
-          .setState(Blob.newBuilder().setInline(ByteString.copyFromUtf8("" + passedOnTo)))
+          .setState(Blob.newBuilder().setInline(ByteString.copyFrom(state)))
           .addAllCuts(cutsAsked.stream().filter(cut -> position < cut && cut < end).toList());
       if (checkpoint.getCutsCount() > 0) {
         end = checkpoint.getCuts(0);
@@ -344,7 +350,7 @@ final class ModelledAttempt {
         new Hindrance(
             Duration.ofMillis(storageDelayMs), Duration.ofMillis((long) (1000 * starvedSeconds))),
         now);
-    keeper.progressed(token, phase(), position(), (long) progress);
+    keeper.progressed(token, phase(), shownPosition(), (long) progress);
     boolean stalled =
         (!unsent.isEmpty() && unsent.element().upload().isStalled())
             || (restored && stepping && inflow.waitedMs() > READ_STALL_MS && sandbox.health > 0);
