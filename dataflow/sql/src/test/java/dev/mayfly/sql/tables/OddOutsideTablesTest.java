@@ -206,6 +206,53 @@ class OddOutsideTablesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"MS", "NS"})
+  void aFilterFindsAdoptedTimesWhoseBoundsAreInAnotherUnit(String unit) throws Exception {
+    create(Types.TimestampType.withoutZone(), spec -> spec);
+    mapNames();
+    long micros = LocalDate.of(2027, 1, 5).toEpochDay() * 86_400_000_000L;
+    long stored = unit.equals("MS") ? micros / 1000 : micros * 1000;
+    append(file("CAST('2027-01-05' AS TIMESTAMP_" + unit + ")", stored, ""));
+    append(file("TIMESTAMP '2027-01-04'", micros - 86_400_000_000L, ""));
+
+    Plan scan = open().scan();
+    for (String test : List.of("= #", ">= #", "BETWEEN # AND #")) {
+      String condition = "x " + test.replace("#", "TIMESTAMP '2027-01-05 00:00:00'");
+      assertThat(rows(scan, condition)).as(condition).hasSize(1);
+      assertThat(filesRead(scan, condition)).isOne();
+    }
+    assertThat(rows(scan, "year(x) < 2028")).hasSize(2);
+  }
+
+  @Test
+  void aPartitionedSnapshotIsReadAfterAReplaceHasChangedItsType() throws Exception {
+    create(Types.LongType.get(), spec -> spec.identity("x"));
+    append(file("CAST(100 AS BIGINT)", 100L, ""));
+    long old = append(file("CAST(2500 AS BIGINT)", 2500L, ""));
+    Schema texts = new Schema(optional(1, "x", Types.StringType.get()));
+    TableMetadata before = draft.current();
+    draft =
+        new Draft(
+            before.buildReplacement(
+                texts,
+                PartitionSpec.unpartitioned(),
+                before.sortOrder(),
+                BUCKET + "lake",
+                Map.of()),
+            io);
+    append(file("'a'", "a", ""));
+
+    Plan scan = open().scanVersion(old);
+    assertThat(rows(scan, "x > 1000")).containsExactly("{\"x\":2500}");
+    assertThat(filesRead(scan, "x > 1000")).isOne();
+  }
+
+  private void mapNames() {
+    String mapping = NameMappingParser.toJson(MappingUtil.create(draft.current().schema()));
+    draft.table().updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aFixedColumnIsReadAsBytes(boolean partitioned) throws Exception {
     create(Types.FixedType.ofLength(2), spec -> partitioned ? spec.identity("x") : spec);
@@ -281,8 +328,7 @@ class OddOutsideTablesTest {
   void anAdoptedColumnKeepsItsValuesUnderTheNameOfADroppedOne(String row) throws Exception {
     create(Types.IntegerType.get(), spec -> spec);
     draft.table().updateSchema().addColumn("y", Types.IntegerType.get()).commit();
-    String mapping = NameMappingParser.toJson(MappingUtil.create(draft.current().schema()));
-    draft.table().updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+    mapNames();
     long first = adopt(row);
     draft.table().updateSchema().deleteColumn("x").commit();
     draft.table().updateSchema().renameColumn("y", "x").commit();

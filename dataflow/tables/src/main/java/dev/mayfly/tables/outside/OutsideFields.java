@@ -5,18 +5,24 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.scan.Bounds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Type.PrimitiveType;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -25,9 +31,69 @@ import org.jspecify.annotations.Nullable;
 /**
  * The fields of another engine's table, as Mayfly reads them.
  *
- * @param schema that of the snapshot that is read
+ * @param schema the one that is read
+ * @param written those under which the files that are read may have been written
  */
-record OutsideFields(TableMetadata table, org.apache.iceberg.Schema schema) {
+record OutsideFields(
+    TableMetadata table,
+    org.apache.iceberg.Schema schema,
+    List<org.apache.iceberg.Schema> written) {
+  private static final int FIRST_FORMAT_THAT_PROMOTES_DATES = 3;
+
+  /**
+   * A replace starts a new line of snapshots, and may give a field's id to any type. Only a line
+   * that is known back to its start shows which schemas are not its own.
+   */
+  static OutsideFields of(
+      TableMetadata table, @Nullable Snapshot snapshot, org.apache.iceberg.Schema schema) {
+    Set<org.apache.iceberg.Schema> line = new HashSet<>();
+    Snapshot each = snapshot;
+    for (int left = table.snapshots().size(); left > 0 && each != null; left--) {
+      var own = each.schemaId() == null ? null : table.schemasById().get(each.schemaId());
+      if (own == null) {
+        break;
+      }
+      line.add(own);
+      if (each.parentId() == null && addedAllItsFiles(each)) {
+        return new OutsideFields(table, schema, List.copyOf(line));
+      }
+      each = each.parentId() == null ? null : table.snapshot(each.parentId());
+    }
+    return new OutsideFields(table, schema, snapshot == null ? List.of() : table.schemas());
+  }
+
+  /** An expiry may also erase the name of a snapshot's parent. */
+  private static boolean addedAllItsFiles(Snapshot snapshot) {
+    Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+    return summary
+        .getOrDefault(SnapshotSummary.ADDED_FILES_PROP, "0")
+        .equals(summary.get(SnapshotSummary.TOTAL_DATA_FILES_PROP));
+  }
+
+  /** A tool that adopts files sets a name mapping, and copies their bounds as they are. */
+  Bounds bounds() {
+    Set<Integer> retyped = new HashSet<>();
+    for (NestedField field : schema.columns()) {
+      for (org.apache.iceberg.Schema each : written) {
+        var then = each.findType(field.fieldId());
+        if (then != null
+            && field.type().isPrimitiveType()
+            && !keepsBounds(then, field.type().asPrimitiveType())) {
+          retyped.add(field.fieldId());
+        }
+      }
+    }
+    return new Bounds(
+        schema,
+        retyped,
+        true,
+        table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING));
+  }
+
+  private static boolean keepsBounds(org.apache.iceberg.types.Type then, PrimitiveType now) {
+    return then.equals(now)
+        || (!(then instanceof Types.DateType) && TypeUtil.isPromotionAllowed(then, now));
+  }
 
   /** The columns that the user has listed, or all. */
   List<NestedField> columns(@Nullable Schema listed) {
@@ -77,10 +143,11 @@ record OutsideFields(TableMetadata table, org.apache.iceberg.Schema schema) {
     }
   }
 
-  /** Version 3 allows the change, but the library would take old bounds for microseconds. */
+  /** The library would take old bounds for microseconds, and so could pass over a delete file. */
   private void refuseFormerDate(NestedField field) {
     if (field.type() instanceof Types.TimestampType
-        && table.schemas().stream()
+        && table.formatVersion() >= FIRST_FORMAT_THAT_PROMOTES_DATES
+        && written.stream()
             .anyMatch(each -> each.findType(field.fieldId()) instanceof Types.DateType)) {
       throw new BadInputException("Mayfly can't read a date that was changed to a timestamp.");
     }

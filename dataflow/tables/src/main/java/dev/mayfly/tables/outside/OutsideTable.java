@@ -162,7 +162,7 @@ public final class OutsideTable implements Snapshots {
   }
 
   private Plan.Scan scan(@Nullable Snapshot snapshot, org.apache.iceberg.Schema schema) {
-    var fields = new OutsideFields(metadata, schema);
+    var fields = OutsideFields.of(metadata, snapshot, schema);
     List<NestedField> columns = reading(name, () -> fields.columns(listed));
     var identity =
         new SnapshotIndex.Identity(
@@ -181,8 +181,8 @@ public final class OutsideTable implements Snapshots {
                     : reading(
                         name,
                         () ->
-                            new ScannedFiles(metadata, files, fields, columns)
-                                .in(snapshot, wanted, checksUncounted)));
+                            new ScannedFiles(snapshot, files, fields, columns)
+                                .in(wanted, checksUncounted)));
     return new Plan.Scan(name, IcebergTypes.schemaOf(columns), Map.of("format", "parquet"))
         .withIndex(index);
   }

@@ -25,7 +25,9 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -47,6 +49,8 @@ final class ScannedFiles {
           .thenComparing(found -> found.file().key());
 
   private final TableMetadata table;
+  private final Snapshot snapshot;
+  private final Map<Integer, PartitionSpec> specs;
   private final OutsideFiles files;
   private final FileOrigins origins;
   private final OutsideFields fields;
@@ -62,25 +66,36 @@ final class ScannedFiles {
   private final Map<Set<Integer>, Map<Integer, Object>> defaults = new HashMap<>();
 
   ScannedFiles(
-      TableMetadata table, OutsideFiles files, OutsideFields fields, List<NestedField> columns) {
-    this.table = table;
+      Snapshot snapshot, OutsideFiles files, OutsideFields fields, List<NestedField> columns) {
+    this.table = fields.table();
+    this.snapshot = snapshot;
     this.files = files;
     this.origins = new FileOrigins(files);
     this.fields = fields;
     this.scanned = OutsideFields.within(columns);
-
-    this.scopes = PartitionMap.create(table.specsById());
+    this.specs = specsOfSnapshot();
+    this.scopes = PartitionMap.create(specs);
   }
 
-  List<InputFile> in(Snapshot snapshot, Wanted rows, boolean checksUncounted) throws IOException {
+  List<InputFile> in(Wanted rows, boolean checksUncounted) throws IOException {
     new SnapshotTotals(table, snapshot, files, checksUncounted).requireAllFiles();
-    // Filters use today's names, and with useSnapshot the library would bind them to older ones.
+    // With useSnapshot, the library would choose the schema, and not always the one that is read.
     @SuppressWarnings("serial")
     BaseTable asOfSnapshot =
         new BaseTable(new Draft(table, origins), table.location(), _ -> {}) {
           @Override
           public Snapshot currentSnapshot() {
             return snapshot;
+          }
+
+          @Override
+          public Schema schema() {
+            return fields.schema();
+          }
+
+          @Override
+          public Map<Integer, PartitionSpec> specs() {
+            return specs;
           }
         };
     List<Found> found = new ArrayList<>();
@@ -89,7 +104,7 @@ final class ScannedFiles {
         CloseableIterable<FileScanTask> tasks =
             asOfSnapshot
                 .newScan()
-                .filter(Filters.ofOutside(rows, table))
+                .filter(Filters.ofOutside(rows, table, fields.bounds()))
                 // Or an equality delete could be pruned by a column that is not in its key.
                 .ignoreResiduals()
                 .planWith(threads)
@@ -107,6 +122,19 @@ final class ScannedFiles {
       }
     }
     return found.stream().sorted(ORDER).map(Found::file).toList();
+  }
+
+  /** The library reads a manifest's partitions and bounds by the schema of its spec. */
+  private Map<Integer, PartitionSpec> specsOfSnapshot() {
+    if (fields.schema().schemaId() == table.currentSchemaId()) {
+      return table.specsById();
+    }
+    Map<Integer, PartitionSpec> bound = new HashMap<>();
+    for (ManifestFile manifest : snapshot.allManifests(files)) {
+      bound.computeIfAbsent(
+          manifest.partitionSpecId(), id -> table.spec(id).toUnbound().bind(fields.schema(), true));
+    }
+    return bound;
   }
 
   /** Iceberg never changes a file, so none is pinned by its ETag. Its folders mean nothing. */

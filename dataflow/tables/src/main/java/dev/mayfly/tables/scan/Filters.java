@@ -27,10 +27,10 @@ public final class Filters {
 
   private final TableMetadata table;
   private final List<StoredField> fields;
-  private final boolean oldCalendar;
+  private final Bounds bounds;
 
-  private Filters(TableMetadata table, List<StoredField> fields, boolean oldCalendar) {
-    this.oldCalendar = oldCalendar;
+  private Filters(TableMetadata table, List<StoredField> fields, Bounds bounds) {
+    this.bounds = bounds;
     this.table = table;
     this.fields = fields;
   }
@@ -41,21 +41,21 @@ public final class Filters {
         wanted.stream()
             .map(
                 each ->
-                    new Filters(table, each.fields(), false)
+                    new Filters(table, each.fields(), Bounds.ofOwn(table))
                         .mayBe(true, ValueLists.searched(each.condition())))
             .toList(),
         true);
   }
 
-  /** The same for another engine's table, which may have adopted files in the old calendar. */
-  public static Expression ofOutside(Wanted wanted, TableMetadata table) {
-    return new Filters(table, wanted.fields(), true)
+  /** The same for another engine's table, whose bounds may not mean what they say. */
+  public static Expression ofOutside(Wanted wanted, TableMetadata table, Bounds bounds) {
+    return new Filters(table, wanted.fields(), bounds)
         .mayBe(true, ValueLists.searched(wanted.condition()));
   }
 
   /** Passes every row that is not wanted. So all rows of a file that it rules out are wanted. */
   public static Expression allBut(Wanted wanted, TableMetadata table) {
-    Filters filters = new Filters(table, wanted.fields(), false);
+    Filters filters = new Filters(table, wanted.fields(), Bounds.ofOwn(table));
     return Expressions.or(
         filters.mayBe(false, ValueLists.searched(wanted.condition())),
         filters.mayBeNull(wanted.condition()));
@@ -128,14 +128,14 @@ public final class Filters {
     return nullSafe && !wanted ? Expressions.or(values, term.isNull()) : values;
   }
 
-  /** Columns go by their names of today, since the library binds every filter to those. */
   private Optional<OrderedTerm> term(Expr expr) {
     return OrderedTerm.columnOf(expr)
-        .map(column -> table.schema().findField(fields.get(column.index()).id()))
+        .map(column -> bounds.schema().findField(fields.get(column.index()).id()))
+        .filter(field -> !bounds.retyped().contains(field.fieldId()))
         .map(
             field ->
                 new OrderedTerm(
-                    expr, field, truncationOf(field.fieldId()), hidesNulls(field), oldCalendar));
+                    expr, field, truncationOf(field.fieldId()), hidesNulls(field), bounds));
   }
 
   private boolean hidesNulls(NestedField field) {

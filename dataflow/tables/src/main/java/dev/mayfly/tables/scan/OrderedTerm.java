@@ -25,13 +25,12 @@ import org.apache.iceberg.types.Types.NestedField;
  * Comparing it with a constant picks ranges of the column, whose ends it finds by bisection. So
  * {@code year(time) = 2027} prunes, and no rule of rounding is written a second time.
  *
- * @param field the column's, as it is today
+ * @param field the column's, in the schema to which the library binds filters
  * @param truncation the widest unit to which partitions round the column down, or zero
  * @param hidesNulls whether the column was not always required, as the library takes it to be
- * @param oldCalendar whether some file's bounds may count days in the calendar of Spark 2 and Hive
  */
 record OrderedTerm(
-    Expr expr, NestedField field, long truncation, boolean hidesNulls, boolean oldCalendar) {
+    Expr expr, NestedField field, long truncation, boolean hidesNulls, Bounds bounds) {
   /** The library would overflow in truncating a number that is this near its type's least. */
   private static final long WIDEST_TRUNCATION = 1 << 30;
 
@@ -40,6 +39,9 @@ record OrderedTerm(
 
   /** From here on, a time is the same in the old calendar, in any zone. */
   private static final long FIRST_COMMON_DAY = LocalDate.of(1900, 1, 3).toEpochDay();
+
+  /** In microseconds. It is more than nanoseconds can count. */
+  private static final long FAR_FROM_1970 = 300 * 365 * Times.MICROS_PER_DAY;
 
   /** Which values are wanted, by where they lie from a constant. */
   record Sides(boolean below, boolean equal, boolean above) {}
@@ -83,7 +85,8 @@ record OrderedTerm(
         case TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE ->
             Expressions.or(
                 aroundCounted(constant, sides),
-                shifted(constant, FIRST_COMMON_DAY * Times.MICROS_PER_DAY));
+                Expressions.or(
+                    shifted(constant, FIRST_COMMON_DAY * Times.MICROS_PER_DAY), inOtherUnits()));
         default -> aroundCounted(constant, sides);
       };
     } catch (ArithmeticException | BadInputException e) {
@@ -177,8 +180,21 @@ record OrderedTerm(
    * A reader shifts the old calendar's values, so early bounds say nothing of an early constant.
    */
   private Expression shifted(Vector constant, long firstCommon) {
-    return oldCalendar && orderAt(firstCommon, evaluator(), constant) >= 0
+    return bounds.oldCalendar() && orderAt(firstCommon, evaluator(), constant) >= 0
         ? before(firstCommon)
+        : Expressions.alwaysFalse();
+  }
+
+  /**
+   * Milliseconds of the years 1 to 9999 pass for microseconds of 1968 to 1978. Nanoseconds pass for
+   * times that are centuries away, unless they lie within a few months of 1970's start.
+   */
+  private Expression inOtherUnits() {
+    long millisPerDay = Times.MICROS_PER_DAY / 1000;
+    return bounds.otherUnits()
+        ? Expressions.or(
+            Expressions.and(from(FIRST_DAY * millisPerDay), before(LAST_DAY * millisPerDay)),
+            Expressions.or(before(-FAR_FROM_1970), from(FAR_FROM_1970)))
         : Expressions.alwaysFalse();
   }
 
