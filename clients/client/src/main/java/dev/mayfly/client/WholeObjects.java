@@ -18,14 +18,25 @@ public record WholeObjects(MayflyClient client) {
    * @throws BadInputException if it is missing, or the cluster's keys may not read it
    */
   public InputStream open(String name) throws IOException {
-    BucketKey other = BucketKey.parse(name);
-    ObjectStore bucket = bucketOf(other);
+    ObjectInfo object = find(name);
     try {
-      ObjectInfo object =
-          bucket
-              .head(other == null ? name : other.key())
-              .orElseThrow(() -> new BadInputException(name + " is missing."));
-      return bucket.read(object.key(), 0, object.size(), object.etag());
+      return bucketOf(BucketKey.parse(name)).read(object.key(), 0, object.size(), object.etag());
+    } catch (IOException e) {
+      throw unlessDenied(e, "read " + name);
+    }
+  }
+
+  /** The size of what {@link #open} would give. */
+  public long sizeOf(String name) throws IOException {
+    return find(name).size();
+  }
+
+  private ObjectInfo find(String name) throws IOException {
+    BucketKey other = BucketKey.parse(name);
+    try {
+      return bucketOf(other)
+          .head(other == null ? name : other.key())
+          .orElseThrow(() -> new BadInputException(name + " is missing."));
     } catch (IOException e) {
       throw unlessDenied(e, "read " + name);
     }

@@ -74,6 +74,7 @@ final class OptionParser {
             number("max_quoted_size", 1 << 20, TableOptions.MAX_RECORD_SIZE),
             allowance("max_bad_records"),
             unread.remove(TableOptions.INFERRED) != null,
+            unread.remove(TableOptions.CUTS_TIMES) != null,
             textUses());
     unread.remove(TableOptions.HIDES_ROWS);
     if (!unread.isEmpty()) {

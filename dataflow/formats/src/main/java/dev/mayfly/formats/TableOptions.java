@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     a split must look to learn whether it starts inside one.
  * @param inferred whether some of the files gave the table its columns, so that nobody has asked
  *     for another file's text to be parsed
+ * @param cutsTimes whether a Parquet time loses what is finer than a microsecond, as it does in any
+ *     reader of an Iceberg table
  * @param textUses the options by which the planner tells of each {@link TextUse}
  */
 public record TableOptions(
@@ -53,6 +55,7 @@ public record TableOptions(
     int maxQuotedSize,
     Allowance maxBadRecords,
     boolean inferred,
+    boolean cutsTimes,
     Map<String, String> textUses)
     implements Serializable {
   /** What to do with a line that may or may not be a row. */
@@ -77,6 +80,9 @@ public record TableOptions(
 
   /** The option that is set for a table with no column list. Users have no need of it. */
   public static final String INFERRED = "inferred columns";
+
+  /** The option that sets {@link #cutsTimes}. Users have no need of it. */
+  public static final String CUTS_TIMES = "cuts times";
 
   /** The option of a scan that may leave out partitions, but nothing by its rows' statistics. */
   public static final String HIDES_ROWS = "hides rows";

@@ -80,7 +80,7 @@ public final class CatalogReader {
     this.entries = entries;
     this.storage = storage;
     this.bucket = bucket;
-    this.outside = new OutsideFiles(objects::open, objects::list, bucket);
+    this.outside = new OutsideFiles(objects::open, objects::sizeOf, objects::list, bucket);
     this.system = system;
   }
 

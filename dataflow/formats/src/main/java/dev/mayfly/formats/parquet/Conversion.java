@@ -78,7 +78,8 @@ final class Conversion {
     this.stored = stored;
     this.narrow = element.getType() == Type.INT32 || element.getType() == Type.FLOAT;
     this.int96 = element.getType() == Type.INT96;
-    this.round = options.roundExcessDigits();
+    boolean times = stored.meaning() == Meaning.TIMESTAMP || stored.meaning() == Meaning.TIME;
+    this.round = options.roundExcessDigits() || (times && options.cutsTimes());
     this.parser = ValueParser.of(column, options, false);
     boolean dates = stored.meaning() == Meaning.DATE;
     int digits = stored.meaning() == Meaning.TIMESTAMP ? stored.scale() : MICROS_SCALE;

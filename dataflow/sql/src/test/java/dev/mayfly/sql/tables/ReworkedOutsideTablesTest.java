@@ -2,11 +2,13 @@ package dev.mayfly.sql.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.outside.OutsideTable;
 import java.io.IOException;
+import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class ReworkedOutsideTablesTest {
   private static final long CHARGES_AS_BIGINT = 883694311140996495L;
+  private static final String VISITS = "visits_restored_for_disaster_recovery";
 
   private final SparkTables spark = new SparkTables();
 
@@ -75,10 +78,31 @@ class ReworkedOutsideTablesTest {
       textBlock =
           """
           clicks   | id           | CAST(seen AS DATE) >= DATE '2027-01-05' | 2,6
+          hits     | hour(seen)   | true                                    | 3,33
+          invoices | cents        | true                                    | 3,750
+          refunds  | cents        | true                                    | 4,1300
           signups  | hour(joined) | year(joined) > 2000                     | 2,26
+          visits_restored_for_disaster_recovery | hits | true               | 8,380
           """)
   void theRowsAreThoseOfTheFiles(String table, String sum, String condition, String answer)
       throws IOException {
     assertThat(answer(open(table).scan(), sum, condition)).isEqualTo(answer);
+  }
+
+  @Test
+  void aDeleteFileThatIsReallyCutOffIsRefused() throws IOException {
+    String key = spark.keys("lake/d/" + VISITS + "/", "deletes.parquet").getFirst();
+    byte[] whole = spark.store.get(key);
+    spark.store.put(key, Arrays.copyOf(whole, whole.length - 1));
+
+    assertThatThrownBy(() -> spark.rows(open(VISITS).scan())).hasMessageContainingAll(key, "cut");
+  }
+
+  @Test
+  void aTotalThatDeleteFilesDoNotExplainIsRefused() throws IOException {
+    change("refunds", "\"total-data-files\": \"2\"", "\"total-data-files\": \"3\"");
+
+    assertThatThrownBy(() -> spark.rows(open("refunds").scan()))
+        .hasMessageContainingAll("total-data-files is 3", "cut off");
   }
 }

@@ -29,7 +29,9 @@ import java.util.zip.ZipInputStream;
 /** A bucket with the tables that src/test/python/spark_tables.py had Spark write. */
 final class SparkTables {
   final MemoryStore store = new MemoryStore();
-  final OutsideFiles files = new OutsideFiles(this::whole, prefix -> keys(prefix, ""), "mayfly");
+  final OutsideFiles files =
+      new OutsideFiles(
+          this::whole, key -> whole(key).available(), prefix -> keys(prefix, ""), "mayfly");
 
   SparkTables() {
     load("/spark-tables.zip");

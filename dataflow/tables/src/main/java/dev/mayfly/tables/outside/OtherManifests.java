@@ -155,7 +155,7 @@ final class OtherManifests {
   }
 
   private Contents read(String key) {
-    var bytes = new SeekableByteArrayInput(files.readAvro(files.locationOf(key), 0));
+    var bytes = new SeekableByteArrayInput(files.readAvro(files.locationOf(key), _ -> true));
     try (var rows = new DataFileReader<>(bytes, new GenericDatumReader<GenericRecord>())) {
       String id = rows.getMetaString("snapshot-id");
       String sequence = Objects.requireNonNullElse(rows.getMetaString("sequence-number"), "0");

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.avro.AvroRuntimeException;
@@ -47,12 +48,21 @@ public final class OutsideFiles implements FileIO {
     List<String> list(String prefix) throws IOException;
   }
 
+  /** Looks objects up. Thread-safe. */
+  @FunctionalInterface
+  public interface Sizes {
+    /** Gives the size of an object, which is named and missed as by {@link Store#open}. */
+    long of(String key) throws IOException;
+  }
+
   private final transient Store store;
+  private final transient Sizes sizes;
   private final transient Lister lister;
   private final String bucket;
 
   /** The bucket is the cluster's. */
-  public OutsideFiles(Store store, Lister lister, String bucket) {
+  public OutsideFiles(Store store, Sizes sizes, Lister lister, String bucket) {
+    this.sizes = sizes;
     this.store = store;
     this.lister = lister;
     this.bucket = bucket;
@@ -86,6 +96,14 @@ public final class OutsideFiles implements FileIO {
     }
   }
 
+  long sizeOf(String location) {
+    try {
+      return sizes.of(keyOf(location));
+    } catch (IOException e) {
+      throw new StorageFault(e);
+    }
+  }
+
   List<String> keysUnder(String prefix) throws IOException {
     return lister.list(prefix);
   }
@@ -100,12 +118,7 @@ public final class OutsideFiles implements FileIO {
 
   @Override
   public InputFile newInputFile(String location) {
-    return newInputFile(location, 0);
-  }
-
-  @Override
-  public InputFile newInputFile(String location, long length) {
-    return new InMemoryInputFile(location, readAvro(location, length));
+    return new InMemoryInputFile(location, readAvro(location, _ -> true));
   }
 
   @Override
@@ -113,7 +126,10 @@ public final class OutsideFiles implements FileIO {
     if (manifest.keyMetadata() != null) {
       throw new BadInputException(manifest.path() + " is encrypted.");
     }
-    byte[] stored = readAvro(manifest.path(), manifest.length());
+    byte[] stored =
+        readAvro(
+            manifest.path(),
+            bytes -> bytes.length >= manifest.length() || hasAllEntries(bytes, manifest));
     try {
       return new InMemoryInputFile(
           manifest.path(), FixedPartitions.forTheLibrary(stored, manifest));
@@ -122,15 +138,37 @@ public final class OutsideFiles implements FileIO {
     }
   }
 
+  /** Moving a table to a shorter path shortens its manifests, and leaves their lengths listed. */
+  private static boolean hasAllEntries(byte[] manifest, ManifestFile listed) {
+    if (listed.addedFilesCount() == null
+        || listed.existingFilesCount() == null
+        || listed.deletedFilesCount() == null) {
+      return false;
+    }
+    long entries = 0;
+    try (var blocks =
+        new DataFileReader<>(new SeekableByteArrayInput(manifest), new GenericDatumReader<>())) {
+      for (; blocks.hasNext(); blocks.nextBlock()) {
+        entries += blocks.getBlockCount();
+      }
+    } catch (IOException | AvroRuntimeException e) {
+      return false;
+    }
+    return entries
+        >= (long) listed.addedFilesCount()
+            + listed.existingFilesCount()
+            + listed.deletedFilesCount();
+  }
+
   /** Avro's reader would take a file that is cut off for one with fewer entries. */
-  byte[] readAvro(String location, long leastLength) {
+  byte[] readAvro(String location, Predicate<byte[]> isWhole) {
     byte[] bytes;
     try {
       bytes = read(location);
     } catch (IOException e) {
       throw new StorageFault(e);
     }
-    if (bytes.length < leastLength || !endsWithABlock(bytes)) {
+    if (!endsWithABlock(bytes) || !isWhole.test(bytes)) {
       throw new BadInputException(location + " is damaged: it is cut off, or is not Avro.");
     }
     try {

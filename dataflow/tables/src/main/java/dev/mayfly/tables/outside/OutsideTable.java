@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.IcebergOptions;
+import dev.mayfly.formats.TableOptions;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Snapshots;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutsideTable implements Snapshots {
   private static final int NEWEST_FORMAT = 3;
+
+  private static final Map<String, String> FILE_OPTIONS =
+      Map.of("format", "parquet", TableOptions.CUTS_TIMES, "true");
 
   private interface Step<T> {
     T run() throws IOException;
@@ -183,7 +187,6 @@ public final class OutsideTable implements Snapshots {
                         () ->
                             new ScannedFiles(snapshot, files, fields, columns)
                                 .in(wanted, checksUncounted)));
-    return new Plan.Scan(name, IcebergTypes.schemaOf(columns), Map.of("format", "parquet"))
-        .withIndex(index);
+    return new Plan.Scan(name, IcebergTypes.schemaOf(columns), FILE_OPTIONS).withIndex(index);
   }
 }

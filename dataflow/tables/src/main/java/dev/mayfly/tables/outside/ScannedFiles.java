@@ -57,6 +57,7 @@ final class ScannedFiles {
   private final Map<Integer, NestedField> scanned;
 
   private final Set<String> locations = new HashSet<>();
+  private final Map<String, Long> trueSizes = new HashMap<>();
   private final PartitionMap<Integer> scopes;
 
   // One object for each, so that a task's payload has it once.
@@ -109,7 +110,10 @@ final class ScannedFiles {
                 .ignoreResiduals()
                 .planWith(threads)
                 .planFiles()) {
-      for (FileScanTask task : tasks) {
+      List<FileScanTask> all = new ArrayList<>();
+      tasks.forEach(all::add);
+      trueSizes.putAll(MovedDeletes.trueSizes(all, files));
+      for (FileScanTask task : all) {
         DataFile file = task.file();
         if (!locations.add(file.location())) {
           throw new BadInputException("Its snapshot lists " + file.location() + " twice.");
@@ -146,7 +150,8 @@ final class ScannedFiles {
     } else if (file.keyMetadata() != null && file.keyMetadata().hasRemaining()) {
       throw new BadInputException(file.location() + " is encrypted.");
     }
-    return new InputFile(files.keyOf(file.location()), file.fileSizeInBytes(), "", List.of(), "");
+    long size = trueSizes.getOrDefault(file.location(), file.fileSizeInBytes());
+    return new InputFile(files.keyOf(file.location()), size, "", List.of(), "");
   }
 
   private Amendments amendmentsOf(FileScanTask task) {

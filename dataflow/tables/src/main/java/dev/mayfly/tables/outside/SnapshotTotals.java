@@ -36,22 +36,32 @@ record SnapshotTotals(
     }
   }
 
-  /** Requires as many files as a total says, or returns false if the snapshot lacks it. */
+  /** Requires as many files as a total says, or returns false if the snapshot has no true one. */
   private boolean count(String total, List<ManifestFile> manifests) throws IOException {
     String stated = snapshot.summary() == null ? null : snapshot.summary().get(total);
     if (stated == null) {
       return false;
     }
-    long listed = 0;
-    for (ManifestFile manifest : manifests) {
-      listed += filesIn(manifest);
-    }
+    long listed = filesIn(manifests);
     if (listed < Long.parseLong(stated)) {
+      // DuckDB counts delete files as data files too, and states no total of their own.
+      if (!snapshot.summary().containsKey(SnapshotSummary.TOTAL_DELETE_FILES_PROP)
+          && filesIn(snapshot.allManifests(files)) >= Long.parseLong(stated)) {
+        return false;
+      }
       throw new BadInputException(
           "Its metadata is damaged: the snapshot's %s is %s, but %s lists %d. That list is cut off, or the total is wrong."
               .formatted(total, stated, snapshot.manifestListLocation(), listed));
     }
     return true;
+  }
+
+  private long filesIn(List<ManifestFile> manifests) throws IOException {
+    long count = 0;
+    for (ManifestFile manifest : manifests) {
+      count += filesIn(manifest);
+    }
+    return count;
   }
 
   /** A list of format version 1 need not have the counts. */
