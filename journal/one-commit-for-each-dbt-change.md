@@ -24,4 +24,18 @@ it again, so it either commits first or has no effect.
 A contract needed one addition to the SQL: declared columns in `CREATE TABLE AS`. Without that, a macro could cast the
 columns, but a cast rounds where an `INSERT` refuses, and the table would lose `NOT NULL` for later increments.
 
+## A project without the macros
+
+The macros were only advice, so a project that lacked them could still lose rows. The gateway now refuses each write whose source is dbt's adapter, unless the macros have announced themselves.
+
+| Option | Verdict |
+|---|---|
+| Refuse only the unsafe statements, such as a `DELETE` | A seed's first step is a plain `DROP TABLE`, and a missing `REVOKE` is no statement at all |
+| A comment that the macros put in each statement | The adapter splits a hook at its semicolons, and only the first part would have it |
+| A property in the profile | It would not show that the macros are there |
+| The macros set a property of the session before each statement | Chosen. It covers hooks and seeds, and costs one more request, which starts no job |
+
+A project with 0.6.0's macros was safe, and is now refused until it copies them again. dbt-trino could not be installed when this was made, so the one new line of the macros has not run in dbt itself.
+Its statement is tested with Trino's Python client, which the adapter uses, and with JDBC.
+
 CI can't install dbt-trino, so it has only the statements. `verify/examples/run` has dbt itself send them.

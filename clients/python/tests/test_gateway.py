@@ -160,6 +160,9 @@ def test_a_write_and_its_repeat_warn_of_bad_records(
     dbt = trino.dbapi.connect(
         access[0], http_headers={"Authorization": access[1].strip()}, source="dbt-trino-1.10.1"
     ).cursor()
+    with pytest.raises(trino.exceptions.TrinoUserError, match=r"macros/mayfly\.sql"):
+        dbt.execute(load).fetchall()
+    dbt.connection.cursor().execute("set session mayfly.dbt_macros = true").fetchall()
     assert dbt.execute(load).fetchall() == [[1]]
     assert dbt.update_type == f"INSERT [warning: {left_out}]"
 

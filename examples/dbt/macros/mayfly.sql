@@ -6,10 +6,12 @@
   repeated, loses and doubles no row. See docs/reference/dbt.md.
 #}
 
-{# dbt shows the outcome of only a model's main statement, but any may leave out bad records. #}
+{# The gateway refuses dbt's writes unless their session says that these macros are in use.
+   dbt shows the outcome of only a model's main statement, but any may leave out bad records. #}
 {% macro statement(name=none, fetch_result=false, auto_begin=true, language='sql') -%}
   {%- if execute -%}
     {%- set sql, name = caller(), name or 'mayfly_unnamed' -%}
+    {%- do adapter.execute('set session mayfly.dbt_macros = true') -%}
     {%- call dbt.statement(name, fetch_result, auto_begin, language) %}{{ sql }}{% endcall -%}
     {#- A result can be loaded only once. -#}
     {%- set result = load_result(name) -%}

@@ -29,7 +29,7 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
   private static final String KEEPS_FIRST_WARNINGS = "Trino Python Client/";
 
   /** This one shows nothing of a statement that succeeds but its update type and its count. */
-  private static final String SHOWS_ONLY_THE_TYPE = "dbt-trino";
+  private static final String DBT = "dbt-trino";
 
   /** For clients' and load balancers' checks, with no token. */
   static Response info() {
@@ -95,6 +95,9 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
         throw ClientStatement.tooLarge();
       }
       var statement = ClientStatement.of(body, exchange::headers);
+      if (startsWith(exchange, "X-Trino-Source", DBT)) {
+        statement.requireSafeForDbt();
+      }
       Cursor.Planning first = cursors.first(id, statement);
       if (statement.mayWrite()
           && statement.properties().containsKey("mayfly.key")
@@ -120,7 +123,7 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
     } catch (StatementException e) {
       results.error(e.error());
     }
-    if (startsWith(exchange, "X-Trino-Source", SHOWS_ONLY_THE_TYPE)) {
+    if (startsWith(exchange, "X-Trino-Source", DBT)) {
       results.putWarningsInUpdateType();
     }
     return results.toResponse();

@@ -39,6 +39,9 @@ public record ClientStatement(
   /** Clients send all their prepared statements as headers. */
   public static final int MOST_HEADER_BYTES = 1_000_000;
 
+  /** The property by which dbt shows that its project has the macros that make its writes safe. */
+  public static final String DBT_MACROS = "mayfly.dbt_macros";
+
   private static final int MOST_PAIRS = 1000;
   private static final Pattern WORD = Pattern.compile("\\w+");
   private static final Pattern FIRST_WORD =
@@ -106,6 +109,16 @@ public record ClientStatement(
   public boolean mayWrite() {
     return !firstWord()
         .matches("SELECT|WITH|VALUES|TABLE|SHOW|DESC(RIBE)?|USE|(RE)?SET|PREPARE|DEALLOCATE");
+  }
+
+  /** dbt's adapter makes some changes in several commits, so one that fails halfway loses rows. */
+  public void requireSafeForDbt() {
+    if (mayWrite() && !"true".equalsIgnoreCase(properties.get(DBT_MACROS))) {
+      throw ErrorName.QUERY_REJECTED.because(
+          "dbt may write only with Mayfly's macros, since without them a run that fails can lose or"
+              + " double rows. Copy this release's examples/dbt/macros/mayfly.sql to your project's"
+              + " macros folder. Nothing has been changed");
+    }
   }
 
   public static StatementException tooLarge() {

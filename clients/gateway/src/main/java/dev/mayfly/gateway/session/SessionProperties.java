@@ -1,5 +1,6 @@
 package dev.mayfly.gateway.session;
 
+import dev.mayfly.gateway.protocol.ClientStatement;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.http.Durations;
 import dev.mayfly.scheduler.api.JobLimits;
@@ -30,6 +31,10 @@ final class SessionProperties {
 
   static final List<Property> ALL =
       List.of(
+          new Property(
+              ClientStatement.DBT_MACROS,
+              "boolean",
+              "Set by Mayfly's macros for dbt, which needs them to write"),
           new Property(DEADLINE, "varchar", "How long a statement's job may take, such as 10m"),
           new Property(KEY, "varchar", "The key under which a write commits at most once"),
           new Property(MAX_COST, "double", "The cost in dollars at which a statement fails"),

@@ -1,10 +1,17 @@
 package dev.mayfly.system.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +75,34 @@ class DbtStatementsTest {
                 select * from tables join columns using ("table_name") order by 1
                 """))
         .containsExactly("m|stored|null|null", "t|a table|null|a number", "v|null|null|null");
+  }
+
+  @Test
+  void dbtChangesNothingUntilItsMacrosHaveSaidThatTheyAreThere() throws Exception {
+    ana.run("CREATE TABLE s.seed AS SELECT 1 AS n");
+    Matcher announcement =
+        Pattern.compile("adapter\\.execute\\('(.*)'\\)")
+            .matcher(Files.readString(Path.of("../../examples/dbt/macros/mayfly.sql")));
+    assertThat(announcement.find()).isTrue();
+    String comment = "/* {\"app\": \"dbt\"} */\n";
+
+    try (Connection connection = ana.connect("source", "dbt-trino-1.10.1");
+        Statement dbt = connection.createStatement()) {
+      for (String write :
+          List.of(
+              "drop table if exists s.seed",
+              "delete from s.seed",
+              "create or replace table s.seed (n integer)",
+              "EXECUTE IMMEDIATE 'insert into s.seed values (?)' USING 2")) {
+        assertThatThrownBy(() -> dbt.execute(comment + write))
+            .hasMessageContaining("Copy this release's examples/dbt/macros/mayfly.sql");
+      }
+      assertThat(Analyst.rows(dbt.executeQuery(comment + "select * from s.seed")))
+          .containsExactly("1");
+
+      dbt.execute(comment + announcement.group(1));
+      assertThat(dbt.executeUpdate(comment + "delete from s.seed")).isOne();
+    }
   }
 
   @Test
