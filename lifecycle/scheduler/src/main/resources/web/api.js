@@ -3,7 +3,8 @@
 
 const TOKEN = 'mayfly-token';
 const DRAFT = 'mayfly-draft';
-const OPEN_WRITE = 'mayfly-open-write';
+const LAST_WRITE = 'mayfly-last-write';
+const SESSION = 'mayfly-session';
 
 /** A gateway takes no longer statement, and a browser's storage is small. */
 const MOST_DRAFT = 1_000_000;
@@ -32,9 +33,7 @@ export const currentToken = () => sessionStorage.getItem(TOKEN);
 export const hasToken = () => currentToken() !== null;
 
 export function forgetToken() {
-  sessionStorage.removeItem(TOKEN);
-  sessionStorage.removeItem(DRAFT);
-  sessionStorage.removeItem(OPEN_WRITE);
+  for (const name of [TOKEN, DRAFT, LAST_WRITE, SESSION]) sessionStorage.removeItem(name);
 }
 
 export function setToken(token) {
@@ -46,11 +45,18 @@ export function setToken(token) {
 export const draft = () => sessionStorage.getItem(DRAFT) ?? '';
 export const keepDraft = (text) => sessionStorage.setItem(DRAFT, text.length <= MOST_DRAFT ? text : '');
 
-/** So does the place at which to ask about its write, until that has an outcome. */
-export const openWrite = () => JSON.parse(sessionStorage.getItem(OPEN_WRITE));
-export function keepOpenWrite(place, token) {
-  if (token === currentToken()) sessionStorage.setItem(OPEN_WRITE, JSON.stringify(place));
-}
+const kept = (name) => ({
+  read: () => JSON.parse(sessionStorage.getItem(name)),
+  keep(value, token) {
+    if (token === currentToken()) sessionStorage.setItem(name, JSON.stringify(value));
+  },
+});
+
+/** So does the `sql` of the last write that may have counted, with its `place` until it has ended. */
+export const lastWrite = kept(LAST_WRITE);
+
+/** And what the session's statements have set, since the text means another thing without it. */
+export const lastSession = kept(SESSION);
 
 async function send(member, method, path, token) {
   // A browser refuses to send such a header, which would look like silence.

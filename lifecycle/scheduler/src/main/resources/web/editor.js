@@ -1,6 +1,6 @@
 // The SQL editor. It runs one statement at a time, which goes on while another view is open.
 
-import { currentToken, draft, get, keepDraft, keepOpenWrite, openWrite } from './api.js';
+import { currentToken, draft, get, keepDraft, lastWrite } from './api.js';
 import { bytes, count, dollars, el, plural } from './dom.js';
 import { download } from './download.js';
 import { Session } from './gateway.js';
@@ -8,6 +8,8 @@ import { badge, button, elapsed, jobLink, notice, progress, quiet, stateOf } fro
 import { fill } from './redraw.js';
 import { failure, grid, noGateway, shownRows } from './rows.js';
 import { Statement } from './statement.js';
+
+const QUOTED_CHARACTERS = 500;
 
 const rowCount = (number) => `${count(number)} ${plural(number, 'row')}`;
 const hasRows = (statement) => statement?.ended && !statement.error && !statement.updateType;
@@ -81,6 +83,14 @@ function notices(statement, job, goTo) {
   ];
 }
 
+const earlierText = (sql) =>
+  el(
+    'div',
+    { id: 'earlier-text' },
+    quiet('You have edited the text, and that has not run. This is the outcome of:'),
+    el('pre', {}, sql.length > QUOTED_CHARACTERS ? `${sql.slice(0, QUOTED_CHARACTERS)}…` : sql),
+  );
+
 class Editor {
   #text = el('textarea', {
     id: 'sql',
@@ -100,8 +110,8 @@ class Editor {
   #job = null;
   #token = currentToken();
 
-  /** The text that was run last, until it is edited. */
-  #ran = null;
+  /** The text of the last write that may have taken effect. */
+  #written = null;
   #asksToRepeat = false;
 
   /** The last download: what to say of it, and its `stop` while it runs. */
@@ -111,7 +121,7 @@ class Editor {
     this.#session = session;
     this.#text.oninput = () => {
       keepDraft(this.#text.value);
-      [this.#ran, this.#asksToRepeat] = [null, false];
+      this.#asksToRepeat = false;
       this.#draw();
     };
     this.#text.onkeydown = (event) => {
@@ -130,8 +140,9 @@ class Editor {
         this.#rows,
       ),
     );
-    const place = openWrite();
-    if (place) this.#follow(place);
+    const last = lastWrite.read();
+    if (last?.place) this.#follow(last.sql, last.place);
+    else this.#written = last?.sql ?? null;
     this.#draw();
   }
 
@@ -155,24 +166,26 @@ class Editor {
       this.#text.focus();
       return;
     }
-    this.#asksToRepeat = this.#text.value === this.#ran && mayHaveWritten(this.#statement);
+    this.#asksToRepeat = this.#text.value.trim() === this.#written?.trim();
     if (this.#asksToRepeat) this.#draw();
-    else this.#follow();
+    else this.#follow(this.#text.value);
   }
 
-  /** Sends the text, or goes on from a place. */
-  #follow(place) {
-    [this.#ran, this.#asksToRepeat] = [this.#text.value, false];
+  /** Sends a text, or goes on from a place. */
+  #follow(sql, place) {
+    this.#asksToRepeat = false;
     this.#saving.stop?.abort();
     [this.#saving, this.#job] = [{}, null];
     this.#rows.replaceChildren();
     addEventListener('beforeunload', askBeforeLeaving);
-    this.#statement = new Statement(this.#session, this.#text.value, () => this.#changed(), place);
+    this.#statement = new Statement(this.#session, sql, () => this.#changed(), place);
     this.#draw();
   }
 
   #changed() {
-    keepOpenWrite(this.#statement.place, this.#token);
+    const { sql, place, mayWrite, ended } = this.#statement;
+    if (ended && mayHaveWritten(this.#statement)) this.#written = sql;
+    if (mayWrite) lastWrite.keep(place ? { sql, place } : { sql: this.#written }, this.#token);
     if (this.#statement.ended) {
       removeEventListener('beforeunload', askBeforeLeaving);
       if (hasRows(this.#statement)) this.#rows.replaceChildren(grid(this.#statement));
@@ -239,18 +252,21 @@ class Editor {
       el('span', { className: 'quiet keys' }, 'Ctrl+Enter or ⌘+Enter runs it.'),
       ...this.#session.settings().map((setting) => el('code', { className: 'wrapped' }, setting)),
     ]);
+    const question =
+      this.#asksToRepeat &&
+      notice(
+        'You have already run this statement, and it changes what is stored. ',
+        action('run-again', 'Run it again', true, () => this.#follow(this.#text.value)),
+      );
     if (!statement) {
-      fill(this.#notices, quiet('Its rows, progress and cost will appear here.'));
+      fill(this.#notices, [question || quiet('Its rows, progress and cost will appear here.')]);
       return;
     }
     fill(this.#status, [badge(state(statement, job)), ` ${outcome(statement)}`]);
     fill(this.#figures, statement.job ? figures(statement, job) : []);
     fill(this.#notices, [
-      this.#asksToRepeat &&
-        notice(
-          'You have just run this statement, and it changes what is stored. ',
-          action('run-again', 'Run it again', true, () => this.#follow()),
-        ),
+      question,
+      statement.mayWrite && statement.sql.trim() !== this.#text.value.trim() && earlierText(statement.sql),
       ...notices(statement, job, (place) => this.#goTo(place)),
       ...(hasRows(statement) ? this.#downloads() : []),
     ]);

@@ -1,7 +1,7 @@
 // Trino's client protocol. Any gateway can answer any request, and any request can be repeated, so
 // one that gets no answer goes to the next gateway.
 
-import { currentToken } from './api.js';
+import { currentToken, lastSession } from './api.js';
 
 /** Longer than a gateway waits for a leader. */
 const FIRST_BYTE_MS = 20_000;
@@ -13,6 +13,8 @@ const LISTS = [
   ['X-Trino-Session', 'X-Trino-Set-Session', 'X-Trino-Clear-Session'],
   ['X-Trino-Prepared-Statement', 'X-Trino-Added-Prepare', 'X-Trino-Deallocated-Prepare'],
 ];
+
+const SETTERS = ['X-Trino-Set-Schema', ...LISTS.flatMap((list) => list.slice(1))];
 
 /** A number that JavaScript would round or spell otherwise keeps the gateway's digits. */
 function exact(_key, value, context) {
@@ -64,6 +66,9 @@ export class Session {
 
   constructor(gateways) {
     this.#gateways = gateways;
+    const last = lastSession.read();
+    this.#schema = last?.schema ?? null;
+    for (const [header, pairs] of last?.lists ?? []) this.#lists.set(header, new Map(pairs));
   }
 
   /** What `USE` and `SET SESSION` have set. */
@@ -100,6 +105,10 @@ export class Session {
       const pair = headers.get(add);
       if (pair) this.#lists.get(header).set(pair.split('=')[0], pair);
       this.#lists.get(header).delete(headers.get(remove));
+    }
+    if (SETTERS.some((header) => headers.has(header))) {
+      const lists = [...this.#lists].map(([header, pairs]) => [header, [...pairs]]);
+      lastSession.keep({ schema: this.#schema, lists }, this.#token);
     }
     const answer = JSON.parse(text);
     const mayWrite = headers.get('X-Mayfly-May-Write') !== 'false';

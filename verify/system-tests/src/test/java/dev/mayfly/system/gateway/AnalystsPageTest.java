@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,12 @@ class AnalystsPageTest extends InBrowser {
     if (cluster != null) {
       cluster.close();
     }
+  }
+
+  /** The tests share a tab, and so would share its session. */
+  @AfterEach
+  void forgetTheSession() throws Exception {
+    browser.evaluate("sessionStorage.clear()");
   }
 
   private static void open(String token, String view) throws Exception {
@@ -264,6 +271,41 @@ class AnalystsPageTest extends InBrowser {
   }
 
   @Test
+  void aReloadForgetsNeitherTheLastWriteNorItsKey() throws Exception {
+    ana.run("CREATE TABLE s.twice (n bigint)");
+    openEditor();
+    run("SET SESSION mayfly.key = 'twice'", "mayfly.key = twice");
+    run("INSERT INTO s.twice VALUES 1", "INSERT: 1 row.");
+
+    browser.call("Page.reload", Map.of());
+    browser.awaitText("will appear here");
+    activate("#run");
+    browser.awaitText("Run it again");
+    activate("#run-again");
+    browser.awaitText("already committed");
+    assertThat(ana.query("SELECT n FROM s.twice")).hasSize(1);
+  }
+
+  @Test
+  void aWriteThatIsFollowedAfterAReloadIsNotTakenForTheEditedText() throws Exception {
+    startEndlessWrite("edited");
+    String job = job();
+    try {
+      browser.evaluate("sql.focus(); sql.select()");
+      browser.call("Input.insertText", Map.of("text", "CREATE TABLE s.other (n bigint)"));
+      browser.reloadDespiteItsQuestion();
+      browser.awaitText("Its job");
+      assertThat(browser.text()).contains("that has not run", "s.edited");
+    } finally {
+      var _ = cluster.client().api().cancel(job);
+    }
+    browser.awaitTrue("run.ariaDisabled === 'false'");
+    activate("#run");
+    browser.awaitText("CREATE TABLE is done");
+    assertThat(browser.text()).doesNotContain("that has not run");
+  }
+
+  @Test
   void aDownloadReadsBackAsItsRows() throws Exception {
     openEditor();
     run("VALUES 1, NULL, -infinity()", "3 rows.");
@@ -301,7 +343,9 @@ class AnalystsPageTest extends InBrowser {
     run("USE s", "schema = s");
     run("SET SESSION mayfly.key = 'once, only'", "mayfly.key = once, only");
     run("CREATE TABLE made AS SELECT 1 AS n", "CREATE TABLE: 1 row.");
-    run("CREATE TABLE made AS SELECT 1 AS n", "already committed under its key");
+    run("CREATE TABLE made AS SELECT 1 AS n", "Run it again");
+    activate("#run-again");
+    browser.awaitText("already committed under its key");
     run("RESET SESSION mayfly.key", "RESET SESSION is done");
     run("SELECT n FROM made WHERE n > 1", "No rows.");
     assertThat(browser.text()).doesNotContain("once, only");
