@@ -15,8 +15,9 @@ A refusal for each was put into `KeyPolicy`, and 44 of the scheduler's tests of 
 Comparing a put's bytes with published ones was [weighed before](k9-k10-loops-that-cannot-be-told-apart.md), and not built. `--lookup` now names the one path that a workflow
 needs excused, so its late copy is refused. `RetriedAppendTest.aDeclaredLookupMayBeOldButALateCopyIsStillRefused` shows that. `--allow-loop` still excuses everything, since that is what it declares.
 
-The same option could let the third refusal through, if that only met an append which reads a version of a shared path that another key has already added to its output. That was weighed and not built.
-It would stop every nightly append that joins a weekly lookup until its command was changed, and it would still let the first late step take the wrong day.
+**The third is refused since 0.7.0.** A job that is made from its own path may take no rows, directly or through other steps, from an output that several keys have written, unless `--lookup` names it.
+The first try had failed because it applied to every job, and every total is such a path. A narrower one, for a version that another key had already added, would have let the first late step through.
+The cost is that a nightly append which joins a weekly lookup stops until its command has `--lookup`. The test is `SharedStagingTest`. A shared folder of plain files has no versions, so it stays beyond reach.
 
 ## Why no rule can tell them apart
 
@@ -32,4 +33,4 @@ In each row, the two histories leave the same log and bucket, and end with the s
 
 Lineage in `get` and `put` would not settle the last two. The files pass through the user's own tools, which may change every byte, and the sound history may also have run `get`.
 
-**Tests.** The first five of `OpenRetryBugsTest`, marked as expected to fail.
+**Tests.** The first four of `OpenRetryBugsTest`, marked as expected to fail.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.testports.KnownBug;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,17 +49,6 @@ class OpenRetryBugsTest {
     flow.run("copy/2", "staged/2", "total");
 
     flow.run("copy/1", "staged/1", "total");
-
-    totalShouldHave(0, 2);
-  }
-
-  @Test
-  void aLateStepDoesNotTakeAnotherDayFromASharedPath() {
-    flow.run("stage/1", null, "staged", 1);
-    flow.run("stage/2", null, "staged", 2);
-    flow.task("add/2", "query", "", List.of("total", "staged"), "total", List.of(0, 2));
-
-    flow.task("add/1", "query", "", List.of("total", "staged"), "total", List.of(0, 2, 2));
 
     totalShouldHave(0, 2);
   }

@@ -224,12 +224,12 @@ public final class KeyPolicy {
     Loops loops = new Loops(state.lineage(), request.getOutput(), inputs);
     Optional<String> problem =
         newest > 0 && request.getReplace() && !asked.allowLoop()
-            ? withoutLookups(loops, inputs).problem(newest).or(this::unlistedInputs)
+            ? problemOf(withoutLookups(loops, inputs), newest)
             : Optional.empty();
     if (problem.isPresent()) {
       return refuse(
           Reason.CONFLICT,
-          "replacing '%s' could lose or double rows: %s. Make that input again from the newest version, at a path that only one key writes (with --on-change rerun if it has succeeded), or add --lookup with its path if it may be old, or --allow-loop to answer for every input yourself, or %s"
+          "replacing '%s' could lose or double rows: %s. Make that input again from the newest version, at a path that only one key writes (with --on-change rerun if it has succeeded), or add --lookup with its path if any version of it will do, or --allow-loop to answer for every input yourself, or %s"
               .formatted(request.getOutput(), problem.get(), TABLE));
     }
     ReserveJob.Builder record = decided(KeyDecision.newBuilder());
@@ -239,6 +239,10 @@ public final class KeyPolicy {
       record.setJudgedVersion(newest);
     }
     return whileMarksHaveRoom(record);
+  }
+
+  private Optional<String> problemOf(Loops loops, long newest) {
+    return loops.problem(newest).or(loops::sharedInput).or(this::unlistedInputs);
   }
 
   private Loops withoutLookups(Loops all, List<Result> inputs) {

@@ -9,6 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The ways by which a job's inputs were made from the path that it replaces. They are sound if each
@@ -24,6 +27,9 @@ public final class Loops {
   private final Lineage lineage;
   private final String path;
   private final Trace trace;
+
+  /** The same search, with no short cuts. */
+  private final Supplier<Trace> ancestry;
 
   Loops(Lineage lineage, String path, Collection<Result> inputs) {
     this(lineage, path, inputs, Set.of());
@@ -43,10 +49,13 @@ public final class Loops {
             .limit(1)
             .flatMap(version -> lineage.sourcesOf(version).stream())
             .toList();
-    List<Result> untraced = new ArrayList<>(clear);
-    lookups.forEach(lookup -> untraced.addAll(lineage.at(lookup)));
-    inputs.stream().filter(input -> lookups.contains(input.path())).forEach(untraced::add);
-    trace = Trace.back(lineage, inputs, floor, result -> result.path().equals(path), untraced);
+    List<Result> declared = new ArrayList<>();
+    lookups.forEach(lookup -> declared.addAll(lineage.at(lookup)));
+    inputs.stream().filter(input -> lookups.contains(input.path())).forEach(declared::add);
+    List<Result> untraced = Stream.concat(clear.stream(), declared.stream()).toList();
+    Predicate<Result> isVersion = result -> result.path().equals(path);
+    trace = Trace.back(lineage, inputs, floor, isVersion, untraced);
+    ancestry = () -> Trace.back(lineage, inputs, 0, isVersion, declared);
   }
 
   /** For each path, the latest job that closed a loop through other paths. */
@@ -119,6 +128,24 @@ public final class Loops {
                         result ->
                             "the history of %s is not known, so its input may have been made from an old version of '%s'"
                                 .formatted(Trace.name(result), path)));
+  }
+
+  /**
+   * Why a job that adds to this path may have taken another step's rows, if it may. A path that
+   * several keys write holds only the last one's.
+   */
+  Optional<String> sharedInput() {
+    return trace.met().isEmpty()
+        ? Optional.empty()
+        : ancestry.get().passed().stream()
+            .filter(input -> !input.isFirstOfItsPath())
+            .map(Result::path)
+            .distinct()
+            .filter(other -> !hasOneWriter(other))
+            .findFirst()
+            .map(
+                "it adds to that path from '%s', which more than one key may have written, so a late run would take another's rows"
+                    ::formatted);
   }
 
   private List<String> pathsOnTheWay() {

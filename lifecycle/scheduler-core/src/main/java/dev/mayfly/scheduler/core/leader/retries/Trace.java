@@ -19,10 +19,16 @@ import java.util.function.Predicate;
  *
  * @param met the wanted results, at which the search stopped
  * @param onTheWay the other results that were made from one of those, oldest first
+ * @param passed all the other results that were reached, oldest first
  * @param unknown a result that may have been made from a wanted one, for all that the log knows
  * @param steps how many links were followed
  */
-record Trace(Set<Result> met, Set<Result> onTheWay, Optional<Result> unknown, long steps) {
+record Trace(
+    Set<Result> met,
+    Set<Result> onTheWay,
+    List<Result> passed,
+    Optional<Result> unknown,
+    long steps) {
   /** No wanted result may have a number below {@code floor}. */
   static Trace back(
       Lineage lineage, Collection<Result> from, long floor, Predicate<Result> wanted) {
@@ -53,7 +59,7 @@ record Trace(Set<Result> met, Set<Result> onTheWay, Optional<Result> unknown, lo
         passed.stream()
             .filter(each -> each.hasUnlistedSources() || lineage.hasDroppedSourceOf(each, floor))
             .findFirst();
-    Trace trace = new Trace(met, new LinkedHashSet<>(), unknown, steps);
+    Trace trace = new Trace(met, new LinkedHashSet<>(), passed, unknown, steps);
     passed.sort(Comparator.comparingLong(Result::number));
     for (Result result : met.isEmpty() ? List.<Result>of() : passed) {
       if (lineage.sourcesOf(result).stream().anyMatch(trace::leadsBack)) {
