@@ -95,7 +95,7 @@ final class RefusalTest {
     SELECT 1 FROM t LEFT JOIN u ON t.n = u.n JOIN t x USING (^k) => several columns named k
     SELECT ^n + 1 || '0' FROM t => in parentheses
     SELECT k ^ISNULL FROM t => IS [NOT] NULL
-    SELECT 1 FROM t LEFT JOIN u ON ^t.k IN (SELECT 1) => subquery in the ON
+    SELECT 1 FROM t LEFT JOIN u ON ^t.k + u.k IN (SELECT 1) => depends on both sides
     SELECT (^SELECT n FROM u WHERE u.k = t.k ORDER BY n LIMIT 1) FROM t => LIMIT or OFFSET in a correlated
     SELECT (SELECT ^sum(t.n) FROM u) FROM t => only the outer query's columns
     SELECT ^(SELECT k, n FROM u) FROM t => column

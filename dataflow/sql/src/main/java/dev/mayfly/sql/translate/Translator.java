@@ -9,7 +9,6 @@ import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.aggregate.Ordering;
 import dev.mayfly.sql.calcite.Analyzer;
 import dev.mayfly.sql.calcite.Meaning;
-import dev.mayfly.sql.calcite.Opaque;
 import dev.mayfly.sql.calcite.Refusals;
 import dev.mayfly.sql.calcite.WithUse;
 import dev.mayfly.sql.subquery.Allowance;
@@ -215,18 +214,31 @@ public final class Translator {
   }
 
   private Plan join(Join join, Plan left, Plan right) {
-    Expressions pairs = over(Relations.join(left, right, Plan.JoinKind.INNER, List.of()));
     if (join.getJoinType() == JoinRelType.INNER) {
-      return pairs.filter(join.getCondition());
+      return pairsOf(left, right).filter(join.getCondition());
+    } else if (Expressions.findSubquery(join.getCondition()) == null) {
+      return outerJoin(join.getJoinType(), left, right, join.getCondition());
     }
-    Opaque subquery = Expressions.findSubquery(join.getCondition());
-    if (subquery != null) {
-      throw Refusals.at(
-          subquery.place(),
-          "A subquery in the ON of a " + join.getJoinType() + " join is not supported");
-    }
-    List<Expr> on = List.of(pairs.translate(join.getCondition()));
-    return switch (join.getJoinType()) {
+    var values = new SideValues(join);
+    Plan joined =
+        outerJoin(
+            join.getJoinType(),
+            over(left).project(values.left(), List.of()),
+            over(right).project(values.right(), List.of()),
+            values.condition());
+    List<Expr> all = Untyped.columns(joined);
+    List<Expr> kept = new ArrayList<>(all.subList(0, left.schema().size()));
+    all.stream().skip(values.left().size()).limit(right.schema().size()).forEach(kept::add);
+    return Relations.project(joined, kept);
+  }
+
+  private Expressions pairsOf(Plan left, Plan right) {
+    return over(Relations.join(left, right, Plan.JoinKind.INNER, List.of()));
+  }
+
+  private Plan outerJoin(JoinRelType type, Plan left, Plan right, RexNode condition) {
+    List<Expr> on = List.of(pairsOf(left, right).translate(condition));
+    return switch (type) {
       case LEFT -> Relations.join(left, right, Plan.JoinKind.LEFT, on);
       case SEMI -> Relations.join(left, right, Plan.JoinKind.SEMI, on);
       case ANTI -> Relations.join(left, right, Plan.JoinKind.ANTI, on);
@@ -236,7 +248,7 @@ public final class Translator {
               List.of(
                   Relations.join(left, right, Plan.JoinKind.LEFT, on),
                   fromTheRight(left, right, Plan.JoinKind.ANTI, on.getFirst())));
-      default -> throw new IllegalArgumentException(join.getJoinType() + " join is not supported");
+      default -> throw new IllegalArgumentException(type + " join is not supported");
     };
   }
 

@@ -46,6 +46,24 @@ class RowChangesTest {
             "-1 false", "1 true", "2 false", "9007199254740993 false", "9007199254740995 false");
   }
 
+  /** The answer is that of Trino 434. */
+  @Test
+  void aMergeThatInsertsMayLimitItsTargetByASubquery() throws Exception {
+    Analyst sql = Analyst.inNewSchema(cluster, "limited");
+    sql.run("CREATE TABLE accounts (id, day, cents) AS VALUES (1, 1, 10), (1, 5, 20), (2, 5, 40)");
+    sql.run("CREATE TABLE changes (id, day, cents) AS VALUES (1, 5, 25), (3, 6, 300)");
+
+    sql.run(
+        """
+        MERGE INTO accounts a USING changes c ON a.id = c.id AND a.day >= (SELECT min(day) FROM changes)
+        WHEN MATCHED THEN UPDATE SET cents = c.cents
+        WHEN NOT MATCHED THEN INSERT VALUES (c.id, c.day, c.cents)
+        """);
+
+    assertThat(sql.rows("SELECT * FROM accounts ORDER BY id, day"))
+        .containsExactly("1 1 10", "1 5 25", "2 5 40", "3 6 300");
+  }
+
   @Test
   void changesAndTheirCountsAreDuckDbs() throws Exception {
     Analyst sql = Analyst.inNewSchema(cluster, "shop");
