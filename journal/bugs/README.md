@@ -25,7 +25,6 @@ Some of the fixed entries below also name a part that is left. The known issues 
 |---|---|
 | [A retry returns its old job although its input was corrected from its result](l3-retry-ignores-a-corrected-input.md) | `RetriedAppendTest` |
 | [A change of rows that others keep changing uses up its ten tries](l79-a-busy-table-uses-up-the-tries.md) | `ExactWritesTest.aChangeThatIsAlwaysOvertakenStillCommits` |
-| [A binary file of a few dozen bytes counts as a record](few-binary-bytes-count-as-a-record.md) | `DriftingFilesTest.aFewBinaryBytesAreNoRecord` |
 | [Trino's Python client drops the warning of bad records](l10-trinos-client-drops-warnings.md) | `test_trinos_client_has_the_warning_of_bad_records` |
 | [A user can learn that a hidden table's name exists](l65-names-of-hidden-tables-can-be-guessed.md) | `HiddenValuesTest.aHiddenTableIsLikeNone` |
 | [Late steps on outputs that look like sound ones](late-steps-that-look-sound.md) | `OpenRetryBugsTest` |
@@ -62,9 +61,17 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [The log and the bucket go back together, unnoticed](k8-log-and-bucket-go-back-together.md) | Every stored byte is then that of a cluster which was started late | `ChangedDiskTest.aLogAndABucketThatGoBackTogetherAreNoticed` |
 | [A half-done copy that keeps the objects' times is trusted](half-copied-bucket-with-its-times-is-trusted.md) | It equals a bucket from which another tool has deleted files | `ChangedDiskTest.aHalfCopiedBucketIsNoticedThoughItsObjectsKeepTheirTimes` |
 | [A job succeeds though another tool has deleted its files since the seal](file-deleted-after-the-seal.md) | Any check leaves a moment after it | `PublishingTest.aJobWhoseFileIsDeletedAfterTheSealDoesNotSucceed` |
-| [A later CSV header of new names is a row, in a table of text](later-header-swaps-columns-silently.md) | [Its bytes are also those of a sound file](../what-a-file-says.md#two-faults-that-no-reader-can-see) | `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText` |
-| [Stray quotes beside a bad line hide rows](json-in-a-csv-is-taken-for-rows.md) | The same | `DriftingFilesTest.strayQuotesHideNoRowsOfTextWhenTheLineThatOpensThemIsBadToo` |
 | [A delete that is over 35 minutes late removes a newer file](k15-very-late-delete.md) | The bundled store refuses it. Other stores have no such guard | `VeryLateDeleteTest.aDeleteThatOutlastsItsWaitRemovesNoLaterFile` |
+
+### Rules of a format, and no longer bugs
+
+The bytes can't decide these, so [the reference](../../docs/reference/files.md#what-is-refused-as-unclear) states what they mean. Their tests check that rule, and pass.
+
+| Input | Test |
+|---|---|
+| [A later CSV header of new names is a row, in a table of text](later-header-swaps-columns-silently.md) | `DriftingFilesTest.onlyTheFirstLineIsAHeaderIfALaterOneHasOnlyNewNames` |
+| [Stray quotes beside a bad line enclose one value](json-in-a-csv-is-taken-for-rows.md) | `DriftingFilesTest.aQuotedValueRunsToItsClosingQuote` |
+| [A binary file of a few dozen bytes counts as a record](few-binary-bytes-count-as-a-record.md) | `DriftingFilesTest.aFewBinaryBytesAreARecordWhoseValueCantBeRead` |
 
 ### Refusals, failures and delays
 
@@ -127,6 +134,10 @@ An entry may name more tests than this one.
 
 | Bug | Test |
 |---|---|
+| [A filter missed rows whose bounds were of another type or unit](bounds-of-another-type-or-unit.md) | `ReworkedOutsideTablesTest` |
+| [Four kinds of sound Iceberg table were refused](sound-iceberg-tables-were-called-damaged.md) | `ReworkedOutsideTablesTest` |
+| [The page repeated a write after a reload](page-repeats-a-write-after-a-reload.md) | `AnalystsPageTest.aReloadForgetsNeitherTheLastWriteNorItsKey` |
+| [A `MERGE` that inserts was refused for a subquery in its `ON`](merge-on-with-a-subquery.md) | `OuterJoinSubqueriesTest` |
 | [On an old disk, a query blamed its table's metadata](old-disk-is-reported-as-damaged-metadata.md) | `FollowedPagesTest` |
 | [A query of no table hid its errors from its own user](query-of-no-table-is-concealed.md) | `TrinoClientsTest.aQueryTimeoutEndsOnlyWhatOutlastsIt` |
 | [A column that is a bare NULL became text](a-null-column-becomes-text.md) | `TrinoDialectTest` |

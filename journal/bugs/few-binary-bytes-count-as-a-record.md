@@ -1,6 +1,6 @@
 # A binary file of a few dozen bytes counts as a record
 
-This bug is open. It was noted when [the test for binary files](../what-a-file-says.md) was built.
+The reference now states this as the format's rule. It was noted when [the test for binary files](../what-a-file-says.md) was built.
 
 **How it shows.** A table of CSV with no header holds 16 bytes of binary data with no signature. Reading the column fails, since it is not UTF-8, but `count(*)` counts a row.
 
@@ -16,7 +16,7 @@ This bug is open. It was noted when [the test for binary files](../what-a-file-s
 
 So even the strictest limit leaves the bug, and it would refuse Hive's files in Latin-1. What is left is byte for byte a line of Latin-1, and a column that a job does not read may hold that.
 
-**Test.** `DriftingFilesTest.aFewBinaryBytesAreNoRecord` is expected to fail.
+**Test.** `DriftingFilesTest.aFewBinaryBytesAreARecordWhoseValueCantBeRead` checks the rule.
 
 **No fix is possible.** These two programs write the same eight bytes, and `count(*)` gives 1 for them:
 

@@ -18,7 +18,7 @@ Ignoring every line that ends in a separator would be simpler. But `1001,` is a 
 **Test.** `MisleadingFilesTest.linesOfJsonOrOfAListAreOneValue`, and `paddedOrEmptyFieldsDoNotHideStrayQuotes` for the other side. `aLogOrAQueryIsOneValueInATableOfText` has the later two.
 
 **Cost.** Rows of those three kinds go unnoticed between two stray quotes if a bad line lies among them, as in 0.3.0. So do rows of only text if the bad line is the first or the last. With no bad line they are still refused.
-Such a file is also sound CSV with one long value. `DriftingFilesTest.strayQuotesHideNoRowsOfTextWhenTheLineThatOpensThemIsBadToo` is marked as expected to fail.
+Such a file is also sound CSV with one long value. The reference states that as the rule, and `DriftingFilesTest.aQuotedValueRunsToItsClosingQuote` checks it.
 A list of numbers with no indent, after a column of numbers, has the same bytes as rows, and needs `quote` to be set.
 
 **No fix is possible for what is left.** Two writers gave the same bytes, `c,query⏎a,"red, shoes⏎b,socks⏎d,tv 55"⏎`, and Mayfly counts one row in them.

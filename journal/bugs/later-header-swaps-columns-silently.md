@@ -59,12 +59,12 @@ I left compressed files out, and another tester showed that joined exports then 
 so both are refused, and the message names the mark. `DriftingFilesTest.anAppendedRowOfWordsAfterAByteOrderMarkIsNoHeader` is marked as expected to fail.
 An appended row also kept the mark in its first value, as in 0.3.0. It is now dropped wherever the header has one. `MisleadingFilesTest.aByteOrderMarkInACompressedFileIsInDoubtToo` shows that.
 
-**Still open, with no fix possible.** With no such mark, a header with new names can't be told from a row if the table declares
+**Now a stated rule, since no fix is possible.** With no such mark, a header with new names can't be told from a row if the table declares
 fewer than two columns of other types than text. The bytes `name,city⏎bob,oslo⏎customer,town⏎` are both two
 joined exports and one export of two rows, and a reader must read the second. With one typed column,
 `name,qty⏎bob,1⏎customer,unknown⏎` is the same: its last line is the very record that `max_bad_records` is for. The rows after
-such a line fit the types either way, so they prove nothing. `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText` and
-`aLaterHeaderWithOnlyNewNamesIsNoBadRecordInATableOfOneTypedColumn` are marked as expected to fail.
+such a line fit the types either way, so they prove nothing. `DriftingFilesTest.onlyTheFirstLineIsAHeaderIfALaterOneHasOnlyNewNames` and
+`suchALineIsABadRecordInATableOfOneTypedColumn` check the rule.
 
 Each other sign that was weighed is also found in ordinary files:
 
