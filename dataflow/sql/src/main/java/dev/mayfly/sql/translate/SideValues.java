@@ -6,7 +6,6 @@ import dev.mayfly.sql.calcite.Refusals;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
@@ -26,8 +25,8 @@ final class SideValues {
   private final RexNode on;
   private final List<RexNode> left;
   private final List<RexNode> right;
-  private final Map<RexNode, Integer> inLeft = new IdentityHashMap<>();
-  private final Map<RexNode, Integer> inRight = new IdentityHashMap<>();
+  private final IdentityHashMap<RexNode, Integer> inLeft = new IdentityHashMap<>();
+  private final IdentityHashMap<RexNode, Integer> inRight = new IdentityHashMap<>();
 
   SideValues(Join join) {
     left = columnsOf(join.getLeft());
