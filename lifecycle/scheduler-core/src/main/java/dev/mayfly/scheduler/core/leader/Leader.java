@@ -290,6 +290,7 @@ public final class Leader {
           DROP_MERGE,
           DROP_WORK,
           DRAIN_HOST,
+          USERS,
           CHANGE_NOT_SET -> {}
     }
   }

@@ -49,6 +49,7 @@ public final class Rules {
     return switch (record.getChangeCase()) {
       case SET_CAP -> state.spending().set(record.getSetCap());
       case DRAIN_HOST -> state.drains().drain(record.getDrainHost(), at);
+      case USERS -> Verdict.REFUSED;
       case RAISE_LEVEL -> levels.raise(record.getRaiseLevel());
       case RAISE_LIMITS -> limits.raise(record.getRaiseLimits());
       case DROP_WORK -> resumes.drop(record.getDropWork(), at);

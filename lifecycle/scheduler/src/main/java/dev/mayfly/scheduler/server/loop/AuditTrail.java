@@ -161,6 +161,7 @@ public final class AuditTrail implements AutoCloseable {
       case DRAIN_HOST ->
           line.put("host", record.getDrainHost().getHost())
               .put("seconds", record.getDrainHost().getSeconds());
+      case USERS -> line.put("users", record.getUsers().getUsersCount());
       case RAISE_LEVEL -> line.put("level", record.getRaiseLevel().getLevel());
       case RAISE_LIMITS ->
           line.put("job", record.getRaiseLimits().getJob())
