@@ -164,6 +164,7 @@ The testers are models.
 | [scan-width](scan-width.md) | A scan gets the workers that its share of requests keeps busy |
 | [finding-the-stores-rate](finding-the-stores-rate.md) | Scans widen until the store throttles them |
 | [listing-millions-of-files](listing-millions-of-files.md) | Workers list a large table for the client, which holds only digests |
+| [before-the-submit](before-the-submit.md) | Half of the launch is a cold process, and large folders are listed side by side |
 | [wide-logs](wide-logs.md) | Text keys are numbered by themselves, and stored once in an exchange |
 | [reading-into-the-next-task](reading-into-the-next-task.md) | A hint lets a worker read for its next task |
 | [nested-values](nested-values.md) | Nested values as JSON text |

@@ -1,10 +1,8 @@
 package dev.mayfly.client.input;
 
 import dev.mayfly.api.task.FolderChoice;
-import dev.mayfly.client.Parallel;
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.ObjectInfo;
-import dev.mayfly.storage.RangeLister;
 import dev.mayfly.storage.RangeLister.Range;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,7 +19,7 @@ import java.util.stream.Stream;
  * @param sample the prefix's first page, which shows how deep it is worth looking
  */
 record FolderSkipping(
-    RangeLister store, String prefix, FolderChoice choice, List<ObjectInfo> sample) {
+    FolderNames folderNames, String prefix, FolderChoice choice, List<ObjectInfo> sample) {
   /** Each folder that is opened and each range takes a request. These take two round trips. */
   private static final int FEW_REQUESTS = 64;
 
@@ -29,7 +27,6 @@ record FolderSkipping(
   private static final int MANY_REQUESTS = 8192;
 
   private static final int LARGE_FOLDERS_IN_A_PAGE = 4;
-  private static final int AT_ONCE = 32;
 
   /** From the first of some neighbouring folders to the last. */
   private record Skipped(String first, String last) {}
@@ -42,7 +39,7 @@ record FolderSkipping(
     for (int level = 0; level <= deepest && open.size() <= mostRequests(level - 1); level++) {
       List<Skipped> further = new ArrayList<>(skipped);
       List<String> inside = new ArrayList<>();
-      for (List<String> names : Parallel.map(open, AT_ONCE, store::firstNames)) {
+      for (List<String> names : folderNames.in(open)) {
         judge(names, further, inside);
       }
       if (further.size() > mostRequests(level)) {

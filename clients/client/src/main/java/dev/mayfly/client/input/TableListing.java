@@ -139,9 +139,11 @@ final class TableListing {
     } else if (named.stream().allMatch(object -> ManifestKey.parse(object.key()).isPresent())) {
       return null;
     }
-    List<Range> ranges = new FolderSkipping(store, prefix, choice, first.objects()).ranges();
+    FolderNames names = new FolderNames(store);
+    List<Range> ranges = new FolderSkipping(names, prefix, choice, first.objects()).ranges();
     boolean skips = !ranges.equals(List.of(new Range(named.getLast().key(), null)));
-    Optional<List<ObjectInfo>> few = store.atMost(MOST_NAMED - named.size(), prefix, ranges);
+    List<Range> cut = new FolderCuts(names, prefix, first.objects()).apply(ranges);
+    Optional<List<ObjectInfo>> few = store.atMost(MOST_NAMED - named.size(), prefix, cut);
     few.ifPresent(named::addAll);
     if (few.isPresent() && !skips) {
       state.remember(prefix, named);

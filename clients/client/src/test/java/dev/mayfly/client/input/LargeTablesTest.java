@@ -120,6 +120,20 @@ class LargeTablesTest {
   }
 
   @Test
+  void largeFoldersAreListedSideBySide() throws IOException {
+    for (int day = 0; day < 6; day++) {
+      fill("t/month=" + day / 3 + "/day=" + day, 1100);
+    }
+    store("t/month=0/day=1.csv", "t/month=1/a.csv", "t/z.csv");
+
+    for (FolderChoice days :
+        List.of(FolderChoice.ALL, new Only("day", Set.of("0", "1", "2", "5")))) {
+      assertAsIfListedWhole("t", days);
+      assertThat(store.longestRange).hasValueBetween(1100, 1110);
+    }
+  }
+
+  @Test
   void aFileInASkippedFolderStillMakesItATableOfFiles() throws IOException {
     fill("t/_temporary", 1100);
     store("t/day=1/a.csv");

@@ -16,6 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class PagedStore extends ForwardingStore implements RangeLister {
   final AtomicLong listed = new AtomicLong();
 
+  /** The most objects in any one range that it was asked for. */
+  final AtomicLong longestRange = new AtomicLong();
+
   PagedStore() {
     super(new MemoryStore());
   }
@@ -40,6 +43,7 @@ final class PagedStore extends ForwardingStore implements RangeLister {
   public Optional<List<ObjectInfo>> atMost(int most, String prefix, List<Range> ranges)
       throws IOException {
     List<ObjectInfo> all = behind.list(prefix);
+    ranges.forEach(range -> longestRange.accumulateAndGet(within(all, range).size(), Math::max));
     return Optional.of(
             counted(ranges.stream().flatMap(range -> within(all, range).stream()).toList()))
         .filter(found -> found.size() <= most);

@@ -141,14 +141,26 @@ record Input(
         Math.clamp(Long.parseLong(request.query().getOrDefault("max-keys", "" + PAGE)), 1, PAGE);
     int first = first(table, key -> key.compareTo(prefix) >= 0 && key.compareTo(after) > 0);
     int end = first(table, key -> key.compareTo(prefix) > 0 && !key.startsWith(prefix));
-    StringBuilder xml = new StringBuilder(Xml.element("IsTruncated", first + most < end));
-    if (first + most < end) {
-      xml.append(Xml.element("NextContinuationToken", table.key(first + most - 1)));
+    String delimiter = request.query().getOrDefault("delimiter", "");
+    StringBuilder xml = new StringBuilder();
+    int file = first;
+    for (int entries = 0; entries < most && file < end; entries++) {
+      String key = table.key(file);
+      int cut = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
+      if (cut < 0) {
+        xml.append("<Contents><Key>").append(key).append("</Key><Size>");
+        xml.append(table.size(file)).append("</Size><ETag>").append(etag(table, file));
+        xml.append("</ETag></Contents>");
+        file++;
+      } else {
+        String folder = key.substring(0, cut + delimiter.length());
+        xml.append("<CommonPrefixes><Prefix>").append(folder).append("</Prefix></CommonPrefixes>");
+        file = first(table, other -> other.compareTo(folder) > 0 && !other.startsWith(folder));
+      }
     }
-    for (int file = first; file < Math.min(end, first + most); file++) {
-      xml.append("<Contents><Key>").append(table.key(file)).append("</Key><Size>");
-      xml.append(table.size(file)).append("</Size><ETag>").append(etag(table, file));
-      xml.append("</ETag></Contents>");
+    xml.append(Xml.element("IsTruncated", file < end));
+    if (file < end) {
+      xml.append(Xml.element("NextContinuationToken", table.key(file - 1)));
     }
     return xml.toString();
   }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.benchmarks.front.Traffic.Count;
 import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.benchmarks.pool.DailyClicks;
 import dev.mayfly.benchmarks.pool.Dimension;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.server.StorageServer;
 import java.io.IOException;
@@ -39,7 +41,9 @@ class FrontTest {
     List<URI> nodes = List.of(server.uri());
     front =
         new Front(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, () -> nodes);
-    store = Stores.open(new StorageSettings(List.of(front.uri()), "bucket", KEYS));
+    store =
+        Stores.open(
+            new StorageSettings(List.of(front.uri()), "bucket", KEYS).withKind(StoreKind.BUNDLED));
   }
 
   @Test
@@ -61,6 +65,18 @@ class FrontTest {
       }
     }
     assertThat(store.head(clicks.folder() + "other.csv")).isEmpty();
+  }
+
+  @Test
+  void aListingWithADelimiterNamesTheFolders() throws IOException {
+    DailyClicks days =
+        DailyClicks.like(new ClickFiles(Format.CSV, Dimension.BILLING, 1, 10_500), 3);
+
+    assertThat(store.ranges().orElseThrow().firstNames(days.folder()))
+        .containsExactly(
+            days.folder() + "dt=2026-01-01/",
+            days.folder() + "dt=2026-01-02/",
+            days.folder() + "dt=2026-01-03/");
   }
 
   @Test
