@@ -26,13 +26,20 @@ public final class Checksums {
    */
   public static boolean match(ObjectStore store, String key, long size, long crc32c)
       throws IOException {
-    CRC32C checksum = new CRC32C();
-    try (InputStream in = new CheckedInputStream(store.read(key, 0, size, null), checksum)) {
-      in.transferTo(OutputStream.nullOutputStream());
+    try {
+      return of(store.read(key, 0, size, null)) == crc32c;
     } catch (NoSuchObjectException | ObjectChangedException e) {
       return false;
     }
-    return checksum.getValue() == crc32c;
+  }
+
+  /** The CRC32C of all that a stream gives. It closes the stream. */
+  public static long of(InputStream bytes) throws IOException {
+    CRC32C checksum = new CRC32C();
+    try (InputStream in = new CheckedInputStream(bytes, checksum)) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+    return checksum.getValue();
   }
 
   /** The key of a file of this version that is missing or damaged, if any is. */

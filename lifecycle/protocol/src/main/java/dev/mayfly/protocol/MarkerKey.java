@@ -15,6 +15,8 @@ public record MarkerKey(long sequence, String writer, long nonce) {
   /** What every marker's key starts with. */
   public static final String PREFIX = Layout.ROOT + "markers/";
 
+  private static final String SPARE = ".spare";
+
   private static final Pattern KEY = Pattern.compile(PREFIX + "(\\d{12})-(\\w+)-([0-9a-f]{16})");
 
   /** Markers up to this level do not state it. */
@@ -30,6 +32,16 @@ public record MarkerKey(long sequence, String writer, long nonce) {
   /** A marker that no log intends, and that so stops every cluster on its bucket. */
   public static MarkerKey fence(long sequence, String cluster, long nonce) {
     return new MarkerKey(sequence, cluster, nonce | Long.MIN_VALUE);
+  }
+
+  /** The key of a second object with the bytes of a marker that holds commits. */
+  public String spare() {
+    return this + SPARE;
+  }
+
+  /** Reads the key of a marker, or of its spare. */
+  public static Optional<MarkerKey> parseEither(String key) {
+    return parse(key.endsWith(SPARE) ? key.substring(0, key.length() - SPARE.length()) : key);
   }
 
   public boolean isFence() {

@@ -8,6 +8,7 @@ import dev.mayfly.simulation.client.Statement;
 import dev.mayfly.simulation.client.Submission;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.scheduler.Cluster;
+import dev.mayfly.simulation.scheduler.Interruptions;
 import dev.mayfly.simulation.scheduler.ManyDisks;
 import dev.mayfly.simulation.scheduler.Restores;
 import dev.mayfly.simulation.scheduler.Rewind;
@@ -137,6 +138,7 @@ public final class Simulation {
         TableLosses.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());
       }
       Restores.run(around);
+      Interruptions.run(around);
       return;
     }
     Rewind.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), now.get());

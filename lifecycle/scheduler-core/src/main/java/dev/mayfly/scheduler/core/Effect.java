@@ -86,6 +86,9 @@ public sealed interface Effect {
   record CheckOutput(String path, String analyst, boolean removes, List<ObjectRef> files)
       implements StorageWork {}
 
+  /** Asks only whether files are there. The answer is as that of a {@link CheckOutput}. */
+  record FindFiles(List<ObjectRef> files) implements StorageWork {}
+
   /** Writes a sealed job's manifest. Its key and bytes must depend on these fields alone. */
   record WriteManifest(
       int format,

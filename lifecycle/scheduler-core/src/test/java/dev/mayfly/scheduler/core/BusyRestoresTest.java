@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup takes the disk's place while the cluster is at work, or its acceptance is cut short. */
 class BusyRestoresTest {
+  private static final String ROUND = "round";
+
   private final TableRig tables = new TableRig();
   private final Rig rig = tables.rig;
 
@@ -34,14 +36,17 @@ class BusyRestoresTest {
     tables.define(ANA, creation("t"));
   }
 
+  /** Copies and marks follow the success, so their commit is among those that are given up. */
   @ParameterizedTest
   @CsvSource({
-    MarkerKey.PREFIX + ",1",
-    CatalogObjects.COPIES + ",0",
-    CatalogObjects.COPIES + ",1",
-    CatalogObjects.MARKS + ",0"
+    MarkerKey.PREFIX + ",1,1",
+    ROUND + ",0,0",
+    ROUND + ",1,1",
+    CatalogObjects.COPIES + ",0,1",
+    CatalogObjects.COPIES + ",1,2",
+    CatalogObjects.MARKS + ",0,1"
   })
-  void whatTheLeaderStillWritesThereDoesNotCount(String prefix, int insertsBetween) {
+  void whatTheLeaderStillWritesThereDoesNotCount(String prefix, int insertsBetween, int givenUp) {
     var head = tables.entry("t").getHead();
     Runnable backup = rig.backUpBucket();
     for (int insert = 0; insert < insertsBetween; insert++) {
@@ -49,7 +54,7 @@ class BusyRestoresTest {
     }
     replaceTableWhileRestoring(backup, prefix);
 
-    assertThat(accept()).filteredOn(line -> line.startsWith("commit")).hasSize(insertsBetween);
+    assertThat(accept()).filteredOn(line -> line.startsWith("commit")).hasSize(givenUp);
     assertThat(tables.entry("t").getHead()).isEqualTo(head);
     rig.loseLog();
     accept();
@@ -113,11 +118,12 @@ class BusyRestoresTest {
     assertThat(accept()).anyMatch(line -> line.contains(", to s.t"));
   }
 
-  @Test
-  void aLateCopyDoesNoHarmThoughTheLogIsLostToo() {
+  @ParameterizedTest
+  @ValueSource(strings = {ROUND, CatalogObjects.COPIES})
+  void aLateCopyDoesNoHarmThoughTheLogIsLostToo(String prefix) {
     String head = tables.entry("t").getHead().getKey();
     Runnable backup = rig.backUpBucket();
-    replaceTableWhileRestoring(backup, CatalogObjects.COPIES);
+    replaceTableWhileRestoring(backup, prefix);
     rig.loseLog();
 
     tables.vouch(Kind.GIVE_UP_COMMITS);
@@ -186,11 +192,13 @@ class BusyRestoresTest {
     assertThat(CancelledDeletions.renewal(rig.core.state())).isEmpty();
   }
 
-  /** The backup is mounted just before the first write under some prefix. */
+  /** The backup is mounted just before the first write of a round, or under some prefix. */
   private void replaceTableWhileRestoring(Runnable backup, String prefix) {
     rig.storageFails =
         work -> {
-          if (work instanceof Effect.Put put && put.key().startsWith(prefix)) {
+          if (prefix.equals(ROUND)
+              ? Rig.writesRound(work)
+              : work instanceof Effect.Put put && put.key().startsWith(prefix)) {
             backup.run();
             rig.storageFails = _ -> false;
           }

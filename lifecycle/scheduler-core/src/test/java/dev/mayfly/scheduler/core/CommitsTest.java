@@ -82,9 +82,8 @@ class CommitsTest {
   }
 
   @Test
-  void aCommitWhoseCopyCannotBeWrittenIsNeitherServedNorFailed() {
-    rig.storageFails =
-        work -> work instanceof Effect.Put put && put.key().startsWith(CatalogObjects.COPIES);
+  void aCommitWhoseRoundCannotBeWrittenIsNeitherServedNorFailed() {
+    rig.storageFails = Rig::writesRound;
     String job = commit(keyed("u"));
     rig.failOver();
     rig.passSeconds(60);

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.MarkerBody;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.StageSpec;
@@ -200,10 +201,30 @@ final class Rig {
     written.keySet().removeIf(key -> key.startsWith(prefix));
   }
 
+  /** A marker that is not yet tidied away may hold the commit too, and goes with its copy. */
   void loseWithSpare(String copy) {
     lose(copy);
+    markers.removeIf(key -> inRound(written.get(key)).anyMatch(held -> held.startsWith(copy)));
     objects.removeIf(key -> key.startsWith(CatalogObjects.spareOf(copy)));
     written.keySet().removeIf(key -> key.startsWith(CatalogObjects.spareOf(copy)));
+  }
+
+  /** The commits that a marker holds, by the keys of their copies. */
+  static Stream<String> inRound(ByteString marker) {
+    return Stream.ofNullable(marker)
+        .flatMap(bytes -> CatalogObjects.decode(bytes, MarkerBody.parser()).stream())
+        .flatMap(body -> body.getCommitsList().stream())
+        .map(commit -> CatalogObjects.copyKey(commit.getSummary().getId()));
+  }
+
+  static boolean writesRound(Effect.StorageWork work) {
+    return work instanceof Effect.Put put
+        && put.key().startsWith(MarkerKey.PREFIX)
+        && inRound(put.bytes()).findAny().isPresent();
+  }
+
+  static boolean writesCopy(Effect.StorageWork work) {
+    return work instanceof Effect.Put put && put.key().startsWith(CatalogObjects.COPIES);
   }
 
   void loseLog() {
@@ -484,6 +505,11 @@ final class Rig {
                 .filter(key -> !objects.contains(key))
                 .toList(),
             published);
+      }
+      case Effect.FindFiles(List<ObjectRef> files) -> {
+        return new Event.Checked(
+            files.stream().map(ObjectRef::getKey).filter(key -> !objects.contains(key)).toList(),
+            PublishedVersion.getDefaultInstance());
       }
       case Effect.ListKeys(String prefix) -> {
         return new Event.Listed(

@@ -207,6 +207,7 @@ public final class OutputChecks implements Bucket.Watcher {
   public void deleting(String key) {
     if (key.startsWith(MarkerKey.PREFIX)) {
       world.reach(Branch.MARKER_DELETED);
+      tables.deletingMarker(key);
       return;
     }
     if (key.startsWith(CatalogObjects.SUMMARIES)) {

@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.check;
 
+import dev.mayfly.proto.CatalogCommit;
 import dev.mayfly.proto.CatalogStep;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.CommitId;
@@ -12,6 +13,7 @@ import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.core.Effect;
@@ -19,6 +21,7 @@ import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.Task;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.storage.StoredCommits;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.World;
@@ -71,6 +74,10 @@ public final class TableChecks {
     if (step.hasClose() || step.hasDeleted() || step.hasAdmit() || step.hasConceal()) {
       return;
     }
+    if (step.hasFiled()) {
+      IntStream.rangeClosed(1, (int) step.getFiled().getSequence()).forEach(this::requireFiled);
+      return;
+    }
     JobAccount job = accounts.job(step.getJob());
     if (step.hasSeal()) {
       sealed(job, state);
@@ -85,14 +92,14 @@ public final class TableChecks {
 
       Invariant.ALL_OR_NOTHING.require(
           history.get(served).job().equals(job.id)
-              && hasCopy(served)
               && history.get(served).matches(state.catalog().served(), bucket),
-          () -> "the commit of job " + job.id + " was served out of order, or without its copy");
+          () -> "the commit of job " + job.id + " was served out of order");
+      if (step.getRound() > 0) {
+        requireRound(step.getRound());
+      } else {
+        requireFiled(served);
+      }
       for (String id : history.get(served).jobs()) {
-        String key = keyOf(accounts.job(id)).key();
-        Invariant.A_KEY_COMMITS_ONCE.require(
-            key.isEmpty() || bucket.get(CatalogObjects.markKey(key, 0)).isPresent(),
-            () -> key + " has no mark");
         accounts.job(id).end(JobState.SUCCEEDED, record);
       }
     } else {
@@ -102,6 +109,44 @@ public final class TableChecks {
               ? Branch.REPEAT_FOUND_BY_ITS_MARK
               : Branch.REPEAT_FOUND_IN_THE_LOG);
       job.end(JobState.SUCCEEDED, record);
+    }
+  }
+
+  private void requireRound(long number) {
+    var stored = new StoredCommits(bucket);
+    List<String> holders =
+        stored.roundsWith(served).stream()
+            .filter(key -> MarkerKey.parseEither(key).orElseThrow().sequence() == number)
+            .toList();
+    Invariant.ALL_OR_NOTHING.require(
+        holders.size() == 2, () -> "commit " + served + " was served from " + holders);
+    world.reach(Branch.SERVED_FROM_A_ROUND);
+    world.reachIf(stored.inMarker(holders.getFirst()).size() > 1, Branch.COMMITS_SHARED_A_ROUND);
+  }
+
+  private void requireFiled(int commit) {
+    Invariant.ALL_OR_NOTHING.require(
+        hasCopy(commit) && bucket.get(CatalogObjects.spareOf(copyKey(commit))).isPresent(),
+        () -> "commit " + commit + " lacks its copy or its spare");
+    for (String id : history.get(commit).jobs()) {
+      String key = keyOf(accounts.job(id)).key();
+      Invariant.A_KEY_COMMITS_ONCE.require(
+          key.isEmpty() || bucket.get(CatalogObjects.markKey(key, 0)).isPresent(),
+          () -> key + " has no mark");
+    }
+  }
+
+  /**
+   * A served commit must be filed, or in a later round and its spare, before a round of it goes.
+   */
+  void deletingMarker(String key) {
+    var stored = new StoredCommits(bucket);
+    for (CatalogCommit held : stored.inMarker(key)) {
+      int commit = (int) held.getSummary().getId().getSequence();
+      world.reach(Branch.ROUND_DELETED);
+      if (commit <= served && stored.roundsWith(commit).size() <= 2) {
+        requireFiled(commit);
+      }
     }
   }
 
@@ -273,18 +318,16 @@ public final class TableChecks {
                         .findFirst()
                         .orElseThrow());
     Invariant.ALL_OR_NOTHING.require(
-        needs == 0 || hasCopy(needs), () -> key + " came before the copy of commit " + needs);
+        needs <= served || hasCopy(needs), () -> key + " came before the copy of commit " + needs);
   }
 
   private boolean hasCopy(int sequence) {
-    return bucket
-        .get(
-            CatalogObjects.copyKey(
-                CommitId.newBuilder()
-                    .setSequence(sequence)
-                    .setJob(history.get(sequence).job())
-                    .build()))
-        .isPresent();
+    return bucket.get(copyKey(sequence)).isPresent();
+  }
+
+  private String copyKey(int sequence) {
+    return CatalogObjects.copyKey(
+        CommitId.newBuilder().setSequence(sequence).setJob(history.get(sequence).job()).build());
   }
 
   private static CommitKey keyOf(JobAccount job) {

@@ -2,6 +2,7 @@ package dev.mayfly.simulation.scheduler;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
@@ -71,6 +72,13 @@ public final class Chores {
   public Event.ChoreResult run(Effect.StorageWork work) {
     return switch (work) {
       case Effect.CheckOutput check -> check(check);
+      case Effect.FindFiles(List<ObjectRef> files) ->
+          new Event.Checked(
+              files.stream()
+                  .map(ObjectRef::getKey)
+                  .filter(key -> bucket.get(key).isEmpty())
+                  .toList(),
+              PublishedVersion.getDefaultInstance());
       case Effect.FindManifest(String path, String job) -> Listing.publishedBy(bucket, path, job);
       case Effect.SurveyOutput(String path, _, _) -> survey(path);
       case Effect.FindKey(String key) ->

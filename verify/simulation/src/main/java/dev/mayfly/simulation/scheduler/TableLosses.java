@@ -22,10 +22,10 @@ import dev.mayfly.simulation.check.TableModel;
 import dev.mayfly.simulation.client.Statement;
 import dev.mayfly.simulation.job.TableHead;
 import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.storage.StoredCommits;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.World;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -114,15 +114,7 @@ public final class TableLosses implements Bucket.Watcher {
   }
 
   private static Stream<CatalogCommit> copiesIn(Bucket bucket) {
-    return Stream.concat(
-            bucket.list(CatalogObjects.COPIES).stream(),
-            bucket.list(CatalogObjects.SPARES).stream())
-        .flatMap(
-            key ->
-                CatalogObjects.decode(bucket.get(key).orElseThrow(), CatalogCommit.parser())
-                    .stream())
-        .distinct()
-        .sorted(Comparator.comparing(copy -> CatalogObjects.copyKey(copy.getSummary().getId())));
+    return new StoredCommits(bucket).all();
   }
 
   /** Returns the catalog after the loss, if there was one. */
@@ -220,13 +212,18 @@ public final class TableLosses implements Bucket.Watcher {
     boolean isCurrent =
         confirmed != null
             && bucket.list(MarkerKey.PREFIX).stream()
-                .map(key -> MarkerKey.parse(key).orElseThrow())
+                .map(key -> MarkerKey.parseEither(key).orElseThrow())
                 .anyMatch(
                     key -> key.equals(confirmed) || leader.core.state().markers().isUnknown(key));
     long marked =
         bucket.list(MarkerKey.PREFIX).stream()
             .filter(
-                key -> leader.core.state().markers().isUnknown(MarkerKey.parse(key).orElseThrow()))
+                key ->
+                    leader
+                        .core
+                        .state()
+                        .markers()
+                        .isUnknown(MarkerKey.parseEither(key).orElseThrow()))
             .flatMap(
                 key ->
                     CatalogObjects.decode(bucket.get(key).orElseThrow(), CommitId.parser())

@@ -298,6 +298,7 @@ public final class Leader {
   /** Call after the last record of an entry, so that placement sees all that it freed. */
   public void entryApplied() {
     attempts.entryApplied();
+    transactions.entryApplied();
     dispatch();
   }
 

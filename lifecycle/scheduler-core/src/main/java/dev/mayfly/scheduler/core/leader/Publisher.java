@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.DoubleCheck;
 import dev.mayfly.scheduler.core.leader.history.LostManifests;
 import dev.mayfly.scheduler.core.leader.history.ReceiptShelf;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
@@ -133,29 +134,34 @@ public final class Publisher {
     int epoch = job.epoch();
     BooleanSupplier wanted = () -> job.readyToSeal() && job.epoch() == epoch;
     BooleanSupplier unbroken = vouching.unbroken();
-    Consumer<Consumer<Event.ChoreResult>> check =
-        done ->
-            context.serve(
-                job,
-                () -> {
-                  if (wanted.getAsBoolean()) {
-                    chores.run(job, checkOf(job), wanted, done);
-                  }
-                });
-    Consumer<Event.ChoreResult> judge =
-        result ->
-            vouching.look(
-                () -> {
-                  if (wanted.getAsBoolean()) {
-                    seal(job, (Event.Checked) result, unbroken);
-                  }
-                });
-    vouching.markBefore(check, judge);
+    Consumer<Event.Checked> judge =
+        found -> {
+          if (wanted.getAsBoolean()) {
+            seal(job, found, unbroken);
+          }
+        };
+    List<ObjectRef> files = groupOf(job).flatMap(member -> member.toPublish().stream()).toList();
+    DoubleCheck.Look whole =
+        look(
+            job, new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), files), wanted);
+    if (job.changesCatalog()) {
+      DoubleCheck.run(
+          vouching,
+          whole,
+          look(job, new Effect.FindFiles(files), wanted),
+          found -> context.serve(job, () -> found.ifPresentOrElse(judge, () -> advance(job))));
+    } else {
+      // The look at a path takes several trips, so doing it twice would save none.
+      vouching.markBefore(whole, found -> vouching.look(() -> judge.accept(found)));
+    }
   }
 
-  private Effect.CheckOutput checkOf(Job job) {
-    List<ObjectRef> objects = groupOf(job).flatMap(member -> member.toPublish().stream()).toList();
-    return new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), objects);
+  private DoubleCheck.Look look(Job job, Effect.StorageWork work, BooleanSupplier wanted) {
+    return done -> {
+      if (wanted.getAsBoolean()) {
+        chores.run(job, work, wanted, result -> done.accept((Event.Checked) result));
+      }
+    };
   }
 
   private Stream<Job> groupOf(Job job) {

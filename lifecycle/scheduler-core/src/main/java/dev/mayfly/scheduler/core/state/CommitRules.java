@@ -94,7 +94,8 @@ final class CommitRules {
     Job job = state.job(step.getJob());
     return switch (step.getStepCase()) {
       case SEAL -> job == null ? Verdict.REFUSED : seal(job, step.getSeal(), at);
-      case PUBLISH -> job == null ? Verdict.REFUSED : publish(job, at);
+      case PUBLISH -> job == null ? Verdict.REFUSED : publish(job, step.getRound(), at);
+      case FILED -> doneIf(!state.markers().accepting() && state.catalog.file(step.getFiled()));
       case REPEAT -> job == null ? Verdict.REFUSED : repeat(job, step.getRepeat(), at);
       case REJECT -> job == null ? Verdict.REFUSED : reject(job, step.getReject(), at);
       case STAGE_AGAIN -> job == null ? Verdict.REFUSED : stageAgain(job, step.getStageAgain());
@@ -116,7 +117,7 @@ final class CommitRules {
         state.pastMs = Math.max(state.pastMs, step.getPastMs());
         yield Verdict.DONE;
       }
-      case FILED, STEP_NOT_SET ->
+      case STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
   }
@@ -291,9 +292,10 @@ final class CommitRules {
         .isPresent();
   }
 
-  private Verdict publish(Job job, long at) {
+  private Verdict publish(Job job, long round, long at) {
     Optional<CatalogCommit> served =
         state.markers().accepting() ? Optional.empty() : state.catalog.serve(job.id());
+    served.filter(_ -> round > 0).ifPresent(commit -> state.catalog.awaitFiling(commit, round));
     served.stream()
         .flatMap(commit -> CatalogObjects.summariesOf(commit).stream())
         .map(summary -> Objects.requireNonNull(state.job(CatalogObjects.jobOf(summary))))

@@ -41,7 +41,7 @@ public final class ChoreRunner implements AutoCloseable {
   private final ObjectStore store;
   private final OutputCheck outputCheck;
   private final StoredOutputs outputs;
-  private final ExecutorService awaited = pool("chore-", 32);
+  private final ExecutorService awaited = pool("chore-", 256);
   private final ExecutorService cleanUp = pool("clean-up-", 4);
 
   public ChoreRunner(ObjectStore store, StoredOutputs outputs) {
@@ -51,13 +51,16 @@ public final class ChoreRunner implements AutoCloseable {
   }
 
   private static ExecutorService pool(String name, int threads) {
-    return new ThreadPoolExecutor(
-        threads,
-        threads,
-        0,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(QUEUE),
-        Thread.ofPlatform().name(name, 1).daemon().factory());
+    var pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(QUEUE),
+            Thread.ofPlatform().name(name, 1).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /** Starts a chore, and reports its end exactly once. */
@@ -66,6 +69,7 @@ public final class ChoreRunner implements AutoCloseable {
         switch (chore.work()) {
           case Effect.Put _,
               Effect.CheckOutput _,
+              Effect.FindFiles _,
               Effect.WriteManifest _,
               Effect.FindManifest _,
               Effect.FindKey _,
@@ -101,6 +105,9 @@ public final class ChoreRunner implements AutoCloseable {
     switch (work) {
       case Effect.CheckOutput check -> {
         return check(check);
+      }
+      case Effect.FindFiles(var files) -> {
+        return new Event.Checked(outputCheck.missing(files), PublishedVersion.getDefaultInstance());
       }
       case Effect.FindManifest(var path, var job) -> {
         return outputs.publishedBy(job, path);

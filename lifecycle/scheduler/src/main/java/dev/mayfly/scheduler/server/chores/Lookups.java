@@ -13,7 +13,8 @@ import java.util.stream.Gatherers;
 
 /** Asks storage about many things at once. */
 final class Lookups {
-  private static final int PARALLEL_CALLS = 32;
+  /** A job that has just ended waits for these, and its usual hundred files take one trip. */
+  private static final int PARALLEL_CALLS = 128;
 
   interface Lookup<T, R> {
     List<R> find(T subject) throws IOException;

@@ -7,6 +7,8 @@ import static java.util.stream.Collectors.toMap;
 import dev.mayfly.manifest.Checksums;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.storage.DamagedObjectException;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
@@ -51,27 +54,39 @@ public final class OutputCheck {
     boolean small =
         files.size() <= WORTH_READING_FILES
             && files.stream().mapToLong(ObjectRef::getSize).sum() <= WORTH_READING_BYTES;
-    List<ObjectRef> lost = small ? broken(files, true) : lostOfMany(files);
+    List<ObjectRef> lost = small ? failing(files, this::readsWhole) : lostOfMany(files);
     return lost.stream().map(ObjectRef::getKey).sorted().toList();
+  }
+
+  /** Like {@link #lost}, but it reads a file only if its size or its ETag gives cause. */
+  List<String> missing(List<ObjectRef> files) throws IOException {
+    return notAsListed(files).stream().map(ObjectRef::getKey).sorted().toList();
   }
 
   private List<ObjectRef> lostOfMany(List<ObjectRef> files) throws IOException {
     Future<List<ObjectRef>> rotten = Lookups.start(() -> rotten(files));
     try {
-      Map<String, List<ObjectRef>> neighbourhoods =
-          files.stream().collect(groupingBy(OutputCheck::neighbourhood));
-      List<ObjectRef> doubtful =
-          inParallel(
-              neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
-      List<ObjectRef> lost = broken(doubtful, false);
+      List<ObjectRef> lost = notAsListed(files);
       return lost.isEmpty() ? Lookups.await(rotten) : lost;
     } finally {
       rotten.cancel(true);
     }
   }
 
-  private List<ObjectRef> broken(List<ObjectRef> files, boolean mustRead) throws IOException {
-    return inParallel(files, file -> isWhole(file, mustRead) ? List.of() : List.of(file));
+  private List<ObjectRef> notAsListed(List<ObjectRef> files) throws IOException {
+    Map<String, List<ObjectRef>> neighbourhoods =
+        files.stream().collect(groupingBy(OutputCheck::neighbourhood));
+    List<ObjectRef> doubtful =
+        inParallel(neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
+    return failing(doubtful, this::isWhole);
+  }
+
+  private interface Test {
+    boolean passes(ObjectRef file) throws IOException;
+  }
+
+  private static List<ObjectRef> failing(List<ObjectRef> files, Test test) throws IOException {
+    return inParallel(files, file -> test.passes(file) ? List.of() : List.of(file));
   }
 
   /**
@@ -83,14 +98,12 @@ public final class OutputCheck {
     if (store.checksumOnDisk(smallest.getKey(), smallest.getSize()).isEmpty()) {
       return List.of();
     }
-    return inParallel(
+    return failing(
         files,
         file ->
             store
-                    .checksumOnDisk(file.getKey(), file.getSize())
-                    .equals(OptionalLong.of(Integer.toUnsignedLong(file.getCrc32C())))
-                ? List.of()
-                : List.of(file));
+                .checksumOnDisk(file.getKey(), file.getSize())
+                .equals(OptionalLong.of(Integer.toUnsignedLong(file.getCrc32C()))));
   }
 
   private static String neighbourhood(ObjectRef file) {
@@ -114,18 +127,39 @@ public final class OutputCheck {
   }
 
   /** Some stores give a repeat of a write a new ETag, so only the checksum proves damage. */
-  private boolean isWhole(ObjectRef file, boolean mustRead) throws IOException {
-    ObjectInfo stored;
+  private boolean isWhole(ObjectRef file) throws IOException {
+    Optional<ObjectInfo> stored = withItsSize(file);
+    return stored.isPresent() && (looksWhole(file, stored.get()) || hasItsChecksum(file));
+  }
+
+  /** The ETag that it was written with vouches for its size, so one request is enough as a rule. */
+  private boolean readsWhole(ObjectRef file) throws IOException {
+    if (file.getEtag().isEmpty()) {
+      return withItsSize(file).isPresent() && hasItsChecksum(file);
+    }
     try {
-      stored = store.head(file.getKey()).orElse(null);
+      return Checksums.of(store.readUnchecked(file.getKey(), 0, file.getSize(), file.getEtag()))
+          == Integer.toUnsignedLong(file.getCrc32C());
+    } catch (NoSuchObjectException missing) {
+      return false;
+    } catch (ObjectChangedException writtenAgain) {
+      return hasItsChecksum(file) && withItsSize(file).isPresent();
+    } catch (IOException unexplained) {
+      // Only the question by name tells a damaged object from a failing store.
+      return withItsSize(file).isPresent() && hasItsChecksum(file);
+    }
+  }
+
+  private Optional<ObjectInfo> withItsSize(ObjectRef file) throws IOException {
+    try {
+      return store.head(file.getKey()).filter(stored -> stored.size() == file.getSize());
     } catch (DamagedObjectException e) {
-      return false;
+      return Optional.empty();
     }
-    if (stored == null || stored.size() != file.getSize()) {
-      return false;
-    }
-    return (!mustRead && looksWhole(file, stored))
-        || Checksums.match(
-            store, file.getKey(), file.getSize(), Integer.toUnsignedLong(file.getCrc32C()));
+  }
+
+  private boolean hasItsChecksum(ObjectRef file) throws IOException {
+    return Checksums.match(
+        store, file.getKey(), file.getSize(), Integer.toUnsignedLong(file.getCrc32C()));
   }
 }

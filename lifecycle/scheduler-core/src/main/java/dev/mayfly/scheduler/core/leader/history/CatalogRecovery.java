@@ -62,7 +62,9 @@ final class CatalogRecovery {
   private final Catalog logged;
   private final FailedMoves moves;
   private final Set<CommitId> strays;
+  private final Set<CommitId> lateFilings;
   private final CopyChain chain;
+  private final RoundSurvey rounds;
 
   /** It serves the commits that are kept. */
   private Catalog rebuilt = new Catalog(SavedCatalog.getDefaultInstance());
@@ -101,7 +103,9 @@ final class CatalogRecovery {
     logged = context.state.catalog();
     moves = new FailedMoves(logged);
     strays = fence.foundStrays();
+    lateFilings = fence.foundLateFilings();
     chain = new CopyChain(witness, logged.lastServed(), moves);
+    rounds = new RoundSurvey(context.state, witness, fence, chain::noteFormat);
     jobs =
         context.state.jobs().stream()
             .filter(Job::changesCatalog)
@@ -117,10 +121,14 @@ final class CatalogRecovery {
     marks = new MarkSurvey(witness, rebuilt);
   }
 
-  /** Reads the copies and checks their objects. Its only change is to put back lost copies. */
+  /**
+   * Reads the copies and checks their objects. Its only changes are to file rounds and put back
+   * lost copies.
+   */
   void survey(Runnable then) {
     List<Consumer<Runnable>> steps =
         List.of(
+            next -> rounds.file(strays, next),
             new SpareCopies(witness::run)::putBackUnlisted,
             next -> chain.find(strays, next),
             this::replay,
@@ -243,20 +251,19 @@ final class CatalogRecovery {
   }
 
   private void findLaterMarker(Runnable then) {
-    fence.readUnknownMarkers(
-        commit -> {
-          if (isLater(commit)) {
-            marked = commit;
-            givenUp.add(commit);
-          }
-        },
-        then);
+    for (CommitId commit : rounds.lastStored()) {
+      if (isLater(commit)) {
+        marked = commit;
+        givenUp.add(commit);
+      }
+    }
+    then.run();
   }
 
   private void findLaterMark(Runnable then) {
     marks.findLater(
         commit -> {
-          if (!strays.contains(commit.getId())) {
+          if (!strays.contains(commit.getId()) && !lateFilings.contains(commit.getId())) {
             marked = commit.getId();
             givenUp.add(commit);
           }
@@ -333,7 +340,10 @@ final class CatalogRecovery {
 
   private Optional<String> cost() {
     List<String> costs = new ArrayList<>();
-    long later = chain.copiesAbove(rebuilt.lastServed()).size();
+    long later =
+        chain.copiesAbove(rebuilt.lastServed()).stream()
+            .filter(copy -> !lateFilings.contains(copy))
+            .count();
     if (later > 0) {
       costs.add(
           "%s is missing or damaged, so the catalog would lose its last %s commits, though the bucket has them"
@@ -350,17 +360,12 @@ final class CatalogRecovery {
                       CatalogObjects.copyKey(commit)
                           + " is missing, so the catalog would lose every commit after number "
                           + rebuilt.lastServed().getSequence()));
-      chain
-          .rival()
-          .ifPresent(
-              rival ->
-                  costs.add(
-                      "%s and %s are of two histories, and the second would be lost, unless you delete the one that is not to count, and its spare"
-                          .formatted(
-                              CatalogObjects.copyKey(rebuilt.lastServed()),
-                              CatalogObjects.copyKey(rival))));
+      chain.rival().map(this::costOf).ifPresent(costs::add);
     }
     moves.cost().ifPresent(costs::add);
+    rounds
+        .unread()
+        .ifPresent(round -> costs.add(round + " is damaged, so the commits in it would be lost"));
     if (unread != null) {
       costs.add(
           unread
@@ -387,6 +392,23 @@ final class CatalogRecovery {
             String.join("; ", costs)
                 + ". Put that object back, or accept this for good with 'mayfly accept-loss"
                 + " --give-up-commits'");
+  }
+
+  private String costOf(CommitId rival) {
+    Stream<String> holders =
+        Stream.of(rebuilt.lastServed(), rival)
+            .flatMap(
+                commit ->
+                    rounds.holding(commit).stream()
+                        .map(
+                            round ->
+                                " (%s is also in %s and its spare, which must then go too)"
+                                    .formatted(CatalogObjects.copyKey(commit), round)));
+    return "%s and %s are of two histories, and the second would be lost, unless you delete the one that is not to count, and its spare%s"
+        .formatted(
+            CatalogObjects.copyKey(rebuilt.lastServed()),
+            CatalogObjects.copyKey(rival),
+            holders.collect(Collectors.joining()));
   }
 
   /**

@@ -207,7 +207,7 @@ final class CopyChain {
             });
   }
 
-  private void noteFormat(String key, ByteString bytes) {
+  void noteFormat(String key, ByteString bytes) {
     tooNew = CatalogObjects.isOfNewerFormat(bytes) ? key : tooNew;
   }
 

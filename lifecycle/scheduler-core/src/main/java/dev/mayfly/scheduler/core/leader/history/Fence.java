@@ -2,12 +2,11 @@ package dev.mayfly.scheduler.core.leader.history;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.CommitId;
-import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
-import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -32,6 +31,7 @@ final class Fence {
   private final List<MarkerKey> written = new ArrayList<>();
 
   private Set<MarkerKey> listed = Set.of();
+  private Set<String> keys = Set.of();
 
   Fence(LeaderContext context, String cluster, DiskWitness witness) {
     this.context = context;
@@ -81,42 +81,50 @@ final class Fence {
 
   /**
    * The commits that the log has sealed and never served, if the disk is older than the log. Their
-   * copies and marks can have come only from writes that were meant for another disk.
+   * rounds, copies and marks can have come only from writes that were meant for another disk.
    */
   Set<CommitId> foundStrays() {
-    MarkerKey last = context.state.markers().confirmed();
-    boolean isOlder =
-        last != null
-            && !listed.contains(last)
-            && listed.stream()
-                .noneMatch(
-                    marker -> !marker.isFence() && context.state.markers().isUnknown(marker));
     return context.state.catalog().pending().stream()
-        .filter(_ -> isOlder)
+        .filter(_ -> foundDiskOlder())
         .map(commit -> commit.getSummary().getId())
         .collect(Collectors.toSet());
   }
 
-  /** Shows the commits that were the last ones stored, by the markers that are news to the log. */
-  void readUnknownMarkers(Consumer<CommitId> stored, Runnable then) {
-    List<String> keys =
-        listed.stream()
-            .filter(marker -> !marker.isFence() && marker.level() > 0)
-            .filter(
-                marker ->
-                    !marker.cluster().equals(cluster) || context.state.markers().isUnknown(marker))
-            .map(MarkerKey::toString)
-            .sorted()
-            .toList();
-    Steps.<String, Event.ChoreResult>inOrder(
-        keys,
-        CopyChain.READ_AT_ONCE,
-        (key, answer) -> witness.run(new Effect.Get(key, CatalogObjects.MARK_BYTES), answer),
-        (got, next) -> {
-          CatalogObjects.decode(((Event.Got) got).bytes(), CommitId.parser()).ifPresent(stored);
-          next.run();
-        },
-        then);
+  /**
+   * The commits that the log was filing, if the disk is from before their rounds. Their copies and
+   * marks may have been meant for another disk, so they don't show that this one had the commits.
+   */
+  Set<CommitId> foundLateFilings() {
+    Set<Long> rounds = ownMarkers().map(MarkerKey::sequence).collect(Collectors.toSet());
+    return context.state.catalog().unfiled().stream()
+        .filter(unfiled -> foundDiskOlder() && !rounds.contains(unfiled.getRound()))
+        .map(unfiled -> unfiled.getCommit().getSummary().getId())
+        .collect(Collectors.toSet());
+  }
+
+  private boolean foundDiskOlder() {
+    MarkerKey last = context.state.markers().confirmed();
+    return last != null
+        && !listed.contains(last)
+        && listed.stream()
+            .noneMatch(marker -> !marker.isFence() && context.state.markers().isUnknown(marker));
+  }
+
+  /** The disk's markers, oldest first. */
+  List<MarkerKey> listed() {
+    return listed.stream().sorted(Comparator.comparing(MarkerKey::toString)).toList();
+  }
+
+  boolean lists(MarkerKey marker) {
+    return listed.contains(marker);
+  }
+
+  boolean hasSpareOf(MarkerKey marker) {
+    return keys.contains(marker.spare());
+  }
+
+  boolean isNews(MarkerKey marker) {
+    return !marker.cluster().equals(cluster) || context.state.markers().isUnknown(marker);
   }
 
   /** The highest level that a marker on the disk states, or zero. */
@@ -144,6 +152,7 @@ final class Fence {
         new Effect.ListMarkers(null),
         listing -> {
           listed = MarkerListing.markersIn(listing).keySet();
+          keys = MarkerListing.keysIn(listing);
           then.accept(
               listed.stream()
                   .filter(marker -> !written.contains(marker))

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param expected the marker that was the last confirmed one at that time
  * @param expectedAtMs when the store had taken that marker, or zero
  * @param storedAtMs the listed markers, each with the time that the store now gives it, or zero
+ * @param keys all that was listed
  * @param hasReceipts whether receipts were looked for, and some were found
  * @param hasUnknownCopies whether the bucket was found to have commits, and the log none
  */
@@ -29,6 +32,7 @@ record MarkerListing(
     @Nullable MarkerKey expected,
     long expectedAtMs,
     Map<MarkerKey, Long> storedAtMs,
+    Set<String> keys,
     boolean hasReceipts,
     boolean hasUnknownCopies) {
   static final String UNFINISHED =
@@ -38,18 +42,33 @@ record MarkerListing(
   /** Some of a store's answers give a time to the second. */
   private static final long SAME_TIME_MS = 1000;
 
-  /** The markers in storage's answer to a request for them, with their times. */
+  /** The markers in storage's answer to a request for them, with their times. A spare will do. */
   static Map<MarkerKey, Long> markersIn(Event.ChoreResult listing) {
     Map<MarkerKey, Long> listed = new HashMap<>();
-    ((Event.Dated) listing)
-        .storedAtMs()
-        .forEach((key, at) -> MarkerKey.parse(key).ifPresent(marker -> listed.put(marker, at)));
+    BiConsumer<String, Long> note =
+        (key, at) ->
+            MarkerKey.parseEither(key)
+                .filter(marker -> !listed.containsKey(marker) || key.equals(marker.toString()))
+                .ifPresent(marker -> listed.put(marker, at));
+    ((Event.Dated) listing).storedAtMs().forEach(note);
     return listed;
+  }
+
+  static Set<String> keysIn(Event.ChoreResult listing) {
+    return ((Event.Dated) listing).storedAtMs().keySet();
+  }
+
+  /** Whether it is of a disk with this marker, or with one that was confirmed after it. */
+  boolean shows(MarkerKey marker) {
+    return storedAtMs.containsKey(marker)
+        || (expected != null
+            && expected.sequence() > marker.sequence()
+            && storedAtMs.containsKey(expected));
   }
 
   MarkerListing withUnknownCopies() {
     return new MarkerListing(
-        number, beganAtMs, era, expected, expectedAtMs, storedAtMs, hasReceipts, true);
+        number, beganAtMs, era, expected, expectedAtMs, storedAtMs, keys, hasReceipts, true);
   }
 
   /** Oldest first. */

@@ -228,7 +228,10 @@ final class Restoration {
                 new Effect.ListMarkers(marker),
                 listing ->
                     vouching.logConfirmation(
-                        marker, written, MarkerListing.markersIn(listing), this::trust)));
+                        marker,
+                        written instanceof Event.Done,
+                        MarkerListing.markersIn(listing),
+                        this::trust)));
   }
 
   private void trust() {

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader.history;
 
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,6 +25,24 @@ public final class Steps {
         };
     subjects.forEach(subject -> step.accept(subject, done));
     done.run();
+  }
+
+  /** Like {@link #forAll}, with at most so many steps under way. */
+  public static <T> void atMost(
+      int most, List<T> subjects, BiConsumer<T, Runnable> step, Runnable then) {
+    Iterator<T> rest = subjects.iterator();
+    forAll(
+        subjects.subList(0, Math.min(most, subjects.size())),
+        (_, done) -> takeEach(rest, step, done),
+        then);
+  }
+
+  private static <T> void takeEach(Iterator<T> rest, BiConsumer<T, Runnable> step, Runnable then) {
+    if (rest.hasNext()) {
+      step.accept(rest.next(), () -> takeEach(rest, step, then));
+    } else {
+      then.run();
+    }
   }
 
   /** Gives a step one subject after the other. */

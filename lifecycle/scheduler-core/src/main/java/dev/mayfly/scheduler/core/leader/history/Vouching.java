@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,11 +49,16 @@ public final class Vouching {
   /** A store that takes no write at the first try is not sent markers for ever. */
   private static final int MOST_UNDATED = 8;
 
-  /**
-   * Who waits for a marker: to be called if its first try is written, and once its confirmation is
-   * proposed, or is applied.
-   */
-  private record Waiter(Runnable written, Runnable proposed, Runnable applied) {}
+  /** Who waits for a marker. If that fails, they hear of the next from its start. */
+  interface Waiter {
+    /** It was written at its first try. */
+    default void written(MarkerKey marker) {}
+
+    /** Its confirmation is proposed, on this evidence. */
+    default void proposed(MarkerKey marker, MarkerListing listing) {}
+
+    default void applied() {}
+  }
 
   /** A marker that storage has yet to take. */
   private record Write(MarkerKey marker, List<Waiter> served, long sinceMs) {}
@@ -61,6 +67,7 @@ public final class Vouching {
   private final Chores chores;
   private final String cluster;
   private final Markers markers;
+  private final Rounds rounds;
   private final Map<Long, Runnable> proposed = new HashMap<>();
   private final List<Runnable> awaitingLook = new ArrayList<>();
   private final List<Waiter> awaitingMarker = new ArrayList<>();
@@ -85,13 +92,13 @@ public final class Vouching {
   private @Nullable MarkerListing judged;
 
   private @Nullable String loss;
-  private CommitId copied = CommitId.getDefaultInstance();
 
   public Vouching(LeaderContext context, Chores chores, String cluster) {
     this.context = context;
     this.chores = chores;
     this.cluster = cluster;
     markers = context.state.markers();
+    rounds = new Rounds(context);
   }
 
   /** Takes this leadership's first look, and sees to it that the log has a marker with a time. */
@@ -134,22 +141,37 @@ public final class Vouching {
    * It waits for as long as there is a loss.
    */
   public void mark(Runnable then) {
-    awaitingMarker.add(new Waiter(() -> {}, () -> {}, then));
+    await(
+        new Waiter() {
+          @Override
+          public void applied() {
+            then.run();
+          }
+        });
+  }
+
+  void await(Waiter waiter) {
+    awaitingMarker.add(waiter);
     advance();
   }
 
-  /** From now on, markers name this commit or a later one, so that its loss leaves a trace. */
+  /** From now on, markers name this commit or a later one. It is only for level 6. */
   public void noteCopied(CommitId commit) {
-    copied = commit;
+    rounds.noteStored(commit);
   }
 
+  /** For a marker that is written when no commit waits. */
   ByteString contentOf(MarkerKey marker) {
-    CommitId served = context.state.catalog().lastServed();
-    CommitId last = copied.getSequence() > served.getSequence() ? copied : served;
-    boolean isBare =
-        last.getSequence() == context.state.catalog().era()
-            && context.state.catalog().served().all().isEmpty();
-    return marker.level() == 0 || isBare ? ByteString.EMPTY : CatalogObjects.encode(last);
+    return rounds.draft(marker).bytes();
+  }
+
+  /** How many listings have begun. */
+  long listings() {
+    return listings;
+  }
+
+  boolean lastListingShows(MarkerKey marker) {
+    return judged != null && judged.shows(marker);
   }
 
   /** Has a marker begun within a moment, unless another begins sooner. */
@@ -163,9 +185,7 @@ public final class Vouching {
    * disk.
    */
   public <T> void markBefore(Consumer<Consumer<T>> work, Consumer<T> then) {
-    var overlapped = new OverlappedWork<>(work, then);
-    awaitingMarker.add(new Waiter(overlapped::begin, () -> {}, overlapped::release));
-    advance();
+    await(new OverlappedWork<>(work, then, false));
   }
 
   /**
@@ -174,9 +194,7 @@ public final class Vouching {
    * accepted loss can refuse a confirmation, and that fails the job.
    */
   public <T> void markAhead(Consumer<Consumer<T>> work, Consumer<T> then) {
-    var overlapped = new OverlappedWork<>(work, then);
-    awaitingMarker.add(new Waiter(overlapped::begin, overlapped::release, () -> {}));
-    advance();
+    await(new OverlappedWork<>(work, then, true));
   }
 
   /**
@@ -236,6 +254,9 @@ public final class Vouching {
     if (then != null) {
       then.run();
     }
+    if (record.hasCatalog() || record.hasRaiseLevel()) {
+      advance();
+    }
   }
 
   private void advance() {
@@ -248,10 +269,9 @@ public final class Vouching {
             finish(served);
           });
     }
-    if (trusted() && !marking && !awaitingMarker.isEmpty()) {
+    if (trusted() && !marking && (!awaitingMarker.isEmpty() || rounds.isDue())) {
       marking = true;
-      owedSinceMs = null;
-      writeMarker(take(awaitingMarker));
+      intend(marker -> write(rounds.draft(marker)));
     }
     if (trusted()) {
       take(awaitingTrust).forEach(Runnable::run);
@@ -280,23 +300,33 @@ public final class Vouching {
         () -> then.accept(markers.newest()));
   }
 
-  private void writeMarker(List<Waiter> served) {
-    intend(
-        marker -> {
-          writing = new Write(marker, served, context.nowMs());
-          chores.runForAll(
-              new Effect.Put(marker.toString(), contentOf(marker)),
-              written -> {
-                if (writing != null && writing.marker().equals(marker)) {
-                  writing = null;
-                  mayPassOver = true;
-                  examine(evidence -> confirm(marker, written, evidence, served));
-                  // Another try may land on another disk, whose listing would then confirm it.
-                  if (written instanceof Event.Done) {
-                    served.forEach(waiter -> waiter.written().run());
-                  }
-                }
-              });
+  /** It also serves those who have asked since its intent was proposed. */
+  private void write(Rounds.Draft draft) {
+    owedSinceMs = null;
+    Write write = new Write(draft.marker(), take(awaitingMarker), context.nowMs());
+    writing = write;
+    ByteString bytes = draft.bytes();
+    Map<String, Event.ChoreResult> results = new HashMap<>();
+    Steps.forAll(
+        draft.keys(),
+        (key, done) ->
+            chores.runForAll(
+                new Effect.Put(key, bytes),
+                result -> {
+                  results.put(key, result);
+                  done.run();
+                }),
+        () -> {
+          if (write.equals(writing)) {
+            writing = null;
+            mayPassOver = true;
+            // Another try may land on another disk, whose listing would then confirm it.
+            boolean once = results.values().stream().allMatch(Event.Done.class::isInstance);
+            examine(evidence -> confirm(draft, once, evidence, write.served()));
+            if (once) {
+              write.served().forEach(waiter -> waiter.written(draft.marker()));
+            }
+          }
         });
   }
 
@@ -305,21 +335,23 @@ public final class Vouching {
    * back just before the write, and confirming would hide that.
    */
   private void confirm(
-      MarkerKey marker, Event.ChoreResult written, MarkerListing evidence, List<Waiter> served) {
-    if (evidence.loss(markers, cluster).isPresent() || !evidence.listed().contains(marker)) {
+      Rounds.Draft draft, boolean once, MarkerListing evidence, List<Waiter> served) {
+    MarkerKey marker = draft.marker();
+    if (evidence.loss(markers, cluster).isPresent() || !evidence.keys().containsAll(draft.keys())) {
       doubts++;
       endMarking(false, served);
       return;
     }
     logConfirmation(
         marker,
-        written,
+        once,
         evidence.storedAtMs(),
         () -> {
-          tidy(evidence);
+          tidy(evidence, rounds.neededAfter(draft, evidence));
           endMarking(marker.equals(markers.confirmed()), served);
         });
-    served.forEach(waiter -> waiter.proposed().run());
+    rounds.serve(draft);
+    served.forEach(waiter -> waiter.proposed(marker, evidence));
   }
 
   /**
@@ -327,8 +359,7 @@ public final class Vouching {
    * that took several tries is not logged, and another marker follows.
    */
   void logConfirmation(
-      MarkerKey marker, Event.ChoreResult written, Map<MarkerKey, Long> listed, Runnable applied) {
-    boolean once = written instanceof Event.Done;
+      MarkerKey marker, boolean once, Map<MarkerKey, Long> listed, Runnable applied) {
     long storedAtMs = once ? listed.getOrDefault(marker, 0L) : 0;
     log(Vouch.newBuilder().setConfirm(marker.sequence()).setStoredAtMs(storedAtMs), applied);
     undatedInARow = once ? 0 : undatedInARow + 1;
@@ -342,14 +373,17 @@ public final class Vouching {
     if (!confirmed) {
       awaitingMarker.addAll(served);
     }
-    finish(confirmed ? served.stream().map(Waiter::applied).toList() : List.of());
+    finish(
+        confirmed ? served.stream().<Runnable>map(waiter -> waiter::applied).toList() : List.of());
   }
 
-  private void tidy(MarkerListing evidence) {
+  private void tidy(MarkerListing evidence, Predicate<MarkerKey> needed) {
+    Predicate<MarkerKey> isStale =
+        marker -> marker.sequence() < markers.floor() && !needed.test(marker);
     List<String> stale =
-        evidence.listed().stream()
-            .filter(marker -> marker.sequence() < markers.floor())
-            .map(MarkerKey::toString)
+        evidence.keys().stream()
+            .filter(key -> MarkerKey.parseEither(key).filter(isStale).isPresent())
+            .sorted()
             .toList();
     if (stale.size() >= STALE_MARKERS && !tidying) {
       tidying = true;
@@ -386,6 +420,7 @@ public final class Vouching {
                   expected,
                   expectedAtMs,
                   MarkerListing.markersIn(result),
+                  MarkerListing.keysIn(result),
                   hasReceipts,
                   false);
           lookForCopies(evidence, whole -> weigh(whole, then));

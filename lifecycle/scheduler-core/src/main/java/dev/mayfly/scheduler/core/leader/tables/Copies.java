@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.Rounds;
 import dev.mayfly.scheduler.core.leader.history.SpareCopies;
 import dev.mayfly.scheduler.core.leader.history.Steps;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
@@ -21,8 +22,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies sealed commits to the bucket in the log's order, marks their keys, and has them served.
- * All that are sealed during one round share the next.
+ * How a cluster commits until it has raised its level to 7, after which {@link Rounds} and {@link
+ * Filing} do. It copies sealed commits to the bucket in the log's order, marks their keys, and has
+ * them served. All that are sealed during one round share the next.
  */
 final class Copies {
   private final LeaderContext context;
@@ -38,7 +40,9 @@ final class Copies {
 
   /** Starts a round, if one is needed and the last is over. */
   void advance() {
-    if ((round == null || !round.isCurrent()) && !context.state.catalog().pending().isEmpty()) {
+    if (context.state.level() < Rounds.FIRST_LEVEL
+        && (round == null || !round.isCurrent())
+        && !context.state.catalog().pending().isEmpty()) {
       round = new Round();
       round.start();
     }
@@ -53,6 +57,7 @@ final class Copies {
     /** An accepted loss replaces the catalog. */
     boolean isCurrent() {
       return equals(round)
+          && context.state.level() < Rounds.FIRST_LEVEL
           && catalog.equals(context.state.catalog())
           && catalog.lastServed().getSequence()
               < commits.getLast().getSummary().getId().getSequence();

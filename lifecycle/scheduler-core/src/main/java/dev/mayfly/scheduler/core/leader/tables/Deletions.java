@@ -73,6 +73,7 @@ final class Deletions {
             && context.since(wait.sinceMs()) >= wait.forMs()
             && below > release.getDeleted()
             && !runs.containsKey(release.getId())
+            && context.state.catalog().isFiled(release.getBy())
             && summaries.reach(release.getBy().getSequence())) {
           new Run(release, below, wait).start();
         }

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,13 +111,9 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
   /** Marks are asked for by name, once for each era, since a listing may leave one out. */
   private void findMark(CommitKey key, int turn, BooleanSupplier wanted, Consumer<Mark> then) {
     String spelling = CatalogObjects.keyAtTurn(key.key(), turn);
-    Optional<Job> remembered =
-        context.state.jobs().stream()
-            .filter(
-                job -> job.state() == JobState.SUCCEEDED && job.commit().getKey().equals(spelling))
-            .findFirst();
-    if (remembered.isPresent()) {
-      then.accept(new Mark(remembered.get().commit(), null));
+    Optional<CommitSummary> logged = inTheLog(spelling);
+    if (logged.isPresent()) {
+      then.accept(new Mark(logged.get(), null));
       return;
     }
     SortedMap<Long, Mark> found = new TreeMap<>();
@@ -136,6 +133,18 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
                   done.run();
                 }),
         () -> then.accept(found.isEmpty() ? Mark.NONE : found.lastEntry().getValue()));
+  }
+
+  /** The log knows of a key at least until its mark is filed. */
+  private Optional<CommitSummary> inTheLog(String spelling) {
+    return Stream.concat(
+            context.state.catalog().unfiled().stream()
+                .flatMap(unfiled -> CatalogObjects.summariesOf(unfiled.getCommit()).stream()),
+            context.state.jobs().stream()
+                .filter(job -> job.state() == JobState.SUCCEEDED)
+                .map(Job::commit))
+        .filter(commit -> commit.getKey().equals(spelling))
+        .findFirst();
   }
 
   private void findIn(

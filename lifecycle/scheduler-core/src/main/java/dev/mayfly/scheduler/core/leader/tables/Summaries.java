@@ -82,7 +82,8 @@ final class Summaries {
       return;
     }
     newest = served();
-    SavedCatalog catalog = context.state.catalog().save().toBuilder().clearPending().build();
+    SavedCatalog catalog =
+        context.state.catalog().save().toBuilder().clearPending().clearUnfiled().build();
     List<String> old = stored.descendingMap().values().stream().skip(KEPT - 1).toList();
     onThisDisk(
         new Effect.Put(

@@ -53,6 +53,7 @@ public final class Transactions {
   private final Consumer<Job> proceed;
   private final SpentKeys keys;
   private final Copies copies;
+  private final Filing filing;
   private final Summaries summaries;
   private final Deletions deletions;
   private final GrantorTrace grantors;
@@ -82,6 +83,7 @@ public final class Transactions {
     asServed = new JobRights(catalog().served(), catalog().lastServed(), context.state.departed());
     asSealed = asServed;
     copies = new Copies(context, chores, vouching);
+    filing = new Filing(context, chores, vouching);
     summaries = new Summaries(context, chores, vouching);
     deletions = new Deletions(context, chores, vouching, summaries);
     grantors = new GrantorTrace(context, chores, vouching);
@@ -92,6 +94,7 @@ public final class Transactions {
   }
 
   public void tick() {
+    filing.advance();
     deletions.tick();
     if (grantors.advance()) {
       wake(awaitingGrantors);
@@ -361,6 +364,13 @@ public final class Transactions {
       summaries.advance();
     }
     copies.advance();
+  }
+
+  /**
+   * Call after the last record of an entry, so that the commits of one round are filed together.
+   */
+  public void entryApplied() {
+    filing.advance();
   }
 
   private void wake(Set<Job> awaiting) {

@@ -5,7 +5,10 @@ import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitId;
 import dev.mayfly.proto.SavedCatalog;
 import dev.mayfly.proto.Span;
+import dev.mayfly.proto.UnfiledCommit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +23,7 @@ public final class Catalog {
   private final Entries served;
   private final Entries sealed;
   private final Deque<CatalogCommit> pending = new ArrayDeque<>();
+  private final List<UnfiledCommit> unfiled;
   private final List<Span> earlierEras;
   private final long era;
   private final Releases releases;
@@ -32,6 +36,7 @@ public final class Catalog {
     served = new Entries(saved.getEntriesList());
     sealed = new Entries(saved.getEntriesList());
     lastServed = saved.getLast();
+    unfiled = new ArrayList<>(saved.getUnfiledList());
     earlierEras = saved.getEarlierErasList();
     era = saved.getEra();
     releases = new Releases(saved.getReleasesList());
@@ -46,6 +51,7 @@ public final class Catalog {
         .addAllEntries(served.all())
         .setLast(lastServed)
         .addAllPending(pending)
+        .addAllUnfiled(unfiled)
         .addAllEarlierEras(earlierEras)
         .setEra(era)
         .addAllReleases(releases.all())
@@ -82,6 +88,32 @@ public final class Catalog {
   /** The commits that are sealed and not yet served, in order. */
   public List<CatalogCommit> pending() {
     return List.copyOf(pending);
+  }
+
+  /** The served commits that the bucket may have only in their rounds, in order. */
+  public List<UnfiledCommit> unfiled() {
+    return Collections.unmodifiableList(unfiled);
+  }
+
+  /** Whether a served commit, and each before it, has its own copy and its keys' marks. */
+  public boolean isFiled(CommitId commit) {
+    return unfiled.isEmpty() || commit.getSequence() < idOf(unfiled.getFirst()).getSequence();
+  }
+
+  /** Call when the commit has just been served. */
+  public void awaitFiling(CatalogCommit commit, long round) {
+    unfiled.add(UnfiledCommit.newBuilder().setCommit(commit).setRound(round).build());
+  }
+
+  /** Notes that the commits up to this one are filed, and returns whether it was not. */
+  public boolean file(CommitId last) {
+    int count = unfiled.stream().map(Catalog::idOf).toList().indexOf(last) + 1;
+    unfiled.subList(0, count).clear();
+    return count > 0;
+  }
+
+  private static CommitId idOf(UnfiledCommit unfiled) {
+    return unfiled.getCommit().getSummary().getId();
   }
 
   /** The number of the last commit that may have taken a right away. */
