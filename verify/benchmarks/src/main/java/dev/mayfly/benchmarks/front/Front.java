@@ -3,6 +3,7 @@ package dev.mayfly.benchmarks.front;
 import dev.mayfly.benchmarks.front.Traffic.Cell;
 import dev.mayfly.benchmarks.front.Traffic.Count;
 import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,7 +19,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A running front. It speaks plain HTTP, with a thread for each connection. */
+/** A running front. It has a thread for each connection. */
 public final class Front implements AutoCloseable {
   /** Answers with its {@link Traffic}. No bucket can have this name. */
   static final String TRAFFIC_PATH = "/_front";
@@ -29,9 +30,9 @@ public final class Front implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
 
   private final ServerSocketChannel listener;
-  private final @Nullable S3Limits limits;
+  private final Setup setup;
   private final Stores stores;
-  private final Throttle throttle;
+  private final Shards shards = new Shards(this);
   private final ScheduledExecutorService checks =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final Map<Cell, Long> counts = new ConcurrentHashMap<>();
@@ -42,21 +43,44 @@ public final class Front implements AutoCloseable {
   /** Finds the real store's nodes, which may not have started when the front does. */
   public interface Locator {
     List<URI> nodes() throws IOException;
+
+    /** The cluster's key, which may not have been made by then either. */
+    Tls tls() throws IOException;
+
+    static Locator of(List<URI> nodes, Tls tls) {
+      return new Known(nodes, tls);
+    }
   }
 
-  /** Starts listening. The limits apply to input only, since the real store has its own. */
-  public Front(InetSocketAddress address, @Nullable S3Limits limits, Locator store)
-      throws IOException {
-    this(address, limits, Throttle.NONE, store);
+  private record Known(List<URI> nodes, Tls tls) implements Locator {}
+
+  /**
+   * How a front behaves.
+   *
+   * @param limits S3's first byte and its speed on one connection, for input and for shards
+   * @param storeRates for all requests but those for input
+   * @param sharded whether the store's nodes are {@link Shards}
+   * @param secure whether it speaks TLS, to its clients and to the store
+   */
+  public record Setup(
+      @Nullable S3Limits limits,
+      Rates inputRates,
+      Rates storeRates,
+      Throttle throttle,
+      boolean sharded,
+      boolean secure) {
+    /** Before one whole store. Input has the share of S3's rates that its limits have. */
+    public static Setup of(@Nullable S3Limits limits, Throttle throttle, boolean secure) {
+      return limits == null
+          ? new Setup(null, Rates.UNLIMITED, Rates.UNLIMITED, throttle, false, secure)
+          : new Setup(limits, Rates.of(limits), Rates.of(new S3Limits(1)), throttle, false, secure);
+    }
   }
 
-  /** The same, before a store that is slowed. */
-  public Front(
-      InetSocketAddress address, @Nullable S3Limits limits, Throttle throttle, Locator store)
-      throws IOException {
-    this.limits = limits;
-    this.throttle = throttle;
-    stores = new Stores(store);
+  /** Starts listening. */
+  public Front(InetSocketAddress address, Setup setup, Locator store) throws IOException {
+    this.setup = setup;
+    stores = new Stores(store, setup.secure());
     listener =
         ServerSocketChannel.open()
             .setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES)
@@ -67,7 +91,8 @@ public final class Front implements AutoCloseable {
 
   /** Its address for this machine. */
   public URI uri() {
-    return URI.create("http://127.0.0.1:" + listener.socket().getLocalPort());
+    return URI.create(
+        (setup.secure() ? "https" : "http") + "://127.0.0.1:" + listener.socket().getLocalPort());
   }
 
   @Override
@@ -84,8 +109,8 @@ public final class Front implements AutoCloseable {
     counts.merge(new Cell(count, Instant.now().getEpochSecond()), more, Long::sum);
   }
 
-  @Nullable S3Limits limits() {
-    return limits;
+  Setup setup() {
+    return setup;
   }
 
   /** Counts bytes of a request's body as they pass, since a copy may be cut off after a few. */
@@ -99,8 +124,8 @@ public final class Front implements AutoCloseable {
     }
   }
 
-  Throttle throttle() {
-    return throttle;
+  Shards shards() {
+    return shards;
   }
 
   Stores stores() {

@@ -2,8 +2,11 @@ package dev.mayfly.benchmarks.front;
 
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.cluster.Secrets;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,9 +36,18 @@ public final class FrontedBed implements AutoCloseable {
     front =
         new Front(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            limits,
-            throttle,
-            this::stores);
+            Front.Setup.of(limits, throttle, options.usesTls()),
+            new Front.Locator() {
+              @Override
+              public List<URI> nodes() throws IOException {
+                return stores();
+              }
+
+              @Override
+              public Tls tls() throws IOException {
+                return Tls.fromEnvironment(Secrets.read(folder.join()));
+              }
+            });
     try {
       bed = Testbed.open(options, spec.storageFront(front.uri()), folder::complete);
     } catch (IOException | RuntimeException e) {
@@ -50,6 +62,11 @@ public final class FrontedBed implements AutoCloseable {
   public void freezeStore(String name) throws IOException {
     bed.local().pause(name);
     frozenStores.add(name);
+  }
+
+  /** The counters of its front, which has first made these tables' pools. */
+  public Fronts count(List<Table> tables) throws IOException {
+    return Fronts.ask(List.of(front.uri()), bed.tls(), tables);
   }
 
   private List<URI> stores() throws IOException {

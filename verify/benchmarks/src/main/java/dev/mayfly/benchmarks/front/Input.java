@@ -19,11 +19,10 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Answers one connection's reads and listings of the pool's tables. It checks no signature. */
 record Input(
-    @Nullable S3Limits limits,
+    Front.Setup setup,
     ObjLongConsumer<Count> counter,
     ByteBuffer scratch,
     WritableByteChannel out) {
@@ -38,14 +37,12 @@ record Input(
   }
 
   void answer(Request request) throws IOException, InterruptedException {
-    if (limits != null) {
-      if (!limits.admit(request.subject(), false, System.nanoTime())) {
-        counter.accept(Count.INPUT_REFUSED, 1);
-        refuse(request, 503, "SlowDown");
-        return;
-      }
-      Thread.sleep(S3Limits.firstByte(false, ThreadLocalRandom.current()));
+    if (!setup.inputRates().admit(request.subject(), false)) {
+      counter.accept(Count.INPUT_REFUSED, 1);
+      refuse(request, 503, "SlowDown");
+      return;
     }
+    awaitFirstByte(request);
     Table table = Table.at(request.subject()).orElse(null);
     if (request.key().isEmpty()) {
       counter.accept(Count.INPUT_LISTINGS, 1);
@@ -59,6 +56,12 @@ record Input(
       refuse(request, 404, "NoSuchKey");
     } else {
       read(table, file, request);
+    }
+  }
+
+  void awaitFirstByte(Request request) throws InterruptedException {
+    if (setup.limits() != null) {
+      Thread.sleep(S3Limits.firstByte(request.changes(), ThreadLocalRandom.current()));
     }
   }
 
@@ -102,7 +105,8 @@ record Input(
   }
 
   /** The connection, at the speed that one read may have. */
-  private WritableByteChannel paced() {
+  WritableByteChannel paced() {
+    S3Limits limits = setup.limits();
     if (limits == null || Double.isInfinite(limits.connectionBytesPerSecond())) {
       return out;
     }
@@ -184,7 +188,7 @@ record Input(
     return "\"" + Integer.toHexString(table.key(file).hashCode()) + "-1\"";
   }
 
-  private void refuse(Request request, int status, String code) throws IOException {
+  void refuse(Request request, int status, String code) throws IOException {
     text(request, status, "<Error>" + Xml.element("Code", code) + "</Error>");
   }
 

@@ -1,58 +1,60 @@
 package dev.mayfly.benchmarks.front;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.mayfly.benchmarks.front.Traffic.Count;
 import dev.mayfly.benchmarks.pool.Table;
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's connection. A client sends a request only after the last one's reply, so the store's
- * replies are copied back without being parsed, on a second thread.
+ * One client's connection. A client sends a request only after the last one's reply, so unless the
+ * store is in {@link Shards}, its replies are copied back without being parsed, on a second thread.
  */
 final class Session implements Runnable {
-  private static final int HEAD_BYTES = 16 << 10;
   private static final int REPLY_BYTES = 256 << 10;
 
   private final Front front;
-  private final SocketChannel client;
-  private final ByteBuffer received = ByteBuffer.allocate(HEAD_BYTES).flip();
+  private final SocketChannel accepted;
   private Stores.@Nullable Link store;
 
   /** The connection that the latest request was passed to, if any. */
-  private volatile @Nullable SocketChannel answering;
+  private volatile @Nullable Wire answering;
 
   /** What slows the latest request that was passed on. */
   private volatile Throttle throttle = Throttle.NONE;
 
-  Session(Front front, SocketChannel client) {
+  Session(Front front, SocketChannel accepted) {
     this.front = front;
-    this.client = client;
+    this.accepted = accepted;
   }
 
   @Override
   public void run() {
-    try (client;
+    try (accepted;
         Arena arena = Arena.ofConfined()) {
-      client.socket().setTcpNoDelay(true);
+      Wire client = Wire.accepted(accepted, front.stores().context());
       ByteBuffer scratch = arena.allocate(Table.SCRATCH_BYTES).asByteBuffer();
-      Input input = new Input(front.limits(), front::count, scratch, client);
+      Input input = new Input(front.setup(), front::count, scratch, client);
       while (true) {
-        String head = readHead();
+        String head = client.readHead();
         Request request = Request.parse(head);
         answering = null;
         if (request.path().equals(Front.TRAFFIC_PATH)) {
           input.text(request, 200, front.traffic().format());
         } else if (Input.takes(request)) {
           input.answer(request);
+        } else if (!front.setup().storeRates().admit(request.subject(), request.changes())) {
+          front.count(Count.REFUSED, 1);
+          skipBody(request, client, scratch);
+          input.refuse(request, 503, "SlowDown");
+        } else if (front.setup().sharded()) {
+          front.count(kind(request), 1);
+          input.awaitFirstByte(request);
+          front.shards().pass(head, request, client, input.paced(), scratch);
         } else {
-          pass(head, request, scratch);
+          pass(head, request, client, scratch);
         }
       }
     } catch (IOException | InterruptedException left) {
@@ -64,45 +66,28 @@ final class Session implements Runnable {
     }
   }
 
-  private String readHead() throws IOException {
-    while (true) {
-      String text = ISO_8859_1.decode(received.duplicate()).toString();
-      int blank = text.indexOf("\r\n\r\n");
-      if (blank >= 0) {
-        received.position(received.position() + blank + 4);
-        return text.substring(0, blank + 4);
-      }
-      if (!received.compact().hasRemaining()) {
-        throw new ProtocolException("the request's head is too long");
-      }
-      if (client.read(received) < 0) {
-        throw new EOFException();
-      }
-      received.flip();
+  private static void skipBody(Request request, Wire client, ByteBuffer scratch)
+      throws IOException {
+    for (long left = request.bodyLength(); left > 0; ) {
+      left -= client.readSome(scratch, left).limit();
     }
   }
 
-  private void pass(String head, Request request, ByteBuffer scratch)
+  private void pass(String head, Request request, Wire client, ByteBuffer scratch)
       throws IOException, InterruptedException {
-    throttle = front.throttle().of(request);
-    Stores.Link link = connected();
-    SocketChannel to = link.channel();
-    answering = to;
+    throttle = front.setup().throttle().of(request);
+    Stores.Link link = connected(client);
+    answering = link.wire();
     front.count(kind(request), 1);
-    front.passed(request, received.remaining());
     Throttle.Lane lane = throttle.up();
-    long left = request.bodyLength() - received.remaining();
-    lane.pass(scratch.clear().put(head.getBytes(ISO_8859_1)).put(received).position());
+    lane.pass(head.length());
     front.stores().sending(link);
-    Table.writeFully(scratch.flip(), to);
-    for (; left > 0; left -= scratch.limit()) {
-      if (client.read(scratch.clear().limit((int) Math.min(left, lane.turnBytes()))) < 0) {
-        throw new EOFException();
-      }
-      lane.pass(scratch.position());
-      front.passed(request, scratch.position());
+    link.wire().writeText(head);
+    for (long left = request.bodyLength(); left > 0; left -= scratch.limit()) {
+      lane.pass(client.readSome(scratch, Math.min(left, lane.turnBytes())).limit());
+      front.passed(request, scratch.limit());
       front.stores().sending(link);
-      Table.writeFully(scratch.flip(), to);
+      Table.writeFully(scratch, link.wire());
     }
   }
 
@@ -113,20 +98,20 @@ final class Session implements Runnable {
     return request.changes() || request.key().isEmpty() ? Count.WRITES : Count.READS;
   }
 
-  private Stores.Link connected() throws IOException {
+  private Stores.Link connected(Wire client) throws IOException {
     if (store != null && front.stores().hasFailed(store.node())) {
       front.stores().close(store);
     }
-    if (store == null || !store.channel().isOpen()) {
+    if (store == null || !store.wire().isOpen()) {
       Stores.Link link = front.stores().connect();
       store = link;
-      Thread.ofPlatform().daemon().start(() -> copyReplies(link));
+      Thread.ofPlatform().daemon().start(() -> copyReplies(link, client));
     }
     return store;
   }
 
-  private void copyReplies(Stores.Link link) {
-    SocketChannel from = link.channel();
+  private void copyReplies(Stores.Link link, Wire client) {
+    Wire from = link.wire();
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer = arena.allocate(REPLY_BYTES).asByteBuffer();
       while (from.read(buffer.clear().limit(throttle.down().turnBytes())) >= 0) {
@@ -141,15 +126,7 @@ final class Session implements Runnable {
     front.stores().close(link);
     // A store also closes idle connections, which must not cut a read of input.
     if (from.equals(answering)) {
-      close(client);
-    }
-  }
-
-  static void close(SocketChannel channel) {
-    try {
-      channel.close();
-    } catch (IOException gone) {
-      // Nothing more is wanted from it.
+      client.close();
     }
   }
 }

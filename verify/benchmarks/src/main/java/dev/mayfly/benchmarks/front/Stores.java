@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real store's nodes, among which a front spreads its connections as a load balancer does. Its
@@ -28,7 +30,7 @@ final class Stores {
   private static final Duration AVOID = Duration.ofSeconds(60);
 
   /** A connection to one node. */
-  record Link(URI node, SocketChannel channel) {}
+  record Link(URI node, Wire wire) {}
 
   private final Front.Locator locator;
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
@@ -38,8 +40,27 @@ final class Stores {
   /** When each link that owes a reply last took any of its request. */
   private final Map<Link, Long> waitingSinceNanos = new ConcurrentHashMap<>();
 
-  Stores(Front.Locator locator) {
+  private final boolean secure;
+  private @Nullable SSLContext tls;
+
+  Stores(Front.Locator locator, boolean secure) {
     this.locator = locator;
+    this.secure = secure;
+  }
+
+  /** The cluster's key and trust, which serve both sides of the front, or null without TLS. */
+  synchronized @Nullable SSLContext context() throws IOException {
+    tls = secure && tls == null ? locator.tls().serverContext() : tls;
+    return tls;
+  }
+
+  List<URI> nodes() throws IOException {
+    return locator.nodes();
+  }
+
+  /** Connects to this very node. */
+  Wire dial(URI node) throws IOException {
+    return Wire.dialled(open(node, CONNECT), node, context());
   }
 
   /** Connects to a random node, preferring those that have not failed lately. */
@@ -49,7 +70,8 @@ final class Stores {
     Collections.shuffle(nodes);
     URI node = Collections.min(nodes, Comparator.comparing(this::hasFailed));
     try {
-      Link link = new Link(node, open(node, nodes.size() > 1 ? FIRST_CONNECT : CONNECT));
+      SocketChannel channel = open(node, nodes.size() > 1 ? FIRST_CONNECT : CONNECT);
+      Link link = new Link(node, Wire.dialled(channel, node, context()));
       links.add(link);
       return link;
     } catch (IOException e) {
@@ -74,7 +96,7 @@ final class Stores {
   void close(Link link) {
     links.remove(link);
     waitingSinceNanos.remove(link);
-    Session.close(link.channel());
+    link.wire().close();
   }
 
   /** Checks the nodes whose requests have fallen silent, once for each silence. */

@@ -19,6 +19,8 @@ public record Traffic(Map<Cell, Long> counts) {
     READS,
     WRITES,
     DELETES,
+    /** For their rate. They are not among the three above. */
+    REFUSED,
     BYTES_READ,
     BYTES_WRITTEN,
     /** Those of the written bytes that are published files and manifests. */

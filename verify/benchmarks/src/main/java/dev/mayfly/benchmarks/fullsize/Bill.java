@@ -18,9 +18,12 @@ record Bill(Run run, Traffic traffic, int workers) {
                 traffic.get(Count.INPUT_REFUSED)));
     report.figure(
         "requests besides input, by kind",
-        "%d reads, %d writes and listings, %d deletes"
+        "%d reads, %d writes and listings, %d deletes, %d refused for their rate"
             .formatted(
-                traffic.get(Count.READS), traffic.get(Count.WRITES), traffic.get(Count.DELETES)));
+                traffic.get(Count.READS),
+                traffic.get(Count.WRITES),
+                traffic.get(Count.DELETES),
+                traffic.get(Count.REFUSED)));
     report.figure("requests besides input", others);
     report.figure("requests besides input, for each worker", (double) others / workers);
     report.figure("GB of input read", gigabytes(Count.INPUT_BYTES));

@@ -63,7 +63,9 @@ public final class FullSizeBench implements Callable<Integer> {
   @Option(
       names = "--timeline",
       paramLabel = "FILE",
-      description = "Save each job's status and attempts as a line of JSON.")
+      description =
+          "Save each job's status, attempts, decisions and times as a line of JSON, as soon as it"
+              + " ends.")
   private @Nullable Path timeline;
 
   @Option(
@@ -72,6 +74,9 @@ public final class FullSizeBench implements Callable<Integer> {
           "Keep the week in daily folders, and the query as a materialized view. Run it plainly,"
               + " and then for this many nights, each with a new day.")
   private int nights;
+
+  @Option(names = "--skip-plain", description = "With --nights, leave out the plain query.")
+  private boolean skipPlain;
 
   @Option(
       names = "--worker-sizes",
@@ -97,6 +102,8 @@ public final class FullSizeBench implements Callable<Integer> {
     } else if (nights > 0
         && (workload.shape != Shape.NIGHTLY || workload.clicks(workers).format() != Format.CSV)) {
       throw new IllegalArgumentException("--nights takes no --shape, --format or --wide");
+    } else if (skipPlain && nights == 0) {
+      throw new IllegalArgumentException("--skip-plain needs --nights");
     }
     options.profileByDefault(ClusterSpec.AWS);
     Report report = options.newReport("full-size");
@@ -163,7 +170,7 @@ public final class FullSizeBench implements Callable<Integer> {
               this::save,
               (ClickFiles) clicks,
               nights)
-          .measure(report);
+          .measure(report, !skipPlain);
       return;
     }
     Format format = clicks.format();
@@ -175,17 +182,19 @@ public final class FullSizeBench implements Callable<Integer> {
     report.figure("hosts", bed.platform().meter().hosts());
 
     FaultReport faultsBefore = bed.platform().faults();
-    Fronts before = Fronts.ask(counting, shape.tables(clicks));
+    Fronts before = Fronts.ask(counting, bed.tls(), shape.tables(clicks));
     Processors idle = bed.isLocal() ? Processors.of(bed.local()) : null;
     Run run =
         Run.time(
             bed,
             () -> Analyst.submit(bed.folder(), shape.sql(clicks)),
-            new ProgressLines(Duration.ofSeconds(10)));
+            new ProgressLines(Duration.ofSeconds(10)),
+            (job, seconds) -> {
+              Timeline stages = Timeline.of(bed.client().api(), job, slots);
+              save(stages);
+              stages.addTo(report, seconds, ideal);
+            });
     Bill bill = new Bill(run, before.growth(), slots);
-    Timeline stages = Timeline.of(bed.client().api(), run.status(), slots);
-    save(stages);
-    stages.addTo(report, run.seconds(), ideal);
     Report.progress("%.1f s to the manifest; checking the answer", run.seconds());
 
     report.figure("query", shape.toString());

@@ -10,13 +10,17 @@ import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.DailyClicks;
 import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.platform.admin.FaultReport;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** The nightly query as a materialized view over the last seven days, night after night. */
 final class Nights {
@@ -47,6 +51,9 @@ final class Nights {
   private final int slots;
   private final String schema = "nights_" + UUID.randomUUID().toString().replace("-", "");
 
+  /** The seconds of the jobs so far. */
+  private double timed;
+
   Nights(
       Testbed bed, List<URI> fronts, Weather weather, Archive archive, ClickFiles week, int nights)
       throws IOException {
@@ -58,7 +65,8 @@ final class Nights {
     slots = bed.client().api().cluster().slots();
   }
 
-  void measure(Report report) throws IOException, InterruptedException {
+  void measure(Report report, boolean withPlainQuery) throws IOException, InterruptedException {
+    long began = System.nanoTime();
     define("CREATE SCHEMA " + schema);
     declare("clicks", clicks.columns(), clicks);
     declare("billing", clicks.billing().columns(), clicks.billing());
@@ -68,11 +76,14 @@ final class Nights {
     report.figure(
         "a week", "%d bytes in %d files, %s".formatted(week.bytes(), week.files(), week.origin()));
 
-    // It has the first night's faults, since that is measured against it.
-    Bill plain = time("plain query", 0, week, () -> Analyst.submit(bed.folder(), query), report);
-    report.figure(
-        "plain query: rows, all exact",
-        bed.check(plain.run().status().output(), new Totals(Shape.NIGHTLY, week)));
+    Bill plain = null;
+    if (withPlainQuery) {
+      // It has the first night's faults, since that is measured against it.
+      plain = time("plain query", 0, week, () -> Analyst.submit(bed.folder(), query), report);
+      report.figure(
+          "plain query: rows, all exact",
+          bed.check(plain.run().status().output(), new Totals(Shape.NIGHTLY, week)));
+    }
     for (int night = 0; night + Click.DAYS <= clicks.days(); night++) {
       String label = "night " + (night + 1);
       week = moveWindowTo(night);
@@ -84,15 +95,18 @@ final class Nights {
       Bill bill =
           time(label, night, fresh, () -> Analyst.change(bed.folder(), schema, sql), report);
       report.figure(label + ": rows, all exact", checkView(week));
-      report.atMost(
-          label + ", time against the plain query",
-          night == 0 ? 1.05 : 0.25,
-          bill.run().seconds() / plain.run().seconds());
-      report.atMost(
-          label + ", bill against the plain query",
-          night == 0 ? 1.05 : 0.2,
-          bill.dollars() / plain.dollars());
+      if (plain != null) {
+        report.atMost(
+            label + ", time against the plain query",
+            night == 0 ? 1.05 : 0.25,
+            bill.run().seconds() / plain.run().seconds());
+        report.atMost(
+            label + ", bill against the plain query",
+            night == 0 ? 1.05 : 0.2,
+            bill.dollars() / plain.dollars());
+      }
     }
+    report.figure("seconds outside these jobs", (double) (System.nanoTime() - began) / 1e9 - timed);
   }
 
   private void declare(String name, String columns, Table files) throws IOException {
@@ -123,16 +137,23 @@ final class Nights {
     var _ = bed.awaitIdle();
     weather.set(ideal, night);
     FaultReport faultsBefore = bed.platform().faults();
-    Fronts before = Fronts.ask(fronts, Shape.NIGHTLY.tables(clicks));
-    Run run = Run.time(bed, submit, new ProgressLines(Duration.ofSeconds(10)));
-    Bill bill = new Bill(run, before.growth(), slots);
+    Fronts before = Fronts.ask(fronts, bed.tls(), Shape.NIGHTLY.tables(clicks));
     Report own = report.labelled(label + ": ");
-    own.figure("faults fired", bed.platform().faults().byKindSince(faultsBefore));
-    Timeline stages = Timeline.of(bed.client().api(), run.status(), slots);
-    archive.save(stages);
+    Run run =
+        Run.time(
+            bed,
+            submit,
+            new ProgressLines(Duration.ofSeconds(10)),
+            (job, seconds) -> {
+              own.figure("faults fired", bed.platform().faults().byKindSince(faultsBefore));
+              Timeline stages = Timeline.of(bed.client().api(), job, slots);
+              archive.save(stages);
+              stages.addTo(own, seconds, ideal);
+            });
+    timed += run.seconds();
+    Bill bill = new Bill(run, before.growth(), slots);
     Report.progress(
         "%s: %.1f s and $%.2f; checking the answer", label, run.seconds(), bill.dollars());
-    stages.addTo(own, run.seconds(), ideal);
     bill.addTo(own, ideal);
     own.figure("seconds to plan and submit", run.secondsToSubmit());
     run.addHeadline(own);
@@ -143,7 +164,14 @@ final class Nights {
     String rows =
         "SELECT account_id, day - %d AS day, clicks, bytes, cost FROM %s.usage"
             .formatted(week.first(), schema);
-    Run run = Run.time(bed, () -> Analyst.submit(bed.folder(), rows), _ -> {});
-    return bed.check(run.status().output(), new Totals(Shape.NIGHTLY, week));
+    // A fault in this query would only leave another zombie to wait for.
+    bed.platform().changeProfile(Map.of("faults", "0%"));
+    CompletableFuture<Totals> answer =
+        CompletableFuture.supplyAsync(() -> new Totals(Shape.NIGHTLY, week));
+    JobStatus job = bed.client().await(Analyst.submit(bed.folder(), rows));
+    if (job.state() != JobState.SUCCEEDED) {
+      throw new IOException("the view's query ended as " + job.state() + ": " + job.failure());
+    }
+    return bed.check(job.output(), answer.join());
   }
 }

@@ -1,7 +1,6 @@
 package dev.mayfly.benchmarks.fullsize;
 
 import dev.mayfly.benchmarks.front.FrontedBed;
-import dev.mayfly.benchmarks.front.Fronts;
 import dev.mayfly.benchmarks.front.Throttle;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.ProgressLines;
@@ -116,7 +115,7 @@ public final class OutageBench implements Callable<Integer> {
       }
       // Control connections too must pass through the host, or cutting it off would spare them.
       bed.platform().changeProfile(Map.of("relay", true));
-      var _ = Fronts.ask(List.of(fronted.front.uri()), workload.shape.tables(clicks));
+      var _ = fronted.count(workload.shape.tables(clicks));
       Run run;
       try (Outages outages = new Outages(fronted, moment, losses, scan)) {
         run =

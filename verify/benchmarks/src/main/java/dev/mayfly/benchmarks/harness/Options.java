@@ -52,6 +52,22 @@ public final class Options {
       description = "Give the temporary cluster a gateway, to time queries meanwhile.")
   boolean gateway;
 
+  @Option(
+      names = "--tls",
+      arity = "1",
+      paramLabel = "true|false",
+      defaultValue = "${env:MAYFLY_BENCH_TLS:-true}",
+      description =
+          "Whether the temporary cluster has TLS on every connection, as one on several machines"
+              + " must. Default: MAYFLY_BENCH_TLS, or true.")
+  boolean tls;
+
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Keep the report so far in this file as JSON, in case the run is cut short.")
+  @Nullable Path reportFile;
+
   @Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
   boolean keep;
 
@@ -63,6 +79,16 @@ public final class Options {
 
   public boolean namesCluster() {
     return cluster != null;
+  }
+
+  /** Whether a temporary cluster has TLS. */
+  public boolean usesTls() {
+    return tls;
+  }
+
+  /** For a show, which measures nothing. */
+  public void doWithoutTls() {
+    tls = false;
   }
 
   /** Sets the profile, unless the user has. */
@@ -81,6 +107,7 @@ public final class Options {
 
   /** Finishes a benchmark's specification with the user's profile. */
   ClusterSpec build(ClusterSpec.Builder spec) throws IOException {
+    spec.tls(tls);
     if (gateway) {
       spec.gateways(1);
     }
@@ -106,10 +133,13 @@ public final class Options {
   }
 
   public Report newReport(String benchmark) {
-    Report report = new Report(json);
+    Report report = new Report(json, reportFile);
     report.figure("benchmark", benchmark);
     report.figure("seed", seed);
     report.figure("cores", Runtime.getRuntime().availableProcessors());
+    if (cluster == null) {
+      report.figure("TLS", tls);
+    }
     return report;
   }
 }

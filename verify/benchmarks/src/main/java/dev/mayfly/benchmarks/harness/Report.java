@@ -2,44 +2,54 @@ package dev.mayfly.benchmarks.harness;
 
 import com.google.errorprone.annotations.FormatMethod;
 import dev.mayfly.scheduler.api.times.JobTimes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A benchmark's figures and targets. The last figures added are printed last. */
 public final class Report {
   private record Target(String name, String goal, double measured, boolean met) {}
 
-  private final boolean json;
+  /** What a report shares with those that are labelled. */
+  private record Content(
+      boolean json,
+      @Nullable Path file,
+      List<Target> targets,
+      Map<String, JobTimes> times,
+      Map<String, Object> figures) {}
+
+  private final Content content;
   private final String label;
-  private final List<Target> targets;
-  private final Map<String, Object> figures;
-  private final Map<String, JobTimes> timesOfJobs;
 
   public Report(boolean json) {
-    this(json, "", new ArrayList<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
+    this(json, null);
   }
 
-  private Report(
-      boolean json,
-      String label,
-      List<Target> targets,
-      Map<String, Object> figures,
-      Map<String, JobTimes> timesOfJobs) {
-    this.timesOfJobs = timesOfJobs;
-    this.json = json;
+  /** One that is also kept in a file, which is replaced with each addition. */
+  public Report(boolean json, @Nullable Path file) {
+    this(
+        new Content(json, file, new ArrayList<>(), new LinkedHashMap<>(), new LinkedHashMap<>()),
+        "");
+  }
+
+  private Report(Content content, String label) {
+    this.content = content;
     this.label = label;
-    this.targets = targets;
-    this.figures = figures;
   }
 
   /** The same report, for one of several cases. Its figures' names start with this. */
   public Report labelled(String start) {
-    return new Report(json, start, targets, figures, timesOfJobs);
+    return new Report(content, start);
   }
 
   /** Says what is going on, apart from the report. */
@@ -49,22 +59,30 @@ public final class Report {
   }
 
   public void figure(String name, Object value) {
-    figures.put(label + name, value instanceof Double number ? (Object) round(number) : value);
+    content
+        .figures()
+        .put(label + name, value instanceof Double number ? (Object) round(number) : value);
+    save();
   }
 
   /** Shows where a job's time went at once, since a later job may fail. JSON has the figures. */
   public void times(JobTimes times, List<String> table) {
-    timesOfJobs.put(label + "times", times);
+    content.times().put(label + "times", times);
+    save();
     String text = label + String.join("\n", table) + "\n";
-    (json ? System.err : System.out).println(text);
+    (content.json() ? System.err : System.out).println(text);
   }
 
   public void atMost(String name, double limit, double measured) {
-    targets.add(new Target(name, "at most " + limit, round(measured), measured <= limit));
+    content.targets().add(new Target(name, "at most " + limit, round(measured), measured <= limit));
+    save();
   }
 
   public void atLeast(String name, double limit, double measured) {
-    targets.add(new Target(name, "at least " + limit, round(measured), measured >= limit));
+    content
+        .targets()
+        .add(new Target(name, "at least " + limit, round(measured), measured >= limit));
+    save();
   }
 
   /** The value below which this share of the values lie, or zero if there are none. */
@@ -74,14 +92,11 @@ public final class Report {
   }
 
   public void print() {
-    if (json) {
-      Map<String, Object> whole = new LinkedHashMap<>(Map.of("targets", targets));
-      whole.putAll(timesOfJobs);
-      whole.putAll(figures);
-      System.out.println(JsonMapper.shared().writeValueAsString(whole));
+    if (content.json()) {
+      System.out.println(asJson());
       return;
     }
-    for (Target target : targets) {
+    for (Target target : content.targets()) {
       System.out.println(
           (target.met() ? "met     " : "MISSED  ")
               + target.name()
@@ -91,7 +106,26 @@ public final class Report {
               + target.goal()
               + ")");
     }
-    figures.forEach((name, value) -> System.out.println(name + ": " + value));
+    content.figures().forEach((name, value) -> System.out.println(name + ": " + value));
+  }
+
+  private String asJson() {
+    Map<String, Object> whole = new LinkedHashMap<>(Map.of("targets", content.targets()));
+    whole.putAll(content.times());
+    whole.putAll(content.figures());
+    return JsonMapper.shared().writeValueAsString(whole);
+  }
+
+  private void save() {
+    Path file = content.file();
+    if (file != null) {
+      try {
+        Path next = Files.writeString(Path.of(file + ".next"), asJson() + "\n");
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot save the report in " + file, e);
+      }
+    }
   }
 
   private static double round(double value) {

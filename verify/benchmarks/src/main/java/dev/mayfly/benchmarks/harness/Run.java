@@ -1,10 +1,13 @@
 package dev.mayfly.benchmarks.harness;
 
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.client.times.TimeTable;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Prices;
+import dev.mayfly.scheduler.api.times.JobTimes;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -13,7 +16,8 @@ import java.util.function.Consumer;
 /**
  * One job, timed from the call that plans and submits it until its manifest is reported.
  *
- * @param billedSeconds by the platform's meter, once every worker has gone, zombies included
+ * @param billedSeconds by the platform's meter, once every worker has gone, zombies included. On a
+ *     fleet they are killed at the job's end, and billed as if they had lasted out their faults
  */
 public record Run(JobStatus status, double seconds, double billedSeconds, double computeDollars) {
 
@@ -30,6 +34,16 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
 
   public static Run time(Testbed bed, Submit submit, Consumer<JobStatus> progress)
       throws IOException, InterruptedException {
+    return time(bed, submit, progress, (_, _) -> {});
+  }
+
+  /** Hears of a job's success before its workers have gone. */
+  public interface Ended {
+    void accept(JobStatus job, double seconds) throws IOException;
+  }
+
+  public static Run time(Testbed bed, Submit submit, Consumer<JobStatus> progress, Ended ended)
+      throws IOException, InterruptedException {
     Meter before = bed.awaitIdle();
     long start = System.nanoTime();
     JobStatus status = bed.client().await(submit.run(), progress);
@@ -37,12 +51,16 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
     if (status.state() != JobState.SUCCEEDED) {
       throw new IOException("the job ended as " + status.state() + ": " + status.failure());
     }
+    ended.accept(status, seconds);
+    double spared = bed.isLocal() ? 0 : Zombies.end(bed.platform());
     Meter after = bed.awaitIdle();
+    double billed = after.billedSeconds() - before.billedSeconds();
+    double meanGb = (after.gbSeconds() - before.gbSeconds()) / Math.max(0.001, billed);
     return new Run(
         status,
         seconds,
-        after.billedSeconds() - before.billedSeconds(),
-        after.dollars() - before.dollars());
+        billed + spared,
+        after.dollars() - before.dollars() + Prices.ofWorkers(spared * meanGb, 0));
   }
 
   /** A job from the examples' JAR, with an output path of its own. */
@@ -67,6 +85,13 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
   /** Compute by the platform's meter, and the storage requests that workers reported. */
   public double dollars() {
     return computeDollars + status.cost().storageDollars();
+  }
+
+  /** Shows where its time went. */
+  public void addTimes(Testbed bed, Report report, double idealSeconds, String counted)
+      throws IOException {
+    JobTimes times = bed.client().api().times(status.id());
+    report.times(times, TimeTable.of(times, new TimeTable.Launch(seconds, idealSeconds, counted)));
   }
 
   /** Adds the two figures by which versions are compared. They come last. */

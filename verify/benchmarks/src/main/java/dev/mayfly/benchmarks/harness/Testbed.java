@@ -6,6 +6,7 @@ import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.platform.admin.PlatformClient;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,7 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -62,12 +65,11 @@ public final class Testbed implements AutoCloseable {
       starting.accept(scratch.resolve("cluster"));
     }
     if (options.cluster != null && options.platform != null) {
+      Profile profile = Profile.read(options.cluster);
+      Map<String, String> keys = new HashMap<>(profile.environment());
+      keys.putAll(System.getenv());
       return new Testbed(
-          options,
-          scratch,
-          null,
-          Profile.read(options.cluster),
-          new PlatformClient(options.platform, System.getenv()));
+          options, scratch, null, profile, new PlatformClient(options.platform, keys));
     }
     LocalCluster local =
         options.cluster == null
@@ -87,6 +89,11 @@ public final class Testbed implements AutoCloseable {
 
   public Profile profile() {
     return profile;
+  }
+
+  /** What the cluster trusts, and its key if that is on this machine. */
+  public Tls tls() throws IOException {
+    return Tls.fromEnvironment(local == null ? profile.environment() : local.environment());
   }
 
   /** What commands take as {@code --cluster}. */

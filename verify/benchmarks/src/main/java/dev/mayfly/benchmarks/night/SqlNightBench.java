@@ -188,7 +188,7 @@ public final class SqlNightBench implements Callable<Integer> {
 
   private static Round measure(FrontedBed fronted, SqlNight plan, Running running)
       throws IOException, InterruptedException {
-    Fronts before = Fronts.ask(List.of(fronted.front.uri()), plan.jobs.getFirst().query().tables());
+    Fronts before = fronted.count(plan.jobs.getFirst().query().tables());
     Meter idle = fronted.bed.awaitIdle();
     List<Done> jobs = running.all();
     double compute = fronted.bed.awaitIdle().dollars() - idle.dollars();

@@ -30,6 +30,7 @@ public final class Demo implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    options.doWithoutTls();
     Report report = options.newReport("demo");
     Report.progress("Starting three schedulers, the platform, a host and storage.");
     ClusterSpec.Builder spec =

@@ -187,8 +187,7 @@ public final class FaultsBench implements Callable<Integer> {
     report.figure("time in leases against useful work", phases.leased() / work);
     report.figure("faults by kind", bed.platform().faults().byKind());
     report.figure("leases by ending", phases.endings());
-    report.figure("seconds until a slot's first task, mean", phases.meanStart(shape.slots));
-    report.figure("seconds until each stage ended", phases.stageEnds());
+    run.addTimes(bed, report, ideal, "its tasks' paced work over all slots");
     report.figure("counts", run.status().counts());
     report.figure("seconds until the job was submitted", run.secondsToSubmit());
     report.figure("unsaved seconds in leases that were lost", phases.unsavedByEnding());

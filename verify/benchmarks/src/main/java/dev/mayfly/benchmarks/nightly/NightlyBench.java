@@ -109,11 +109,9 @@ public final class NightlyBench implements Callable<Integer> {
       report.figure("leases by ending", phases.endings());
       report.figure("time in leases against useful work", phases.leased() / workload.workSeconds());
       report.figure("seconds to plan and submit", run.secondsToSubmit());
-      report.figure("seconds until a slot's first task, mean", phases.meanStart(slots));
-      report.figure("seconds until a slot's first task, p99", phases.nearlyAllStarted(slots));
       report.figure(
           "seconds until the last planned task started", phases.queueEmpty(workload.tasks()));
-      report.figure("seconds until each stage ended", phases.stageEnds());
+      run.addTimes(bed, report, ideal, "its tasks' paced work over all slots");
       report.figure("counts", run.status().counts());
       report.figure("storage reads", run.status().cost().storageReads());
       report.figure("storage writes", run.status().cost().storageWrites());

@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Where a job's time went, from the scheduler's timeline. Times are seconds since its submit. */
+/**
+ * What a paced job's leases came to, beyond its table of times. Times are seconds since its submit.
+ */
 record Phases(JobStatus job, List<Attempt> attempts) {
 
   /** The seconds of all attempts together. The rest of the bill is starts, waits and zombies. */
@@ -17,20 +19,6 @@ record Phases(JobStatus job, List<Attempt> attempts) {
     return attempts.stream()
         .mapToDouble(each -> seconds(each.endedAt()) - seconds(each.startedAt()))
         .sum();
-  }
-
-  /** The mean time until each slot had its first task. */
-  double meanStart(int slots) {
-    return attempts.stream()
-        .limit(slots)
-        .mapToDouble(each -> seconds(each.startedAt()))
-        .average()
-        .orElse(0);
-  }
-
-  /** The time until 99% of the slots had their first task. */
-  double nearlyAllStarted(int slots) {
-    return seconds(attempts.get(Math.min(attempts.size() - 1, slots * 99 / 100)).startedAt());
   }
 
   /** When the first stage's last planned task was granted, after which slots fall idle. */
@@ -43,13 +31,6 @@ record Phases(JobStatus job, List<Attempt> attempts) {
         .stream()
         .max(Double::compare)
         .orElse(0.0);
-  }
-
-  Map<Integer, Double> stageEnds() {
-    return attempts.stream()
-        .collect(
-            Collectors.toMap(
-                Attempt::stage, each -> seconds(each.endedAt()), Math::max, TreeMap::new));
   }
 
   Map<String, Long> endings() {

@@ -10,6 +10,7 @@ import dev.mayfly.benchmarks.harness.Scrape;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
@@ -36,9 +37,9 @@ final class Capacity {
   static void measure(Options options, int workers, int tasks, Report report)
       throws IOException, InterruptedException {
     try (var cluster = new SimulatedCluster(options, ClusterSpec.builder().workers(workers))) {
-      report.figure(
-          "seconds to invoke and grant to every simulated worker", cluster.gather(workers));
-      reportSecondAttempts(cluster, "at the start", report);
+      SimulatedCluster.Timed first = cluster.gather(workers);
+      report.figure("seconds to invoke and grant to every simulated worker", first.seconds());
+      reportSecondAttempts(cluster, first.status().id(), "at the start", report);
       Scrape before = Scrape.of(cluster.bed.profile());
       List<Double> rates = new ArrayList<>();
       long grants = 0;
@@ -61,7 +62,6 @@ final class Capacity {
           load.sum("mayfly_log_records_total") / load.sum("mayfly_log_append_seconds_count"));
       report.figure("leader's live heap afterwards, MiB", cluster.liveBytes() >> 20);
       failOver(cluster, workers, report);
-      reportSecondAttempts(cluster, "after the leader's death", report);
     }
   }
 
@@ -90,17 +90,21 @@ final class Capacity {
         cluster.bed.client().api().cluster().workers());
     cluster.tally.release();
     cluster.finish(job, workers);
+    reportSecondAttempts(cluster, job, "after the leader's death", report);
   }
 
-  /** Every worker is healthy, so each task of the latest job should have had one attempt. */
-  private static void reportSecondAttempts(SimulatedCluster cluster, String when, Report report)
-      throws IOException {
+  /** Every worker is healthy, so each task of the job should have had one attempt. */
+  private static void reportSecondAttempts(
+      SimulatedCluster cluster, String job, String when, Report report) throws IOException {
     SchedulerApi api = cluster.bed.client().api();
     List<Attempt> needless =
-        api.attempts(api.jobs().getLast().id()).stream()
-            .filter(attempt -> !"FINISHED".equals(attempt.ending()))
-            .toList();
-    report.atMost("second attempts " + when, 0, needless.size());
+        api.attempts(job).stream().filter(attempt -> !"FINISHED".equals(attempt.ending())).toList();
+    // A new leader may not know every attempt, but the log has counted them.
+    JobStatus status = api.status(job);
+    report.atMost(
+        "second attempts " + when,
+        0,
+        (double) status.counts().grants() - status.stages().getFirst().tasks());
     cluster.reportStrain(when, report);
     if (!needless.isEmpty()) {
       Report.progress("Second attempts, by ending: %s", Endings.count(needless));

@@ -20,12 +20,16 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Real schedulers with a heap of 1 GB each and a real store, whose Lambda API is this process: each
@@ -44,6 +48,7 @@ public final class SimulatedCluster implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8), NioIoHandler.newFactory());
   private final HttpServer lambda;
+  private final @Nullable SSLContext tls;
 
   /** Invokes with events, since an open call would take a second descriptor for each worker. */
   SimulatedCluster(Options options, ClusterSpec.Builder spec) throws IOException {
@@ -69,13 +74,22 @@ public final class SimulatedCluster implements AutoCloseable {
   private SimulatedCluster(
       Options options, ClusterSpec.Builder spec, String type, String idleTimeout)
       throws IOException {
-    lambda = HttpServer.start(HttpServer.Options.of("lambda", "127.0.0.1", 0), this::invoked);
-    bed =
-        Testbed.open(
-            options,
-            spec.schedulerOption("platform", lambda.uri().toString())
-                .schedulerOption("invocation-type", type)
-                .schedulerOption("idle-timeout", idleTimeout));
+    int port;
+    // The schedulers need its address, and it needs their key. They call it only for a job.
+    try (ServerSocket held = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = held.getLocalPort();
+      String scheme = options.usesTls() ? "https" : "http";
+      bed =
+          Testbed.open(
+              options,
+              spec.schedulerOption("platform", scheme + "://127.0.0.1:" + port)
+                  .schedulerOption("invocation-type", type)
+                  .schedulerOption("idle-timeout", idleTimeout));
+    }
+    tls = bed.tls().serverContext();
+    lambda =
+        HttpServer.start(
+            HttpServer.Options.of("lambda", "127.0.0.1", port).withTls(tls), this::invoked);
   }
 
   private void invoked(Exchange call) {
@@ -96,7 +110,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
   private SimulatedWorker workerFor(Exchange call, Runnable ended) {
     return new SimulatedWorker(
-        Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tally, hosts, ended);
+        Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tls, tally, hosts, ended);
   }
 
   public Testbed bed() {
@@ -146,16 +160,15 @@ public final class SimulatedCluster implements AutoCloseable {
     return new Timed(status, (double) (System.nanoTime() - start) / 1e9);
   }
 
-  /** Has this many workers hold a lease at the same moment, and returns how long that took. */
-  double gather(int workers) throws IOException, InterruptedException {
+  /** Has this many workers hold a lease at the same moment, and times only that. */
+  Timed gather(int workers) throws IOException, InterruptedException {
     long start = System.nanoTime();
     tally.hold(_ -> true);
     String job = submit(workers);
     tally.awaitHeld(workers);
     double seconds = (double) (System.nanoTime() - start) / 1e9;
     tally.release();
-    finish(job, workers);
-    return seconds;
+    return new Timed(finish(job, workers), seconds);
   }
 
   /** The bytes that the leader's heap holds after a full collection. */

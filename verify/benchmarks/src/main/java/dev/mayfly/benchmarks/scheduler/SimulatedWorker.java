@@ -29,6 +29,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -39,6 +40,8 @@ import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,7 @@ final class SimulatedWorker {
   private static final Duration LIFETIME = Duration.ofHours(1);
 
   private final EventLoop loop;
+  private final @Nullable SSLContext tls;
   private final Tally tally;
   private final Runnable ended;
   private final LeaseKeeper keeper;
@@ -65,7 +69,13 @@ final class SimulatedWorker {
   private long progress;
 
   SimulatedWorker(
-      Invocation invocation, EventLoop loop, Tally tally, SimulatedHosts hosts, Runnable ended) {
+      Invocation invocation,
+      EventLoop loop,
+      @Nullable SSLContext tls,
+      Tally tally,
+      SimulatedHosts hosts,
+      Runnable ended) {
+    this.tls = tls;
     this.hosts = hosts;
     this.ended = ended;
     this.loop = loop;
@@ -200,6 +210,9 @@ final class SimulatedWorker {
                   @Override
                   protected void initChannel(Channel channel) {
                     connections.put(id, channel);
+                    if (tls != null) {
+                      channel.pipeline().addLast(newHandshake(tls));
+                    }
                     channel
                         .pipeline()
                         .addLast(
@@ -224,6 +237,13 @@ final class SimulatedWorker {
                     keeper.closed(id, String.valueOf(outcome.cause()), now);
                   }
                 }));
+  }
+
+  /** It names no peer, so that it can't resume the session of another simulated worker. */
+  private static SslHandler newHandshake(SSLContext tls) {
+    SSLEngine engine = tls.createSSLEngine();
+    engine.setUseClientMode(true);
+    return new SslHandler(engine);
   }
 
   private static void send(@Nullable Channel channel, FromWorker message) {

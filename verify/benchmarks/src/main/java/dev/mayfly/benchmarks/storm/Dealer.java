@@ -22,12 +22,12 @@ final class Dealer implements AutoCloseable {
   private final LoopbackScheduler port;
 
   /** Listens on the address from which this machine reaches the cluster at {@code scheduler}. */
-  Dealer(URI scheduler, StormJob job, Duration taskTime) throws IOException {
+  Dealer(URI scheduler, Tls own, StormJob job, Duration taskTime) throws IOException {
     this.job = job;
     this.taskTime = taskTime;
     SSLContext tls = null;
     if (scheduler.getScheme().equals("https")) {
-      tls = Tls.fromEnvironment(System.getenv()).serverContext();
+      tls = (own.keystore() == null ? Tls.fromEnvironment(System.getenv()) : own).serverContext();
       if (tls == null) {
         throw new IOException(
             "workers dial this program too, so set %s and %s to a key that they trust"

@@ -28,7 +28,7 @@ record Floor(Arrivals arrivals, long platformAheadMs) {
 
   /** Leaves the platform with no sandboxes. */
   static Floor measure(Testbed bed, StormJob job) throws IOException, InterruptedException {
-    try (Dealer dealer = new Dealer(bed.profile().schedulers().getFirst(), job, LIMIT)) {
+    try (Dealer dealer = new Dealer(bed.profile().schedulers().getFirst(), bed.tls(), job, LIMIT)) {
       return measure(bed, job, task -> dealer.invocation(task).toJson().replace("\"", ""));
     }
   }

@@ -13,17 +13,18 @@ import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.server.StorageServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,12 +39,15 @@ class FrontTest {
   FrontTest(@TempDir Path folder) throws IOException {
     server = StorageServer.start(folder, KEYS);
     server.createBucket("bucket");
-    List<URI> nodes = List.of(server.uri());
-    front =
-        new Front(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, () -> nodes);
+    front = start(Front.Setup.of(null, Throttle.NONE, false));
     store =
         Stores.open(
             new StorageSettings(List.of(front.uri()), "bucket", KEYS).withKind(StoreKind.BUNDLED));
+  }
+
+  private Front start(Front.Setup setup) throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    return new Front(address, setup, Front.Locator.of(List.of(server.uri()), Tls.NONE));
   }
 
   @Test
@@ -93,7 +97,7 @@ class FrontTest {
   void otherRequestsReachTheStoreAndAreCountedApart() throws IOException {
     byte[] bytes = new byte[3 << 20];
     new SplittableRandom(1).nextBytes(bytes);
-    Fronts before = Fronts.ask(List.of(front.uri()), List.of(Dimension.SPEEDS));
+    Fronts before = Fronts.ask(List.of(front.uri()), Tls.NONE, List.of(Dimension.SPEEDS));
 
     store.put("state", bytes);
     assertThat(store.get(Dimension.SPEEDS.key(0))).isNotEmpty();
@@ -122,13 +126,40 @@ class FrontTest {
   @Test
   void aSlowedStoreIsNoFasterThanItsRate() throws IOException {
     byte[] bytes = new byte[1_000_000];
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (var slow = new Front(address, null, Throttle.shared(4e6), () -> List.of(server.uri()));
+    try (var slow = start(Front.Setup.of(null, Throttle.shared(4e6), false));
         var client = Stores.open(new StorageSettings(List.of(slow.uri()), "bucket", KEYS))) {
       long start = System.nanoTime();
       client.put("state", bytes);
       assertThat(client.get("state")).hasSameSizeAs(bytes);
       assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(400));
+    }
+  }
+
+  @Test
+  void everyKindOfRequestAsksTheFleetsKeeperAndIsRefusedForItsRate() throws IOException {
+    List<String> asked = new CopyOnWriteArrayList<>();
+    Rates everyOther =
+        (folder, write) ->
+            asked.add((write ? "write " : "read ") + folder) && asked.size() % 2 == 0;
+    var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var keeper = new RateKeeper(any, everyOther)) {
+      Rates rates =
+          RateKeeper.at(
+              new InetSocketAddress(any.getAddress(), keeper.port()), Duration.ofMinutes(1));
+      try (var limited = start(new Front.Setup(null, rates, rates, Throttle.NONE, false, false));
+          var client = Stores.open(new StorageSettings(List.of(limited.uri()), "bucket", KEYS))) {
+        client.put("state/a", new byte[1 << 20]);
+        assertThat(client.get("state/a")).hasSize(1 << 20);
+        assertThat(client.head(Dimension.SPEEDS.key(0))).isPresent();
+
+        String input = "read " + Dimension.SPEEDS.folder();
+        assertThat(asked)
+            .containsExactly(
+                "write state/", "write state/", "read state/", "read state/", input, input);
+        assertThat(List.of(Count.REFUSED, Count.INPUT_REFUSED, Count.WRITES, Count.READS))
+            .map(limited.traffic()::get)
+            .containsExactly(2L, 1L, 1L, 1L);
+      }
     }
   }
 }
