@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -239,11 +240,14 @@ final class SimulatedWorker {
                 }));
   }
 
-  /** It names no peer, so that it can't resume the session of another simulated worker. */
+  /**
+   * It names no peer, so that it can't resume the session of another simulated worker. Each real
+   * worker has a core for its own handshake, so these must not hold up the others' heartbeats.
+   */
   private static SslHandler newHandshake(SSLContext tls) {
     SSLEngine engine = tls.createSSLEngine();
     engine.setUseClientMode(true);
-    return new SslHandler(engine);
+    return new SslHandler(engine, ForkJoinPool.commonPool());
   }
 
   private static void send(@Nullable Channel channel, FromWorker message) {

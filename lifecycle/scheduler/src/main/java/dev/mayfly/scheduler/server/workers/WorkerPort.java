@@ -14,7 +14,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -27,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts workers' connections. */
@@ -67,11 +65,14 @@ public final class WorkerPort implements AutoCloseable {
   private final AtomicLong lastConnection = new AtomicLong();
   private final AtomicInteger open = new AtomicInteger();
 
-  /** Apart, so that TLS handshakes and heartbeats never hold up accepting. */
+  /** Apart, so that heartbeats never hold up accepting. */
   private final EventLoopGroup acceptor = threads("accept", 1);
 
-  private final EventLoopGroup connections =
-      threads("workers", Math.clamp(Runtime.getRuntime().availableProcessors(), 1, MAX_THREADS));
+  private final int cores = Runtime.getRuntime().availableProcessors();
+  private final EventLoopGroup connections = threads("workers", Math.min(cores, MAX_THREADS));
+
+  /** They leave a core to the loop and the log. */
+  private final Handshakes handshakes = new Handshakes(Math.max(1, cores - 1));
 
   private WorkerPort(Options options, Services services) {
     this.options = options;
@@ -128,12 +129,8 @@ public final class WorkerPort implements AutoCloseable {
       return;
     }
     if (options.tls() != null) {
-      SSLEngine engine = options.tls().createSSLEngine();
-      engine.setUseClientMode(false);
-      SslHandler tls = new SslHandler(engine);
       // The deadline for the Hello covers the handshake.
-      tls.setHandshakeTimeoutMillis(0);
-      channel.pipeline().addLast(tls);
+      channel.pipeline().addLast(handshakes.handlerFor(channel, options.tls()));
     }
     channel
         .pipeline()
@@ -153,5 +150,6 @@ public final class WorkerPort implements AutoCloseable {
     for (EventLoopGroup group : new EventLoopGroup[] {acceptor, connections}) {
       group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
+    handshakes.close();
   }
 }
