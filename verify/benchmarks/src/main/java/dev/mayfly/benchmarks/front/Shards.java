@@ -69,7 +69,8 @@ final class Shards {
     CRC32C hash = new CRC32C();
     hash.update(request.key().getBytes(UTF_8));
     // A checksum is linear, so keys that differ in a digit would otherwise fall on few shards.
-    URI node = nodes.get(Math.floorMod(hash.getValue() * 0x9E3779B97F4A7C15L >>> 32, nodes.size()));
+    URI node =
+        nodes.get(Math.floorMod((hash.getValue() * 0x9E3779B97F4A7C15L) >>> 32, nodes.size()));
     Wire store = take(node);
     try {
       store.writeText(head);
