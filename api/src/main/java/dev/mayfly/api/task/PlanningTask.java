@@ -11,7 +11,7 @@ import java.util.List;
  */
 public interface PlanningTask extends ResumableTask {
   /** The most tasks that one plan may hold. A plan can end with another planning stage. */
-  int MOST_TASKS = 8000;
+  int MOST_TASKS = 32_000;
 
   /**
    * Returns the stages that follow this one. It is called once, after the last step. They are

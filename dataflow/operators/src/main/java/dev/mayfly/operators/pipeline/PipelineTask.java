@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a source, operators and a sink as a resumable task. */
 public final class PipelineTask implements ResumableTask {
   /** Rises with the format of plans, so that a plan from another version's client is refused. */
-  private static final long serialVersionUID = 6;
+  private static final long serialVersionUID = 7;
 
   /** A growing array briefly takes two and a half times its contents. */
   private static final int GROWTH_ALLOWANCE = 3;

@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.PlanningTask;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.RowFilter;
@@ -46,8 +47,8 @@ final class Scans implements Serializable {
   /** A task holds its slot for about 0.3 s besides its reading, and reads this in 1.7 s. */
   private static final long THRIFTY_TASK_BYTES = 128 << 20;
 
-  /** More slots than this get their share by splits. */
-  private static final int MOST_TASKS = 4096;
+  /** A later round can still plan so many. More slots than this get their share by splits. */
+  private static final int MOST_TASKS = 30_000;
 
   private static final int FAR_MORE = 4;
 
@@ -330,7 +331,19 @@ final class Scans implements Serializable {
   }
 
   private int count(TableFiles files) {
-    return Math.clamp(tasksWorthHaving(files.weight()), 1, Math.min(width(files), MOST_TASKS));
+    long wanted = Math.min(tasksWorthHaving(files.weight()), quickest(files.weight()));
+    return Math.clamp(wanted, 1, Math.min(width(files), MOST_TASKS));
+  }
+
+  /**
+   * Each task takes a read, a write and a later read from the store's rates. So the time is the
+   * work divided by the tasks, plus their requests, which is least at this many.
+   */
+  private long quickest(long bytes) {
+    Speeds speeds = listings.speeds();
+    double requestSeconds = 2 / speeds.readsPerSecond() + 1 / speeds.writesPerSecond();
+    return (long)
+        Math.ceil(Math.sqrt((double) bytes / speeds.linkBytesPerSecond() / requestSeconds));
   }
 
   /** Small tasks save time only if they run at once, and other jobs may leave few slots. */
