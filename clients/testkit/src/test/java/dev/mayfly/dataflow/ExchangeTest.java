@@ -82,6 +82,30 @@ class ExchangeTest {
   }
 
   @Test
+  void theReadersOfALastLevelOfMergersNeedNoRoundOfTheirOwn() throws IOException {
+    List<Row> rates = LongStream.range(0, 900).mapToObj(key -> Row.of(key, -key)).toList();
+    Plan plan =
+        tables
+            .random("t/", 60_000, 900, 200, random)
+            .groupBy("k")
+            .aggregate(count())
+            .leftJoin(
+                tables.add("rates/", Schema.parse("k BIGINT, rate BIGINT"), rates, 1),
+                On.columns("k").partitioned())
+            .plan();
+
+    JobOutput output =
+        tables.check(
+            tables.tester.withSlots(32).withFaults(1), plan, TASK_PER_FILE, Costs.AS_IF_LARGE);
+
+    List<String> stages = output.stages();
+    assertThat(stages.get(stages.size() - 2)).contains(" merge (");
+    assertThat(stages.getLast())
+        .doesNotStartWith("1 ")
+        .endsWith("read what was merged, aggregate, partitioned join, write");
+  }
+
+  @Test
   void manyGroupsAreExchangedInOrderOfTheirKeys() throws IOException {
     List<Row> rows =
         random.longs(400_000, 0, 200_000).mapToObj(key -> Row.of(key % 3, key)).toList();

@@ -48,6 +48,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Plans the main job through all its rounds from sizes alone, and counts the requests besides
@@ -101,27 +102,41 @@ final class RequestBudgetTest {
     }
   }
 
+  /** A scan has a task for each worker, unless their requests would take longer than they save. */
   @ParameterizedTest(name = "{0} GB on {1} workers")
   @CsvSource({
-    "100, 256",
-    "448, 256",
-    "3600, 256",
-    "40000, 256",
-    "100, 1000",
-    "4000, 1000",
-    "100, 3000",
-    "4000, 3000",
-    "40000, 3000"
+    "100, 256, 256",
+    "448, 256, 256",
+    "3600, 256, 256",
+    "40000, 256, 256",
+    "100, 1000, 1000",
+    "4000, 1000, 1000",
+    "100, 3000, 1256",
+    "4000, 3000, 3000",
+    "40000, 3000, 3000",
+    "40000, 10000, 10000",
+    "80000, 30000, 30000"
   })
-  void aWorkerMakesAtMostFiftyRequests(long gigabytes, int workers) throws Exception {
+  void aWorkerMakesAtMostFiftyRequests(long gigabytes, int workers, int scanners) throws Exception {
     Path file = Path.of(System.getProperty("mayfly.home"), "examples/sql/nightly.sql");
     Output job = new Output(Sql.compile(Files.readString(file)), "csv");
     List<TaskGraph.Stage> stages =
         runAll(Planner.plan(job, new Sized(gigabytes * 1_000_000_000, workers)));
 
-    assertThat(stages.get(1).tasks()).hasSize(workers);
+    assertThat(stages.get(1).tasks()).hasSize(scanners);
     assertThat(stages.getLast().name()).endsWith("partitioned join, aggregate, write");
     assertThat(requests).isLessThanOrEqualTo(50L * workers);
+  }
+
+  @Test
+  void theLastLevelOfMergersAndItsReadersArePlannedInOneRound() throws Exception {
+    Path file = Path.of(System.getProperty("mayfly.home"), "examples/sql/nightly.sql");
+    Output job = new Output(Sql.compile(Files.readString(file)), "csv");
+
+    List<TaskGraph.Stage> stages = runAll(Planner.plan(job, new Sized(448_000_000_000L, 256)));
+
+    assertThat(stages.get(stages.size() - 2).name()).startsWith("merge (");
+    assertThat(stages.getLast().inputs()).contains(stages.size() - 2);
   }
 
   @ParameterizedTest(name = "{0} GB of {1}: {2}")
@@ -220,20 +235,23 @@ final class RequestBudgetTest {
     return stages;
   }
 
-  @Test
-  void aScanThatWaitsForASmallTableMakesItsWidthKnown() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {256, 10_000, 30_000})
+  void aScanThatWaitsForASmallTableMakesItsWidthKnownAndFillsEverySlot(int slots) throws Exception {
     String sql =
         """
         CREATE EXTERNAL TABLE clicks (account BIGINT, url VARCHAR) LOCATION 'clicks/';
         CREATE EXTERNAL TABLE billing (account BIGINT, tier VARCHAR) LOCATION 'billing/';
         SELECT tier, url FROM clicks JOIN billing USING (account)
         """;
-    List<TaskGraph.Stage> stages =
-        Planner.plan(new Output(Sql.compile(sql), "csv"), new Sized(100 * FILE_BYTES, 256))
-            .stages();
+    TaskGraph job =
+        Planner.plan(new Output(Sql.compile(sql), "csv"), new Sized(slots * FILE_BYTES, slots));
 
-    assertThat(stages).allMatch(stage -> stage.tasks().size() < 256);
-    assertThat(((PlanningTask) stages.getLast().code()).expectedWidth()).isEqualTo(256);
+    assertThat(job.stages()).allMatch(stage -> stage.tasks().size() < 256);
+    assertThat(((PlanningTask) job.stages().getLast().code()).expectedWidth()).isEqualTo(slots);
+    assertThat(runAll(job).getLast().tasks())
+        .hasSize(slots)
+        .hasSizeLessThan(PlanningTask.MOST_TASKS);
   }
 
   @ParameterizedTest
@@ -241,7 +259,8 @@ final class RequestBudgetTest {
   void aBusyClusterGetsNoTinyTasksThatWouldWaitInLine(int files, double share, int tasks)
       throws Exception {
     String sql = "CREATE EXTERNAL TABLE c (url VARCHAR) LOCATION 'clicks/'; SELECT url FROM c";
-    var speeds = new Speeds(78e6, Double.POSITIVE_INFINITY, 4400, 2800, Duration.ZERO, share);
+    // Requests are so cheap that only the other jobs limit the tasks.
+    var speeds = new Speeds(78e6, Double.POSITIVE_INFINITY, 1e6, 1e6, Duration.ZERO, share);
     Catalog busy = new Sized(files * FILE_BYTES, 3000, speeds);
     assertThat(Planner.plan(new Output(Sql.compile(sql), "csv"), busy).stages().getFirst().tasks())
         .hasSize(tasks);
@@ -264,6 +283,8 @@ final class RequestBudgetTest {
       TaskGraph.Task task = stage.tasks().get(index);
       if (stage.name().startsWith("scan billing/")) {
         write(stage, Buckets.ALL, 1e6 / stage.tasks().size());
+      } else if (stage.name().startsWith("scan clicks/") && stage.name().endsWith("write")) {
+        requests++;
       } else if (stage.name().startsWith("scan clicks/")) {
         requests += CHECKPOINT_WRITES;
         write(stage, Buckets.ALL, groupsIn((double) task.weight()));
@@ -278,7 +299,13 @@ final class RequestBudgetTest {
 
   private void read(TaskGraph.Stage stage, Share share) throws ReflectiveOperationException {
     requests += share.reads().size();
-    stage.inputs().forEach(input -> requests += written.get(input).size());
+    for (int input : stage.inputs()) {
+      List<Contents> listed =
+          written.get(input).stream()
+              .map(each -> new Contents(each.object(), ByteBuffer.wrap(notes.get(each))))
+              .toList();
+      requests += Read.of(listed, share.buckets()).size();
+    }
     if (stage.name().endsWith("write")) {
       requests++;
       return;

@@ -17,7 +17,8 @@ import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
-import java.io.Serializable;
+import dev.mayfly.operators.planner.Readings.Foreseen;
+import dev.mayfly.operators.planner.Readings.Reading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -99,14 +100,13 @@ final class Exchanges {
     }
   }
 
-  /** How the tasks of a stage share out a measured exchange. */
-  private record Reading(List<Buckets> ranges, int groups, int readsEach, String measure)
-      implements Serializable {}
+  private record Narrowed(Sent sent, Foreseen foreseen) {}
 
   private final Stages stages;
   private final Sizes sizes;
   private final Costs costs;
   private final Levels levels;
+  private final Readings readings;
   private final BooleanSupplier mayPause;
 
   Exchanges(Stages stages, Sizes sizes, Costs costs, Levels levels, BooleanSupplier mayPause) {
@@ -114,6 +114,7 @@ final class Exchanges {
     this.sizes = sizes;
     this.costs = costs;
     this.levels = levels;
+    this.readings = new Readings(stages, sizes, costs, levels);
     this.mayPause = mayPause;
   }
 
@@ -161,7 +162,8 @@ final class Exchanges {
 
   /** The first half of {@link #shuffle}. A cheap exchange has a bucket for each guessed reader. */
   Sent sendByKeys(Flow flow, Shuffle shuffle, boolean cheap) {
-    return send(flow, shuffle, cheap || isSettled(shuffle) ? guessReaders(shuffle) : BUCKETS);
+    return send(
+        flow, shuffle, cheap || sizes.settles(shuffle.keys()) ? guessReaders(shuffle) : BUCKETS);
   }
 
   /** Ends the flow of a partitioned join's left side, which will be measured. */
@@ -171,7 +173,7 @@ final class Exchanges {
 
   /** Where each task sends very many narrow rows, sorting leaves almost nothing of their keys. */
   private ExchangeWriter.Spec ofLeftSide(List<Type> types, Shuffle shuffle, int tasks) {
-    int buckets = isSettled(shuffle) ? guessReaders(shuffle) : BUCKETS;
+    int buckets = sizes.settles(shuffle.keys()) ? guessReaders(shuffle) : BUCKETS;
     int[] keys = Plans.toArray(shuffle.keys());
     boolean sorts =
         buckets >= BUCKETS
@@ -210,15 +212,19 @@ final class Exchanges {
   /** The same, for several flows that divide the rows among their tasks alike. */
   Supplier<Flow> readersOf(
       Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
-    int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
+    int tasks = sizes.settles(sent.shuffle().keys()) ? guessReaders(sent.shuffle()) : 0;
     Function<Measured, Levels.Readers> readers =
         size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size), table);
-    Sent last = narrow(sent, readers);
+    Narrowed narrowed = narrow(sent, readers, table == null);
+    Sent last = narrowed.sent();
+    if (narrowed.foreseen().isKnown()) {
+      return () -> readForeseen(last, narrowed.foreseen());
+    }
     Reading reading =
         stages.decide(
             () -> {
               Measured size = stages.measure(last);
-              return reading(last, levels.direct(load(last), readers.apply(size)));
+              return readings.of(last, levels.direct(readings.load(last), readers.apply(size)));
             });
     return () ->
         listed(last, reading, "read")
@@ -230,7 +236,7 @@ final class Exchanges {
     Reading reading =
         stages.decide(
             () -> {
-              int segments = (int) load(sent).segments();
+              int segments = (int) readings.load(sent).segments();
               int groups = Math.clamp(segments, 1, tasks);
               return new Reading(
                   List.of(range),
@@ -248,11 +254,15 @@ final class Exchanges {
 
   /** Starts a flow of up to this many tasks, which each take as many buckets. */
   Flow readEvenly(Sent sent, int readers) {
+    return read(sent, Readings.even(sent.buckets(), Math.min(readers, sent.buckets())), 0);
+  }
+
+  /** Starts a flow whose tasks find their ranges in the lists of segments. */
+  private Flow read(Sent sent, List<Buckets> ranges, long weightOfEach) {
     List<TaskGraph.Task> tasks = new ArrayList<>();
-    int count = Math.min(readers, sent.buckets());
-    for (Buckets range : even(sent.buckets(), count)) {
+    for (Buckets range : ranges) {
       byte[] payload = new Share(range, Read.of(sent.stored(), range)).encode();
-      tasks.add(new TaskGraph.Task(0, ExchangeSource.SPAN, 0, payload));
+      tasks.add(new TaskGraph.Task(0, ExchangeSource.SPAN, weightOfEach, payload));
     }
     return fromLists(List.of(sent), tasks, sent.producers()).partitionBy(sent.shuffle().keys());
   }
@@ -287,7 +297,7 @@ final class Exchanges {
   Inlet inlet(Sent side, Flow flow, boolean broadcast) {
     Sent sent = side;
     if (measures(!isCheap(side.producers(), flow.width(), side.shuffle().estimate()))) {
-      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0, null));
+      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0, null), false).sent();
     }
     return inletAsItIs(sent, flow, broadcast);
   }
@@ -323,11 +333,6 @@ final class Exchanges {
 
   private boolean isCheap(int producers, int readers, long estimate) {
     return estimate <= costs.guessedBytes() && (long) producers * readers <= CHEAP_READS;
-  }
-
-  /** Whether the number of readers does not depend on the size. */
-  private boolean isSettled(Shuffle shuffle) {
-    return shuffle.keys().isEmpty() || sizes.arePartitionsTuned();
   }
 
   private static ExchangeWriter.Spec writer(List<Type> types, Shuffle shuffle, int buckets) {
@@ -395,48 +400,36 @@ final class Exchanges {
         new TaskGraph.Merging(buckets, grouping != null && !grouping.grows()));
   }
 
-  /** Adds levels of mergers until the readers are best off taking what is left. */
-  private Sent narrow(Sent first, Function<Measured, Levels.Readers> readers) {
+  /**
+   * Adds levels of mergers until the readers are best off taking what is left.
+   *
+   * @param mayForesee whether the readers may be planned before the last level has run
+   */
+  private Narrowed narrow(
+      Sent first, Function<Measured, Levels.Readers> readers, boolean mayForesee) {
     Sent sent = first;
     for (int level = 0; level < MOST_LEVELS; level++) {
       Sent current = sent;
-      Levels.Step step = stages.decide(() -> nextStep(current, readers));
+      Levels.Step step = stages.decide(() -> readings.nextStep(current, readers));
       if (step.buckets() == 0) {
         break;
       }
-      Reading reading = stages.decide(() -> reading(current, step));
+      Reading reading = stages.decide(() -> readings.of(current, step));
+      Foreseen foreseen =
+          mayForesee
+              ? stages.decide(() -> readings.foresee(current, step, readers))
+              : Foreseen.NOTHING;
       // Every piece of a split merger would be one more segment for each reader to fetch from.
       sent = send(listed(sent, reading, "merge").unsplittable(), sent.shuffle(), step.buckets());
+      if (foreseen.isKnown()) {
+        return new Narrowed(sent, foreseen);
+      }
     }
-    return sent;
+    return new Narrowed(sent, Foreseen.NOTHING);
   }
 
-  private Levels.Step nextStep(Sent sent, Function<Measured, Levels.Readers> readersOf) {
-    Levels.Readers readers = readersOf.apply(stages.measure(sent));
-    boolean refines = !isSettled(sent.shuffle()) && !readers.broadcast();
-    return levels.next(load(sent), readers, refines ? Buckets.MOST : sent.buckets());
-  }
-
-  private Levels.Load load(Sent sent) {
-    return stages.measure(sent).load(sent.buckets(), sent.shuffle().grouping() != null);
-  }
-
-  private Reading reading(Sent sent, Levels.Step step) {
-    Measured size = stages.measure(sent);
-    List<Buckets> ranges =
-        step.ranges() >= sent.buckets()
-            ? even(sent.buckets(), sent.buckets())
-            : size.ranges(sent.buckets(), step.ranges(), costs);
-    int readsEach = (int) Math.max(1, load(sent).reads(ranges.size()) / ranges.size());
-    return new Reading(ranges, step.groups(), readsEach, size.describe());
-  }
-
-  private static List<Buckets> even(int buckets, int count) {
-    List<Buckets> ranges = new ArrayList<>();
-    for (int range = 0; range < count; range++) {
-      ranges.add(new Buckets(buckets * range / count, buckets * (range + 1) / count, buckets));
-    }
-    return ranges;
+  private Flow readForeseen(Sent sent, Foreseen foreseen) {
+    return read(sent, foreseen.ranges(), foreseen.weightOfEach()).named("read what was merged");
   }
 
   /** A flow whose payloads list their reads, so that no task has to fetch the whole list. */

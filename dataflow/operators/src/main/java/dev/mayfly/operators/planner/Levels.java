@@ -50,6 +50,9 @@ final class Levels {
   /** So that a merger's note and blocks are like those of a first level. */
   private static final int BUCKETS_PER_RANGE = 256;
 
+  /** A merger has no other operator, so its table can take this many operators' memory. */
+  private static final int MERGER_PARTS = 6;
+
   /** The task that plans a stage holds about 20 bytes for each of its reads. */
   private static final double MOST_READS = 12e6;
 
@@ -69,6 +72,14 @@ final class Levels {
     /** The largest part that one of this many ranges has, since buckets can't be cut. */
     double share(int ranges) {
       return (double) Math.ceilDiv(buckets, ranges) / buckets;
+    }
+
+    /** What is left if each of so many groups of its segments shrinks to at most so many rows. */
+    Load merged(int ranges, int groupsOfSegments, int newBuckets, double rowsOfEach) {
+      double left = Math.min(rows, groupsOfSegments * rowsOfEach);
+      double size = bytes * left / Math.max(1, rows);
+      double written = Math.max(ranges * groupsOfSegments, size / ExchangeWriter.SEGMENT_BYTES);
+      return new Load(written, written / ranges, newBuckets, size, left, groups);
     }
   }
 
@@ -91,6 +102,15 @@ final class Levels {
    * @param buckets those that mergers write, or zero if the stage is the readers themselves
    */
   record Step(int ranges, int groups, int buckets, double seconds) implements Serializable {}
+
+  /**
+   * What a level's mergers will write at most, and how many tasks should read that.
+   *
+   * @param readers zero if it is worth measuring, since another level may follow
+   */
+  record Sequel(int readers, long bytes, long rows) implements Serializable {
+    static final Sequel UNKNOWN = new Sequel(0, 0, 0);
+  }
 
   private final Costs costs;
   private final int slots;
@@ -146,11 +166,23 @@ final class Levels {
     return Objects.requireNonNull(best);
   }
 
+  /** What follows a level of mergers that total their rows. */
+  Sequel after(Load load, Step level, Readers readers, int mostBuckets) {
+    // A merger whose table fills passes its groups on more than once.
+    boolean fits =
+        load.share(level.ranges()) * readers.heldBytes() <= MERGER_PARTS * (double) memory;
+    Load merged =
+        load.merged(
+            level.ranges(), level.groups(), level.buckets(), fits ? load.groups() : load.rows());
+    Step next = next(merged, readers, mostBuckets);
+    return next.buckets() > 0
+        ? Sequel.UNKNOWN
+        : new Sequel(next.ranges(), (long) merged.bytes(), (long) merged.rows());
+  }
+
   private Step merge(Load load, Readers readers, int ranges, int groups, int buckets) {
-    double rows = Math.min(load.rows(), groups * load.groups());
-    double bytes = load.bytes() * rows / Math.max(1, load.rows());
-    double segments = Math.max(ranges * groups, bytes / ExchangeWriter.SEGMENT_BYTES);
-    Load merged = new Load(segments, segments / ranges, buckets, bytes, rows, load.groups());
+    Load merged = load.merged(ranges, groups, buckets, load.groups());
+    double bytes = merged.bytes();
     double each = load.share(ranges) / groups * (intake(load) + intake(merged));
     double seconds =
         stage(ranges * groups, each, load.reads(ranges), load.bytes() + bytes) + costs.perStage();

@@ -4,6 +4,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.operators.exchange.Buckets;
 import java.util.IdentityHashMap;
+import java.util.List;
 
 /**
  * Guesses sizes from the inputs' sizes alone, and makes the decisions that can't wait for a measure
@@ -115,6 +116,11 @@ final class Sizes {
 
   boolean arePartitionsTuned() {
     return tuning.partitions() > 0;
+  }
+
+  /** Whether the number of readers of an exchange by these keys does not depend on its size. */
+  boolean settles(List<Integer> keys) {
+    return keys.isEmpty() || arePartitionsTuned();
   }
 
   /** How many tasks should read an exchange of this size. */
