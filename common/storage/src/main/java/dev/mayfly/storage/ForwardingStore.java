@@ -166,6 +166,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public void expectWritesAt(long bytesPerSecond) {
+    behind.expectWritesAt(bytesPerSecond);
+  }
+
+  @Override
   public long sentBytes() {
     return behind.sentBytes();
   }

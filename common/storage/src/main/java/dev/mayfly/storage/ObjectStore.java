@@ -197,6 +197,12 @@ public interface ObjectStore {
     throw new UnsupportedOperationException("this store has only one bucket");
   }
 
+  /**
+   * Says how fast other clients' large writes go at present. A store that repeats late requests
+   * then takes a write for hung after a few times its usual time.
+   */
+  default void expectWritesAt(long bytesPerSecond) {}
+
   /** Grows while large writes are on their way, which tells a slow write from a hung one. */
   default long sentBytes() {
     return 0;

@@ -47,6 +47,11 @@ public final class Endpoint {
     this.uri = uri;
   }
 
+  /** Has the next new connection try another of the name's addresses first. */
+  public synchronized void turnToNextAddress() {
+    addressTurn = (addressTurn + 1) % (1 << 20);
+  }
+
   public boolean isSecure() {
     return uri.getScheme().equals("https");
   }

@@ -46,10 +46,16 @@ public final class HttpConnection {
     final long limitNanos;
     long suspectAfterNanos = Liveness.SUSPECT_NANOS;
 
-    Wait(long limitNanos) {
+    final @Nullable Alarm alarm;
+
+    Wait(long limitNanos, @Nullable Alarm alarm) {
       this.limitNanos = limitNanos;
+      this.alarm = alarm;
     }
   }
+
+  /** What to do, without blocking, at each look that finds that no byte has left for so long. */
+  public record Alarm(long afterMillis, Runnable action) {}
 
   /** Written by the pool, under its lock. */
   long idleSinceNanos;
@@ -80,7 +86,13 @@ public final class HttpConnection {
    *
    * @return how many milliseconds the last {@link SlowTransfers#MOST_HIDDEN_BYTES} took to leave
    */
-  public long send(String head, byte[] body, int length, int stallMillis, AtomicLong sentBytes)
+  public long send(
+      String head,
+      byte[] body,
+      int length,
+      int stallMillis,
+      AtomicLong sentBytes,
+      @Nullable Alarm alarm)
       throws IOException {
     byte[] headBytes = head.getBytes(ISO_8859_1);
     if (length <= SMALL_BYTES) {
@@ -98,7 +110,8 @@ public final class HttpConnection {
         Wait wait =
             new Wait(
                 Math.max(stallMillis, SlowTransfers.blockedMillis(socket.getSendBufferSize()))
-                    * 1_000_000L);
+                    * 1_000_000L,
+                alarm);
         blocked = wait;
         if (length - sent >= SlowTransfers.MOST_HIDDEN_BYTES) {
           lastBeganNanos = wait.beganNanos;
@@ -127,6 +140,10 @@ public final class HttpConnection {
     } else if (wait != null && guard != null && waited > wait.suspectAfterNanos) {
       wait.suspectAfterNanos *= 4;
       guard.suspect(endpoint);
+    } else if (wait != null
+        && wait.alarm != null
+        && waited / 1_000_000 > wait.alarm.afterMillis()) {
+      wait.alarm.action().run();
     }
   }
 
@@ -197,7 +214,7 @@ public final class HttpConnection {
 
     @Override
     public int read(byte[] bytes, int offset, int length) throws IOException {
-      blocked = new Wait(Long.MAX_VALUE);
+      blocked = new Wait(Long.MAX_VALUE, null);
       try {
         int count = super.read(bytes, offset, length);
         endpoint.heard();

@@ -87,7 +87,7 @@ public final class Liveness {
     HttpConnection connection = idle == null ? dialer.connect(endpoint, once) : idle;
     try {
       connection.setReadTimeout(once.stallMillis());
-      connection.send(head, new byte[0], 0, once.stallMillis(), new AtomicLong());
+      connection.send(head, new byte[0], 0, once.stallMillis(), new AtomicLong(), null);
       new Reply(endpoint, connection, false).close();
     } catch (IOException e) {
       connection.close();

@@ -1,7 +1,9 @@
 package dev.mayfly.storage.s3;
 
 import dev.mayfly.storage.http.Race;
+import dev.mayfly.storage.http.Watchdog;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -44,9 +46,19 @@ final class LateWrite {
   private final Inquiry inquiry;
   private final Race race;
   private final Asker asker;
+  private final BooleanSupplier repeat;
   private final int stallMillis;
+  private final AtomicBoolean begun = new AtomicBoolean();
 
-  LateWrite(S3Request write, Inquiry inquiry, Race race, Asker asker, int stallMillis) {
+  /** {@code repeat} sends the bytes again, and returns false if it may not. */
+  LateWrite(
+      S3Request write,
+      Inquiry inquiry,
+      Race race,
+      Asker asker,
+      BooleanSupplier repeat,
+      int stallMillis) {
+    this.repeat = repeat;
     this.write = write;
     this.inquiry = inquiry;
     this.race = race;
@@ -55,12 +67,18 @@ final class LateWrite {
   }
 
   /**
-   * Asks less and less often, until the write is settled or has a copy.
+   * Starts to ask, unless it has already.
    *
    * @param arrivedNanos from when a write that is absent counts as lost
-   * @param repeat sends a copy, and returns false if it may not
    */
-  void follow(long arrivedNanos, BooleanSupplier repeat) {
+  void begin(long arrivedNanos) {
+    if (!begun.getAndSet(true)) {
+      Watchdog.start("storage-inquiry", () -> follow(arrivedNanos));
+    }
+  }
+
+  /** Asks less and less often, until the write is settled or has a copy. */
+  private void follow(long arrivedNanos) {
     for (long pauseMillis = FIRST_QUESTION_MILLIS; ; pauseMillis *= 2) {
       long earlyNanos = arrivedNanos - System.nanoTime();
       Fate fate = ask();

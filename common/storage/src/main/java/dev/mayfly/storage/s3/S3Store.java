@@ -120,6 +120,11 @@ public final class S3Store implements RemoteStore {
   }
 
   @Override
+  public void expectWritesAt(long bytesPerSecond) {
+    transport.usualWrites.expect(bytesPerSecond);
+  }
+
+  @Override
   public long sentBytes() {
     return transport.sentBytes();
   }

@@ -17,6 +17,7 @@ import dev.mayfly.storage.http.Race;
 import dev.mayfly.storage.http.Reply;
 import dev.mayfly.storage.http.Retries;
 import dev.mayfly.storage.http.SlowTransfers;
+import dev.mayfly.storage.http.UsualWrites;
 import dev.mayfly.storage.http.Watchdog;
 import dev.mayfly.storage.signing.SigV4;
 import dev.mayfly.storage.signing.UrlText;
@@ -53,6 +54,7 @@ public final class S3Transport {
   final StoreKind kind;
 
   final StorageSettings settings;
+  final UsualWrites usualWrites = new UsualWrites();
 
   private final Function<String, TryCheck> lookUpChecks;
 
@@ -387,6 +389,8 @@ public final class S3Transport {
   /** Only a success can win from here. The first copy reports failures, and retries. */
   private void repeat(Try late) {
     Endpoint endpoint = choose(late.endpoint());
+    // One name may stand for many machines, of which only the first copy's is in trouble.
+    endpoint.turnToNextAddress();
     Try copy = new Try(late.request(), endpoint, newRetries(), late.race(), late.number() + 1);
     try {
       Reply reply = exchange(copy);
@@ -434,41 +438,61 @@ public final class S3Transport {
       count(request);
       connection.setReadTimeout(
           stallMillis + SlowTransfers.arrivalMillis(request.bodyLength) + request.workMillis);
+      long beganNanos = System.nanoTime();
+      LateWrite asked = lateWrite(attempt);
+      HttpConnection.Alarm hung =
+          asked == null
+              ? null
+              : new HttpConnection.Alarm(
+                  hungAfterMillis(request), () -> asked.begin(System.nanoTime()));
       long lastMillis;
       try {
         lastMillis =
-            connection.send(head, request.body, request.bodyLength, stallMillis, sentBytes);
+            connection.send(head, request.body, request.bodyLength, stallMillis, sentBytes, hung);
       } catch (IOException cut) {
         return earlyRefusal(endpoint, connection, cut);
       }
-      return awaitReply(connection, attempt, lastMillis);
+      Reply reply = awaitReply(connection, attempt, lastMillis, asked);
+      if (asked != null && reply.status / 100 == 2) {
+        usualWrites.wrote(request.bodyLength, (System.nanoTime() - beganNanos) / 1_000_000);
+      }
+      return reply;
     } catch (IOException | RuntimeException e) {
       connection.close();
       throw e;
     }
   }
 
-  private Reply awaitReply(HttpConnection connection, Try attempt, long lastMillis)
+  private long hungAfterMillis(S3Request write) {
+    return patience.repeatsLate()
+        ? usualWrites.hungAfterMillis(write.bodyLength)
+        : UsualWrites.NEVER;
+  }
+
+  private boolean mayCopy(Try attempt) {
+    return patience.repeatsLate()
+        && attempt.request().mayRace(kind)
+        && attempt.number() < MOST_COPIES;
+  }
+
+  private Reply awaitReply(
+      HttpConnection connection, Try attempt, long lastMillis, @Nullable LateWrite asked)
       throws IOException {
     S3Request request = attempt.request();
     Lateness lateness = request.isRead() ? lateReads : lateWrites;
     boolean races = patience.repeatsLate() && request.mayRace(kind);
-    boolean mayCopy = races && attempt.number() < MOST_COPIES;
+    long arrivalMillis =
+        SlowTransfers.likelyArrivalMillis(request.bodyLength, lastMillis, kind == StoreKind.S3);
     long drainMillis =
-        SlowTransfers.likelyArrivalMillis(request.bodyLength, lastMillis, kind == StoreKind.S3)
-            + request.workMillis / USUAL_SPEED_UP;
+        Math.min(arrivalMillis, hungAfterMillis(request)) + request.workMillis / USUAL_SPEED_UP;
     long dueNanos = System.nanoTime() + drainMillis * 1_000_000;
     long lateMillis = (long) lateness.limitMillis(System.nanoTime()) * attempt.number();
-    LateWrite asked = lateWrite(attempt);
     if (asked != null) {
       long earlyMillis = Math.min(drainMillis, LateWrite.FIRST_QUESTION_MILLIS);
       if (!connection.awaitByte(earlyMillis + lateMillis)) {
-        long lostNanos = dueNanos + lateMillis * 1_000_000;
-        Watchdog.start(
-            "storage-inquiry",
-            () -> asked.follow(lostNanos, () -> mayCopy && startCopy(attempt, lateness)));
+        asked.begin(dueNanos + lateMillis * 1_000_000);
       }
-    } else if (mayCopy && !connection.awaitByte(drainMillis + lateMillis)) {
+    } else if (mayCopy(attempt) && !connection.awaitByte(drainMillis + lateMillis)) {
       var _ = startCopy(attempt, lateness);
     }
     Reply reply = new Reply(attempt.endpoint(), connection, request.method.equals("HEAD"));
@@ -492,7 +516,20 @@ public final class S3Transport {
         request.inquiry,
         attempt.race(),
         question -> callOnce(choose(attempt.endpoint()), question, newRetries()),
+        () -> mayCopy(attempt) ? startCopy(attempt, lateWrites) : cutOff(attempt),
         attempt.retries().stallMillis());
+  }
+
+  /** A write that may not race with a copy is ended instead, once, and so tried again. */
+  private boolean cutOff(Try hung) {
+    boolean allowed =
+        !hung.request().mayRace(kind)
+            && hungAfterMillis(hung.request()) < UsualWrites.NEVER
+            && lateWrites.mayRepeat();
+    if (allowed) {
+      hung.race().stall();
+    }
+    return allowed;
   }
 
   /** Returns false if the ration of copies is spent. */

@@ -37,7 +37,9 @@ class LateWritesTest {
   private final AtomicInteger questions = new AtomicInteger();
   private volatile HttpHandler onQuestion = _ -> {};
   private volatile int heldWrite;
+  private volatile boolean readsHeldWrite = true;
   private HttpServer server;
+  private StorageSettings settings;
   private RemoteStore store;
 
   @BeforeEach
@@ -46,10 +48,10 @@ class LateWritesTest {
     server.createContext("/", this::handle);
     server.start();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    settings = new StorageSettings(List.of(uri), "bucket", new Credentials("a", "s"));
     store =
         Stores.open(
-            new StorageSettings(List.of(uri), "bucket", new Credentials("a", "s")),
-            new RetryLimits(Duration.ofSeconds(2), Duration.ZERO).repeatingLate());
+            settings, new RetryLimits(Duration.ofSeconds(2), Duration.ZERO).repeatingLate());
   }
 
   @AfterEach
@@ -89,6 +91,38 @@ class LateWritesTest {
     assertThat(questions).hasPositiveValue();
   }
 
+  /** With no usual speed to go by, buffers are allowed to hide such a write for 42 s. */
+  @Test
+  @Timeout(30)
+  void aWriteThatIsMissingAfterFourTimesTheUsualTimeIsSentAgain() throws IOException {
+    onQuestion = question -> reply(question, 404, "", "");
+    store.expectWritesAt(16_000_000);
+    assertThat(store.put("k", new byte[4 << 20])).isEqualTo("again");
+    assertThat(writes.getFirst().getRemoteAddress())
+        .isNotEqualTo(writes.getLast().getRemoteAddress());
+  }
+
+  @Test
+  void aWriteWhoseBytesStopLeavingGetsACopyBeforeItsDeadline() throws IOException {
+    readsHeldWrite = false;
+    onQuestion = question -> reply(question, 404, "", "");
+    try (RemoteStore patient =
+        Stores.open(
+            settings, new RetryLimits(Duration.ofMinutes(5), Duration.ZERO).repeatingLate())) {
+      patient.expectWritesAt(50_000_000);
+      assertThat(patient.put("k", new byte[LARGE])).isEqualTo("again");
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void aHungPartIsCutOffAndSentAgainWhereItMayNotHaveACopy() throws IOException {
+    onQuestion = question -> listParts(question, "");
+    store.expectWritesAt(50_000_000);
+    stagePart();
+    assertThat(writes).hasSize(2);
+  }
+
   @Test
   void anotherWritersObjectIsNotTakenForTheWrite() throws IOException {
     onQuestion = question -> describe(question, "another");
@@ -96,8 +130,10 @@ class LateWritesTest {
     assertThat(questions).hasPositiveValue();
   }
 
-  @Test
-  void aWriteThatBuffersMayStillHoldIsNotSentAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 500_000})
+  void aWriteThatBuffersMayStillHoldIsNotSentAgain(long usualSpeed) throws IOException {
+    store.expectWritesAt(usualSpeed);
     onQuestion =
         question -> {
           reply(question, 404, "", "");
@@ -159,7 +195,9 @@ class LateWritesTest {
   }
 
   private void handle(HttpExchange exchange) throws IOException {
-    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+    if (readsHeldWrite || writes.size() != heldWrite) {
+      exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+    }
     switch (exchange.getRequestMethod()) {
       case "PUT" -> {
         writes.add(exchange);

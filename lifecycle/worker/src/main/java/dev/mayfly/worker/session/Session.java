@@ -218,6 +218,8 @@ final class Session implements ControlConnection.Listener, AttemptListener {
   public void received(int connection, ToWorker message) {
     if (message.hasBundleSegments()) {
       equipment.sandbox().bundleSegmentsOf(message.getBundleSegments().getJob());
+    } else if (message.hasWriteNow()) {
+      equipment.sandbox().store().expectWritesAt(message.getWriteNow().getUsualBytesPerSecond());
     }
     tell(now -> keeper.received(connection, message, now));
   }

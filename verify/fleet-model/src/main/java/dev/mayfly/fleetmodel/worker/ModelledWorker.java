@@ -238,6 +238,9 @@ public final class ModelledWorker {
   }
 
   private void receive(long delayMs, int number, ToWorker message) {
+    if (message.hasWriteNow()) {
+      sandbox.usualWrites.expect(message.getWriteNow().getUsualBytesPerSecond());
+    }
     tellAfter(delayMs, (told, now) -> told.received(number, message, now));
   }
 

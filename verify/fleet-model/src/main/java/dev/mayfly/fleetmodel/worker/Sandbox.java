@@ -3,6 +3,7 @@ package dev.mayfly.fleetmodel.worker;
 import dev.mayfly.fleetmodel.ground.Ground;
 import dev.mayfly.fleetmodel.ground.Host;
 import dev.mayfly.fleetmodel.job.Work;
+import dev.mayfly.storage.http.UsualWrites;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -30,6 +31,7 @@ final class Sandbox {
   /** Packing for a second fills the heap as scanning this does. */
   private static final double BYTES_PER_SECOND_OF_PACKING = 2.4e9;
 
+  final UsualWrites usualWrites = new UsualWrites();
   final Host host;
   final int memoryMb;
 

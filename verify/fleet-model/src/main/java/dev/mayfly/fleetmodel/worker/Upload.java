@@ -17,6 +17,9 @@ final class Upload {
   /** The silence after which a write is sent again. It doubles with each try. */
   private static final long STALL_MS = RetryLimits.DEFAULT.stall().toMillis();
 
+  /** To wait for a late answer, and to ask the store whether it has the object. */
+  private static final long QUESTION_MS = 400;
+
   /** When a worker says that the store keeps it waiting, for a large write and a small one. */
   private static final long LARGE_STALL_MS = 4000;
 
@@ -62,10 +65,17 @@ final class Upload {
       for (int request = 0; request <= requestsInTurn; request++) {
         int hung = Math.max(store.hungTries(), sandbox.triesToHang);
         sandbox.triesToHang = 0;
-        servedFromMs += store.writeLatencyMs() + STALL_MS * ((1L << hung) - 1);
+        servedFromMs += store.writeLatencyMs() + hungMs(hung);
       }
       store.writes.count(requests, 0);
     }
+  }
+
+  /** Each copy is taken to get past whatever held the try before it. */
+  private long hungMs(int tries) {
+    long copyMs =
+        sandbox.usualWrites.hungAfterMillis(Math.clamp(bytes, 1, ObjectStore.Upload.PART_BYTES));
+    return Math.min(tries * (copyMs + QUESTION_MS), STALL_MS * ((1L << tries) - 1));
   }
 
   void ask() {
