@@ -10,8 +10,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.leader.Leader;
-import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
-import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.scheduler.core.report.JobRecord;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.report.Reports;
@@ -48,7 +47,7 @@ public final class SchedulerCore {
   public static final int PLAN_FORMAT = Release.CURRENT.level();
 
   private final Settings settings;
-  private final StragglerPolicy policy;
+  private final Set<Action> actions;
   private final String cluster;
   private final Release release;
   private final RandomGenerator random;
@@ -72,29 +71,29 @@ public final class SchedulerCore {
    */
   public SchedulerCore(
       Settings settings, String cluster, RandomGenerator random, Consumer<Effect> effects) {
-    this(settings, new Remedies(), cluster, random, effects);
+    this(settings, Action.ALL, cluster, random, effects);
   }
 
-  /** As above, with another way to deal with stragglers, to compare it with the product's. */
+  /** As above, with only some of the actions that bring a job's end forward. */
   public SchedulerCore(
       Settings settings,
-      StragglerPolicy policy,
+      Set<Action> actions,
       String cluster,
       RandomGenerator random,
       Consumer<Effect> effects) {
-    this(settings, policy, Release.CURRENT, cluster, random, effects);
+    this(settings, actions, Release.CURRENT, cluster, random, effects);
   }
 
   /** As above, for a release that supports other levels. */
   public SchedulerCore(
       Settings settings,
-      StragglerPolicy policy,
+      Set<Action> actions,
       Release release,
       String cluster,
       RandomGenerator random,
       Consumer<Effect> effects) {
     this.release = release;
-    this.policy = policy;
+    this.actions = actions;
     this.cluster = cluster;
     this.settings = settings;
     this.random = random;
@@ -163,7 +162,7 @@ public final class SchedulerCore {
             state,
             timeline,
             settings,
-            policy,
+            actions,
             release,
             cluster,
             random,

@@ -13,7 +13,7 @@ import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.testports.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +114,7 @@ class LevelTest {
 
   private SchedulerCore member(Release release) {
     return new SchedulerCore(
-        Settings.DEFAULTS, new Remedies(), release, "ours", new Random(1), effects::add);
+        Settings.DEFAULTS, Action.ALL, release, "ours", new Random(1), effects::add);
   }
 
   private void catchUp() {

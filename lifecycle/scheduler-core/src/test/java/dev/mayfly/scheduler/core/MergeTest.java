@@ -204,6 +204,32 @@ class MergeTest {
   }
 
   @Test
+  void aMergeThatIsWellUnderWayIsDroppedIfItsReadersAreQuickerWithoutIt() {
+    List<String> expected = startAMerge();
+    ScriptedWorker merger = working(1).getFirst();
+    merger.positionsPerBeat = merger.grant.getEnd() / 60;
+    rig.passSeconds(30);
+    while (!working(0).isEmpty()) {
+      expected.addAll(allCommit(Commit.Kind.FINISHED, MB));
+    }
+
+    assertThat(working(2)).hasSize(1);
+    assertThat(inputOf(working(2).getFirst())).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aMergeThatCannotBeSharedTakesOnlyWhatItCanReadBeforeItsStageEnds() {
+    scan(WIDTH, true);
+    rig.passSeconds(80);
+    IntStream.range(0, 4).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 10 * MB));
+    scanners.getFirst().finish();
+    rig.passSeconds(1);
+
+    // A link reads 780 MB in the ten seconds that are left.
+    assertThat(inputOf(working(1).getFirst())).hasSizeBetween(8, 39);
+  }
+
+  @Test
   void largeSegmentsThatCannotShrinkAreNotMerged() {
     scan(WIDTH, false);
     IntStream.range(0, 20).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 20 * MB));
@@ -292,6 +318,16 @@ class MergeTest {
               assertThat(times.getLast()).isGreaterThan(85);
             });
     assertThat(flushes.stream().map(List::getFirst).distinct()).hasSizeGreaterThan(WIDTH / 2);
+  }
+
+  @Test
+  void aStoreThatIsKnownToBeQuickGetsOneLateFlush() {
+    scan(WIDTH, false);
+    scanners.getFirst().wrote(60 * MB, 1);
+    rig.passSeconds(75);
+    assertThat(scanners).noneMatch(each -> each.got(ToWorker.MessageCase.SAVE_NOW));
+    rig.passSeconds(13);
+    assertThat(scanners).allMatch(each -> each.got(ToWorker.MessageCase.SAVE_NOW));
   }
 
   @Test

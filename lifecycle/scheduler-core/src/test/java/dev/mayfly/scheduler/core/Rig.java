@@ -24,7 +24,7 @@ import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
-import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -234,7 +234,7 @@ final class Rig {
   /** A member of another release takes over. */
   void handOverTo(Release release) {
     byte[] state = core.snapshot();
-    core = new SchedulerCore(settings, new Remedies(), release, cluster, random, effects::add);
+    core = new SchedulerCore(settings, Action.ALL, release, cluster, random, effects::add);
     core.restore(state);
     workers.forEach(worker -> worker.connection = 0);
     invocations.clear();

@@ -308,7 +308,7 @@ class StragglerTest {
     String job = rig.submit(ANA, stage(10));
     List<ScriptedWorker> workers = rig.dial(10, 1);
     rig.passSeconds(8);
-    workers.getFirst().awaitsStorage = true;
+    workers.getFirst().stuck = true;
     rig.passSeconds(4);
     assertThat(rig.endings(job).getFirst()).isEqualTo("STUCK");
     assertThat(rig.dial(1, 1).getFirst().grant.getBackup()).isFalse();

@@ -40,6 +40,15 @@ class WriteAdmissionTest {
   }
 
   @Test
+  void aWriterIsToldHowFastTurnsGo() {
+    allAsk(100);
+    writersAfter(2, _ -> 10_000_000);
+    assertThat(writers())
+        .extracting(each -> each.inbox.getLast().getWriteNow().getUsualBytesPerSecond())
+        .allSatisfy(speed -> assertThat(speed).isBetween(9_900_000L, 10_100_000L));
+  }
+
+  @Test
   void aStoreWithNoLimitSoonTakesEveryone() {
     allAsk(1000);
     assertThat(writers()).hasSize(32);

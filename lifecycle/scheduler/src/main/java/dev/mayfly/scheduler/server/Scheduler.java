@@ -152,7 +152,7 @@ final class Scheduler implements AutoCloseable {
         own(
             new Driver(
                 settings,
-                options.stragglerPolicy(),
+                options.actions(),
                 tickets.clusterId(),
                 clock,
                 outside,

@@ -4,8 +4,7 @@ import dev.mayfly.http.Durations;
 import dev.mayfly.replication.LogTuning;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.OutputPaths;
-import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
-import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.scheduler.server.http.LimitPolicy;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import java.net.URI;
@@ -192,8 +191,8 @@ final class SchedulerOptions {
     return dial;
   }
 
-  StragglerPolicy stragglerPolicy() {
-    return noRemedies ? _ -> StragglerPolicy.Remedy.WAIT : new Remedies();
+  Set<Action> actions() {
+    return noRemedies ? Action.WITHOUT_REMEDIES : Action.ALL;
   }
 
   LimitPolicy limits() {

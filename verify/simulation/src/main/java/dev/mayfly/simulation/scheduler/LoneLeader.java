@@ -5,7 +5,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
-import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
@@ -34,12 +34,7 @@ final class LoneLeader {
     chores = new Chores(world, bucket, node, () -> false);
     core =
         new SchedulerCore(
-            around.settings(),
-            new Remedies(),
-            Upgrade.NEW,
-            cluster,
-            world.newRandom(),
-            this::perform);
+            around.settings(), Action.ALL, Upgrade.NEW, cluster, world.newRandom(), this::perform);
   }
 
   void lead() {

@@ -9,7 +9,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
-import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
 import dev.mayfly.simulation.check.Oracle;
@@ -69,12 +69,7 @@ final class Scheduler implements StateMachine {
     node = new Node(world);
     core =
         new SchedulerCore(
-            around.settings(),
-            new Remedies(),
-            release,
-            Cluster.ID,
-            world.newRandom(),
-            this::perform);
+            around.settings(), Action.ALL, release, Cluster.ID, world.newRandom(), this::perform);
     replica = new Replica(world, group, id, node, disk, this);
     replica.start();
   }

@@ -12,20 +12,18 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Writing;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.ending.Action;
+import dev.mayfly.scheduler.core.leader.ending.Decision;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.failures.Budgets;
-import dev.mayfly.scheduler.core.leader.merging.Compaction;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.Shares;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
-import dev.mayfly.scheduler.core.leader.stragglers.CoreShortage;
-import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
-import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.Job;
@@ -35,6 +33,7 @@ import dev.mayfly.scheduler.core.state.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Watches running attempts, follows the log's decisions about them, and tells their workers. */
 final class Attempts {
@@ -54,10 +53,8 @@ final class Attempts {
   private final WriteAdmission writes;
   private final Grants grants;
   private final Recalls recalls;
-  private final Stragglers stragglers;
-  private final Compaction compaction;
+  private final Decision decision;
   private long sharedAtMs;
-  private final CoreShortage shortage;
 
   Attempts(
       LeaderContext context,
@@ -69,7 +66,7 @@ final class Attempts {
       Budgets budgets,
       TaskRoom room,
       Transactions transactions,
-      StragglerPolicy policy) {
+      Set<Action> actions) {
     this.room = room;
     this.context = context;
     this.executors = executors;
@@ -80,9 +77,8 @@ final class Attempts {
     writes = new WriteAdmission(context);
     grants = new Grants(context, stages, queue, writes, transactions);
     recalls = new Recalls(context, executors);
-    stragglers = new Stragglers(context, executors, recalls, placement, writes, policy);
-    compaction = new Compaction(context, executors, recalls, writes);
-    shortage = new CoreShortage(context, executors, recalls);
+    decision =
+        new Decision(context, executors, placement, writes, grants::meanTimeToLossMs, actions);
   }
 
   /** Takes slots from the jobs that hold more than their share. */
@@ -99,9 +95,7 @@ final class Attempts {
 
   /** Helps the stages that are held up, and merges what they have passed on. */
   void review() {
-    stragglers.review(workforce.spareByJob());
-    compaction.review(workforce.spare());
-    shortage.review();
+    decision.review(workforce.spareByJob());
   }
 
   /** Sends a grant and the requests that followed it again. */
@@ -114,7 +108,7 @@ final class Attempts {
     attempt.observe(
         heartbeat,
         context.nowMs(),
-        stragglers.usualPace(attempt.lease.task().stage()),
+        decision.heard(attempt),
         writes.writesOf(attempt, heartbeat.getAwaitsStorage()));
   }
 
@@ -159,7 +153,7 @@ final class Attempts {
       return;
     }
     if (attempt != null && attempt.lease.isBackup() && attempt.running()) {
-      recalls.overtake(attempt.lease);
+      decision.backupCommits(attempt);
     }
     proxy.commit(commit);
     proxy.reportTimeLeft(commit.getTimeLeftMs());
@@ -171,17 +165,24 @@ final class Attempts {
   /** Also for a lease inherited from another leader, which so gets a full term. */
   void granted(Lease lease) {
     ExecutorProxy proxy = executors.holder(lease);
-    grants.send(proxy, proxy.begin(lease));
+    LiveAttempt attempt = proxy.begin(lease);
+    grants.send(proxy, attempt);
     workforce.update(proxy);
     if (lease.isBackup()) {
       backupChanged(lease.task());
+    } else {
+      decision.holds(attempt);
     }
   }
 
   /** A backup has become its task's lease, and may save from now on. */
   void promoted(Lease lease) {
     backupChanged(lease.task());
-    executors.holder(lease).requestCheckpoint(List.of());
+    LiveAttempt attempt = executors.holder(lease).attempt(lease.token());
+    if (attempt != null) {
+      decision.holds(attempt);
+      attempt.holder.requestCheckpoint(List.of());
+    }
   }
 
   private void backupChanged(Task task) {
@@ -258,7 +259,7 @@ final class Attempts {
     }
     // A worker that has to interrupt a job's own code ends its process.
     boolean interrupted = proxy.dedicatedTo() != null && !proxy.hasReleased(lease.token());
-    boolean crawled = attempt != null && stragglers.crawled(attempt);
+    boolean crawled = attempt != null && decision.crawled(attempt);
     if (interrupted
         || crawled
         || end.ending() == Ending.STUCK
@@ -269,21 +270,20 @@ final class Attempts {
     if (attempt != null) {
       writes.ended(attempt);
       budgets.ended(attempt, end.ending());
-      stragglers.attemptEnded(attempt, end.ending());
+      decision.attemptEnded(attempt, end.ending());
     }
     placement.requeue(lease.task());
     if (end.ending() == Ending.FINISHED) {
       queue.finished(lease.task().job());
-      compaction.taskFinished(lease.task().stage());
     }
   }
 
   void entryApplied() {
-    stragglers.splitReturned(workforce.spareByJob());
+    decision.entryApplied(workforce.spareByJob());
   }
 
   void jobEnded(Job job) {
-    stragglers.jobEnded(job);
+    decision.jobEnded(job);
     budgets.jobEnded(job);
   }
 }

@@ -97,7 +97,7 @@ record Grants(
    * gets its grants in its first seconds, when a few bad starts would pass for a bad night. So it
    * assumes one more sound life for every hundred workers.
    */
-  private long meanTimeToLossMs(Stage stage) {
+  long meanTimeToLossMs(Stage stage) {
     if (stage.spec().hasMerges()) {
       // Each checkpoint of a merge writes its groups once more, which costs more than a rare redo.
       return 100 * ASSUMED_TIME_TO_LOSS_MS;

@@ -16,6 +16,7 @@ import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.Recalls;
@@ -32,7 +33,6 @@ import dev.mayfly.scheduler.core.leader.placement.Hosts;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
-import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.leader.tables.KeyInquiries;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.report.Reports;
@@ -94,7 +94,7 @@ public final class Leader {
       State state,
       Timeline timeline,
       Settings settings,
-      StragglerPolicy policy,
+      Set<Action> actions,
       Release release,
       String cluster,
       RandomGenerator random,
@@ -148,7 +148,7 @@ public final class Leader {
             budgets,
             room,
             transactions,
-            policy);
+            actions);
     drains = new Drains(executors, hosts, new Recalls(context, executors), workforce);
     recovery = new Recovery(context, stages, chores);
 

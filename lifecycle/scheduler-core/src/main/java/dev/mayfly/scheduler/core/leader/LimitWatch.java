@@ -25,12 +25,20 @@ record LimitWatch(LeaderContext context, Executors executors, Bundling bundling)
   void review(LiveView view) {
     bundling.review();
     for (Job job : context.state.activeJobs()) {
-      if (job.state() != JobState.RUNNING || lostWorkers(job).findAny().isPresent()) {
+      if (job.state() != JobState.RUNNING) {
         continue;
       }
       long deadlineMs = job.spec().getDeadlineMs();
       double maxDollars = job.spec().getMaxDollars();
-      if (deadlineMs > 0 && context.wallMs() - job.submittedAtMs() >= deadlineMs) {
+      boolean late = deadlineMs > 0 && context.wallMs() - job.submittedAtMs() >= deadlineMs;
+      boolean dear =
+          maxDollars > 0
+              && !job.readyToSeal()
+              && JobCosts.of(job, context.wallMs()).dollars() >= maxDollars;
+      if ((late || dear) && lostWorkers(job).findAny().isPresent()) {
+        continue;
+      }
+      if (late) {
         LiveView.Wait wait = view.waitOf(job);
         context.failJob(
             job,
@@ -44,9 +52,7 @@ record LimitWatch(LeaderContext context, Executors executors, Bundling bundling)
             job,
             "the notes of the job's segments have passed the limit of %s MiB; divide it into smaller jobs"
                 .formatted(Limits.JOB_NOTE_BYTES >> 20));
-      } else if (maxDollars > 0
-          && !job.readyToSeal()
-          && JobCosts.of(job, context.wallMs()).dollars() >= maxDollars) {
+      } else if (dear) {
         context.failJob(
             job,
             FailJob.newBuilder().setErrorName("EXCEEDED_CPU_LIMIT").setMaxDollars(maxDollars),

@@ -5,6 +5,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
@@ -37,6 +38,9 @@ final class Workforce {
   /** Workers that are about to hand off, until their tasks are back in the queue. */
   private final Map<WorkerClass, Set<ExecutorProxy>> retiringSoon = new HashMap<>();
 
+  /** A worker with less life left than this is seen to at each tick. */
+  private Duration watchedLife = Duration.ofMinutes(1);
+
   Workforce(
       LeaderContext context,
       Executors executors,
@@ -61,6 +65,9 @@ final class Workforce {
       proxy.drain("its turn is over");
     }
     placement.update(proxy);
+    if (mayFallDue(proxy)) {
+      executors.watch(proxy);
+    }
     if (proxy.attempt() == null) {
       retiringSoon(proxy.workerClass()).remove(proxy);
     }
@@ -72,6 +79,15 @@ final class Workforce {
       expiry.forget(proxy);
       executors.remove(proxy);
     }
+  }
+
+  /** Whether it may have to be ended, replaced or let go before its next heartbeats have come. */
+  private boolean mayFallDue(ExecutorProxy proxy) {
+    LiveAttempt attempt = proxy.attempt();
+    return !proxy.connected()
+        || proxy.state() != ExecutorProxy.State.SERVING
+        || proxy.timeLeft().compareTo(watchedLife) < 0
+        || (attempt != null && attempt.stuckMs() > context.settings.stuckAfter().toMillis());
   }
 
   /** Call after each event or entry: grants what can be granted, and invokes for the rest. */
@@ -106,11 +122,6 @@ final class Workforce {
       executor.drain(reason);
       update(Objects.requireNonNull(executors.byWorker(executor.id())));
     }
-  }
-
-  /** Slots that no task is waiting for. Negative when tasks queue. */
-  int spare() {
-    return capacity() - queue.held() - queue.waiting();
   }
 
   /** Slots that more tasks of a job would get. Negative when its analyst's tasks queue. */
@@ -159,7 +170,10 @@ final class Workforce {
     retiringSoon.clear();
     Duration leadTime = fleet.leadTime();
     List<ExecutorProxy> spent = new ArrayList<>();
-    for (ExecutorProxy proxy : executors.all()) {
+    Duration quiet = context.settings.heartbeat().multipliedBy(2);
+    watchedLife = leadTime.plus(quiet.multipliedBy(2));
+    for (ExecutorProxy proxy :
+        executors.toSeeTo(context.nowMs() - quiet.toMillis(), this::mayFallDue)) {
       expiry.check(proxy);
       if (proxy.handsOffWithin(leadTime)) {
         retiringSoon(proxy.workerClass()).add(proxy);

@@ -20,7 +20,7 @@ import dev.mayfly.scheduler.core.JobFault;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
-import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -98,7 +98,7 @@ public final class Driver implements AutoCloseable {
    */
   public Driver(
       Settings settings,
-      StragglerPolicy policy,
+      Set<Action> actions,
       String cluster,
       InstantSource clock,
       Outside outside,
@@ -111,7 +111,7 @@ public final class Driver implements AutoCloseable {
     this.metrics = metrics;
     this.audit = audit;
     this.accessLog = accessLog;
-    core = new SchedulerCore(settings, policy, cluster, new SecureRandom(), this::perform);
+    core = new SchedulerCore(settings, actions, cluster, new SecureRandom(), this::perform);
     emptyState = core.snapshot();
     loop = new Loop(metrics, this::flush, fatal);
     feed = new LogFeed(this, loop, fatal);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
-import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,7 +28,7 @@ class DriverTest {
     driver =
         new Driver(
             Settings.DEFAULTS,
-            new Remedies(),
+            Action.ALL,
             "cluster",
             InstantSource.system(),
             new Outside((_, _) -> {}, (_, _) -> {}),

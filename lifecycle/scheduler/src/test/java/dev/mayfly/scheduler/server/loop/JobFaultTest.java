@@ -15,7 +15,7 @@ import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Settings;
-import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.leader.ending.Action;
 import dev.mayfly.scheduler.server.chores.ChoreRunner;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.metrics.Metrics;
@@ -51,7 +51,7 @@ class JobFaultTest {
     driver =
         new Driver(
             Settings.DEFAULTS,
-            new Remedies(),
+            Action.ALL,
             "cluster",
             InstantSource.system(),
             new Outside((_, _) -> {}, this::start),

@@ -22,6 +22,9 @@ public interface Executor {
   /** Whether it is so silent that its slot has gone to a backup. */
   boolean lapsed();
 
+  /** By how much word from it is overdue. Zero or less while it is not. */
+  long silenceMs();
+
   /** Whether it could take a task now. */
   boolean available();
 

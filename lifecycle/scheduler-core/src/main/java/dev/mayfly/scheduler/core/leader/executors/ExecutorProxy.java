@@ -48,6 +48,7 @@ public final class ExecutorProxy implements Executor {
   }
 
   private final LeaderContext context;
+  private final Executors executors;
   private final String id;
   private final String host;
   private final WorkerClass workerClass;
@@ -87,9 +88,15 @@ public final class ExecutorProxy implements Executor {
   private boolean keepsSandbox;
 
   ExecutorProxy(
-      LeaderContext context, String id, String host, WorkerClass workerClass, int memoryMb) {
+      LeaderContext context,
+      Executors executors,
+      String id,
+      String host,
+      WorkerClass workerClass,
+      int memoryMb) {
     this.workerClass = workerClass;
     this.context = context;
+    this.executors = executors;
     this.id = id;
     this.host = host;
     this.memoryMb = memoryMb;
@@ -122,6 +129,7 @@ public final class ExecutorProxy implements Executor {
   /** Does nothing if the worker has already got so far. */
   public void enter(State next) {
     state = next.compareTo(state) > 0 ? next : state;
+    executors.watch(this);
   }
 
   public long connection() {
@@ -159,13 +167,14 @@ public final class ExecutorProxy implements Executor {
   public void heard() {
     lapsed = false;
     heardAtMs = context.nowMs();
+    executors.heard(this);
   }
 
   public long heardAtMs() {
     return heardAtMs;
   }
 
-  /** By how much word from it is overdue. Zero or less while it is not. */
+  @Override
   public long silenceMs() {
     long heartbeatMs = context.settings.heartbeat().toMillis();
     if (invocation == 0) {
@@ -351,13 +360,18 @@ public final class ExecutorProxy implements Executor {
     }
   }
 
-  /** Asks for a checkpoint that carries these cuts, after which the task goes on. */
-  public void requestCheckpoint(List<Long> cuts) {
-    if (attempt != null && attempt.running()) {
-      attempt.askedToSave(context.nowMs());
-      SaveNow.Builder save = SaveNow.newBuilder().setToken(attempt.lease.token()).addAllCuts(cuts);
-      send(ToWorker.newBuilder().setSaveNow(save));
+  /**
+   * Asks for a checkpoint that carries these cuts, after which the task goes on. Returns false if
+   * the attempt has ended.
+   */
+  public boolean requestCheckpoint(List<Long> cuts) {
+    if (attempt == null || !attempt.running()) {
+      return false;
     }
+    attempt.askedToSave(cuts, context.nowMs());
+    SaveNow.Builder save = SaveNow.newBuilder().setToken(attempt.lease.token()).addAllCuts(cuts);
+    send(ToWorker.newBuilder().setSaveNow(save));
+    return true;
   }
 
   /** Tells it whether its periodic checkpoints must pause for a backup, and whether to yield. */
@@ -375,8 +389,9 @@ public final class ExecutorProxy implements Executor {
     }
   }
 
-  public void tellToWrite(LiveAttempt writer) {
-    send(ToWorker.newBuilder().setWriteNow(WriteNow.newBuilder().setToken(writer.lease.token())));
+  public void tellToWrite(LiveAttempt writer, long usualBytesPerSecond) {
+    WriteNow.Builder turn = WriteNow.newBuilder().setToken(writer.lease.token());
+    send(ToWorker.newBuilder().setWriteNow(turn.setUsualBytesPerSecond(usualBytesPerSecond)));
   }
 
   /** Asks the log to end the lease without a checkpoint, at no cost to the task's budget. */

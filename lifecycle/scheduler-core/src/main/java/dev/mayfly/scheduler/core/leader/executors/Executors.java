@@ -8,9 +8,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Every proxy, found by worker, connection or invocation. */
@@ -19,6 +23,12 @@ public final class Executors {
   private final Map<String, ExecutorProxy> byWorker = new LinkedHashMap<>();
   private final Map<Long, ExecutorProxy> byConnection = new HashMap<>();
   private final Map<Long, List<ExecutorProxy>> byInvocation = new HashMap<>();
+
+  /** The one that was heard longest ago is first. */
+  private final SequencedSet<ExecutorProxy> byLastWord = new LinkedHashSet<>();
+
+  /** Those that may need seeing to at any tick, although they have been heard lately. */
+  private final Set<ExecutorProxy> watched = new LinkedHashSet<>();
 
   /** Workers that vanished, and when. They may redial on an expired ticket while they can live. */
   private final SequencedMap<String, Long> missing = new LinkedHashMap<>();
@@ -59,7 +69,34 @@ public final class Executors {
   public ExecutorProxy obtain(String worker, String host, WorkerClass workerClass, int memoryMb) {
     missing.remove(worker);
     return byWorker.computeIfAbsent(
-        worker, _ -> new ExecutorProxy(context, worker, host, workerClass, memoryMb));
+        worker,
+        _ -> {
+          ExecutorProxy proxy =
+              new ExecutorProxy(context, this, worker, host, workerClass, memoryMb);
+          byLastWord.add(proxy);
+          return proxy;
+        });
+  }
+
+  void heard(ExecutorProxy proxy) {
+    if (byLastWord.remove(proxy)) {
+      byLastWord.add(proxy);
+    }
+  }
+
+  /** Has a proxy seen to at each tick, until it is found to be in no trouble. */
+  public void watch(ExecutorProxy proxy) {
+    if (byLastWord.contains(proxy)) {
+      watched.add(proxy);
+    }
+  }
+
+  /** Those that have not been heard since a time, and those watched that are still in trouble. */
+  public Set<ExecutorProxy> toSeeTo(long silentSinceMs, Predicate<ExecutorProxy> inTrouble) {
+    watched.removeIf(inTrouble.negate());
+    Set<ExecutorProxy> due = new LinkedHashSet<>(watched);
+    byLastWord.stream().takeWhile(each -> each.heardAtMs() < silentSinceMs).forEach(due::add);
+    return due;
   }
 
   public ExecutorProxy holder(Lease lease) {
@@ -89,11 +126,14 @@ public final class Executors {
   public void detach(ExecutorProxy proxy) {
     byConnection.remove(proxy.connection());
     proxy.disconnect();
+    watch(proxy);
   }
 
   public void remove(ExecutorProxy proxy) {
     hangUp(proxy);
     byWorker.remove(proxy.id());
+    byLastWord.remove(proxy);
+    watched.remove(proxy);
     List<ExecutorProxy> runs = byInvocation.get(proxy.invocation);
     if (runs != null && runs.remove(proxy) && runs.isEmpty()) {
       byInvocation.remove(proxy.invocation);

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader.executors;
 
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.scheduler.core.state.Lease;
+import java.util.List;
 
 /** A live lease or backup: what its worker has said of it, and what the leader has asked. */
 public final class LiveAttempt {
@@ -62,6 +63,9 @@ public final class LiveAttempt {
   private long heardAtMs;
   private long savedAtMs;
   private long askedToSaveAtMs;
+  private List<Long> cutsAsked = List.of();
+  private long cutsAskedOn;
+  private boolean twinned;
 
   private long worstSilenceMs;
 
@@ -231,8 +235,29 @@ public final class LiveAttempt {
     return Math.max(savedAtMs, askedToSaveAtMs);
   }
 
-  void askedToSave(long nowMs) {
+  void askedToSave(List<Long> cuts, long nowMs) {
     askedToSaveAtMs = nowMs;
+    if (!cuts.isEmpty()) {
+      cutsAsked = cuts;
+      cutsAskedOn = holder.connection();
+    }
+  }
+
+  /** Whether it has yet to make, or to pass, cuts whose request can't have been lost. */
+  public boolean owesCuts() {
+    return !cutsAsked.isEmpty()
+        && cutsAskedOn == holder.connection()
+        && lease.task().end() > cutsAsked.getLast()
+        && headway.position() <= cutsAsked.getFirst();
+  }
+
+  /** Whether its task was given a backup only for being short. */
+  public boolean twinned() {
+    return twinned;
+  }
+
+  public void twin() {
+    twinned = true;
   }
 
   public void saved(long nowMs) {

@@ -19,6 +19,9 @@ public final class Expiry {
   /** About this many overdue leases end in a second, so that their tasks return gradually. */
   private static final int ENDS_PER_SECOND = 500;
 
+  /** On a large fleet it is more, so that the leases of all its slots could end in this time. */
+  private static final int SECONDS_TO_END_ALL = 4;
+
   private final LeaderContext context;
   private final Budgets budgets;
   private long endsLeft;
@@ -42,7 +45,8 @@ public final class Expiry {
 
   public void startTick() {
     // A busy leader ticks less often.
-    endsLeft = Math.ceilDiv(ENDS_PER_SECOND * context.since(tickedAtMs), 1000);
+    int perSecond = Math.max(ENDS_PER_SECOND, context.settings.slots() / SECONDS_TO_END_ALL);
+    endsLeft = Math.ceilDiv(perSecond * context.since(tickedAtMs), 1000);
     tickedAtMs = context.nowMs();
     // The first resets of a crowd get the same grace as its last.
     crowds.replaceAll((_, crowd) -> Math.max(crowd, crowds.size()));

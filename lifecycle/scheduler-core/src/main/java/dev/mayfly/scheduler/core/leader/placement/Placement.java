@@ -277,8 +277,11 @@ public final class Placement {
     String suspect = holder == null ? hosts.lastFailedOn(task) : holder.host();
     return suitable(candidates, task.job())
         .limit(HOST_SEARCH)
-        .filter(executor -> !executor.host().equals(suspect))
-        .min(Comparator.comparingInt(each -> busy.getOrDefault(each.host(), Set.of()).size()));
+        .min(
+            // An idle worker may be frozen or cut off too, and would then cost its task a backup.
+            Comparator.comparing((Executor each) -> each.silenceMs() > 0)
+                .thenComparing(each -> each.host().equals(suspect))
+                .thenComparingInt(each -> busy.getOrDefault(each.host(), Set.of()).size()));
   }
 
   /**

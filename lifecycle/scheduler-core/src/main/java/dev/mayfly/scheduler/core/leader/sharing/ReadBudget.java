@@ -85,15 +85,14 @@ public final class ReadBudget {
     return scan == null ? 0 : scan.parked.size();
   }
 
-  /** Hears of a running stage's attempts, and returns how many of them should give way. */
-  public int review(Stage stage, List<LiveAttempt> running) {
-    double seconds = running.stream().mapToDouble(each -> each.reads.seconds()).sum();
+  /** Hears a sample of a stage's running attempts, and returns how many of all should give way. */
+  public int review(Stage stage, List<LiveAttempt> sample, int now) {
+    double seconds = sample.stream().mapToDouble(each -> each.reads.seconds()).sum();
     if (!stage.inputs().isEmpty() || seconds == 0) {
       return 0;
     }
     Scan scan = scans.computeIfAbsent(stage, _ -> newScan());
-    measure(scan, running, seconds);
-    int now = running.size();
+    measure(scan, sample, now, seconds);
     // Warming up would only raise the need of a new scan that is already refused most of its reads.
     boolean swamped = !scan.settled && scan.throttled > scan.served;
     if (swamped || context.since(scan.decidedAtMs) >= PERIOD_MS) {
@@ -106,14 +105,14 @@ public final class ReadBudget {
       int unfinished = stage.taskCount() - stage.finishedCount();
       scan.width = (int) Math.max(unfinished, budget() / scan.readsEach / WARMING);
     }
-    long working = running.stream().filter(LiveAttempt::working).count();
+    long working = sample.stream().filter(LiveAttempt::working).count() * now / sample.size();
     return (int) Math.max(0, working - scan.width);
   }
 
-  private void measure(Scan scan, List<LiveAttempt> running, double seconds) {
-    double sent = running.stream().mapToDouble(each -> each.reads.count()).sum() / seconds;
+  private void measure(Scan scan, List<LiveAttempt> sample, int workers, double seconds) {
+    double sent = sample.stream().mapToDouble(each -> each.reads.count()).sum() / seconds;
     double throttled =
-        running.stream().mapToDouble(each -> each.throttledReads.count()).sum() / seconds;
+        sample.stream().mapToDouble(each -> each.throttledReads.count()).sum() / seconds;
     double served = Math.max(0, sent - throttled);
     if (!StoreRate.isThrottled(served, throttled)) {
       scan.freeReadsEach = sent;
@@ -122,7 +121,7 @@ public final class ReadBudget {
       scan.freeReadsEach = Double.POSITIVE_INFINITY;
     }
     scan.readsEach = Math.clamp(scan.freeReadsEach, served, sent);
-    scan.workers = running.size();
+    scan.workers = workers;
     scan.served = served * scan.workers;
     scan.throttled = throttled * scan.workers;
   }

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.proto.Writing;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -47,7 +48,7 @@ public final class WriteAdmission {
     if (writing.getState() == Writing.State.WAITS) {
       if (writers.containsKey(attempt)) {
         // The answer was lost with a connection.
-        proxy.tellToWrite(attempt);
+        proxy.tellToWrite(attempt, limit.usualBytesPerSecond());
       } else {
         queues
             .computeIfAbsent(attempt.lease.task().job(), _ -> new LinkedHashMap<>())
@@ -79,11 +80,26 @@ public final class WriteAdmission {
     return limit.capacity();
   }
 
-  /** Whether more attempts wait than write, or turns have been slow within a lease's time. */
-  public boolean isFull() {
-    return waiting() > limit.writers()
-        || (Double.isFinite(limit.capacity())
-            && context.since(fullAtMs) <= context.settings.lease().toMillis());
+  /** What the last few turns wrote, each. */
+  public double usualBytes() {
+    return limit.usualBytes();
+  }
+
+  /** What the store takes for a segment of this size, to write it and to read it once. */
+  public double storeSecondsForASegment(double bytes) {
+    ClusterSpeeds speeds = context.settings.speeds();
+    return 2 * bytes / limit.capacity()
+        + 1.0 / speeds.writesPerSecond()
+        + 1.0 / speeds.readsPerSecond();
+  }
+
+  /** For how long the first in line has waited for its turn, or zero if nobody waits. */
+  public double longestWaitSeconds() {
+    return queues.values().stream()
+        .mapToDouble(
+            queue -> (double) context.since(queue.firstEntry().getValue().sinceMs()) / 1000)
+        .max()
+        .orElse(0);
   }
 
   private int waiting() {
@@ -139,7 +155,7 @@ public final class WriteAdmission {
         queues.putLast(queue.getKey(), queue.getValue());
       }
       writers.put(next.getKey(), new Turn(next.getValue().proxy(), round));
-      next.getValue().proxy().tellToWrite(next.getKey());
+      next.getValue().proxy().tellToWrite(next.getKey(), limit.usualBytesPerSecond());
       double waited = (double) context.since(next.getValue().sinceMs()) / 1000;
       context.emit(new Effect.Measured(Metric.STORE_WAIT, "write", waited));
     }

@@ -24,6 +24,11 @@ final class WriteLimit {
   private double shortest = Double.POSITIVE_INFINITY;
   private int slowTurns;
   private double capacity = Double.POSITIVE_INFINITY;
+  private double usualBytes;
+  private double usualSeconds;
+
+  /** The most writers among whom the store has been full. */
+  private int fullCrowd;
 
   int writers() {
     return (int) writers;
@@ -38,9 +43,20 @@ final class WriteLimit {
     return capacity;
   }
 
+  /** Of the last few turns. */
+  double usualBytes() {
+    return usualBytes;
+  }
+
+  /** Of the last few turns, or zero if there has been none. */
+  long usualBytesPerSecond() {
+    return usualSeconds == 0 ? 0 : (long) (usualBytes / usualSeconds);
+  }
+
   /** Forgets the capacity, which may have been that of a passing fault. */
   void forgetCapacity() {
     capacity = Double.POSITIVE_INFINITY;
+    fullCrowd = 0;
   }
 
   /**
@@ -63,7 +79,12 @@ final class WriteLimit {
     double most = full && ratio < 1 ? Math.clamp(1.5 * crowd, LEAST, writers) : shown;
     writers = Math.clamp(writers + ratio - 1, LEAST, most);
     double taken = crowd * bytes / seconds;
-    if (full || taken > capacity) {
+    double weight = usualBytes == 0 ? 1 : 1.0 / SLOW_TURNS;
+    usualBytes += weight * (bytes - usualBytes);
+    usualSeconds += weight * (seconds - usualSeconds);
+    fullCrowd = full ? Math.max(fullCrowd, crowd) : fullCrowd;
+    // The last writers of a stage are few and slow, and say nothing of what the store could take.
+    if ((full && 2 * crowd >= fullCrowd) || taken > capacity) {
       capacity = Double.isInfinite(capacity) ? taken : capacity + (taken - capacity) / SLOW_TURNS;
     }
     return full;

@@ -1,4 +1,4 @@
-package dev.mayfly.scheduler.core.leader.stragglers;
+package dev.mayfly.scheduler.core.leader.ending;
 
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Task;
@@ -11,7 +11,7 @@ import java.util.Map;
  */
 final class RemedyBudget {
   /** Less doubt than this is the jitter of heartbeats. */
-  private static final long LEAST_DOUBT_MS = 500;
+  static final long LEAST_DOUBT_MS = 500;
 
   private static final int FEW = 3;
 
@@ -31,20 +31,33 @@ final class RemedyBudget {
   }
 
   /** Each further remedy takes more doubt, so that the last has had time to work. */
-  boolean allow(Lease lease, long doubtMs, boolean silent) {
-    if ((double) doubtMs < LEAST_DOUBT_MS * Math.pow(4, tries.getOrDefault(lease.task(), 0))) {
+  boolean allow(Lease lease, Action action, Doubt doubt) {
+    Long lastMs = open.getOrDefault(lease.task(), Map.of()).get(lease);
+    boolean harmless = isHarmless(action, doubt);
+    if (harmless && lastMs != null) {
+      return true;
+    }
+    // A second silence is as likely to be bad luck as the task's doing.
+    int tried = Math.max(0, tries.getOrDefault(lease.task(), 0) - (harmless ? 1 : 0));
+    if ((double) doubt.ms() < LEAST_DOUBT_MS * Math.pow(4, tried)) {
       return false;
     }
-    Long lastMs = open.getOrDefault(lease.task(), Map.of()).get(lease);
     // Slow tasks cannot use up what is allowed for silent workers.
-    return lastMs == null ? openLeases < allowance * (silent ? 2 : 1) : doubtMs >= 2 * lastMs;
+    return lastMs == null
+        ? openLeases < allowance * (doubt.silent() ? 2 : 1)
+        : doubt.ms() >= 2 * lastMs;
   }
 
-  void place(Lease lease, long doubtMs) {
-    tries.merge(lease.task(), 1, Integer::sum);
-    if (open.computeIfAbsent(lease.task(), _ -> new HashMap<>()).put(lease, doubtMs) == null) {
-      openLeases++;
-    }
+  /** A backup loses no work, and a silence ends with its lease, so these can't go on for long. */
+  private static boolean isHarmless(Action action, Doubt doubt) {
+    return action == Action.BACKUP && doubt.silent();
+  }
+
+  void place(Lease lease, Action action, Doubt doubt) {
+    boolean first =
+        open.computeIfAbsent(lease.task(), _ -> new HashMap<>()).put(lease, doubt.ms()) == null;
+    openLeases += first ? 1 : 0;
+    tries.merge(lease.task(), first || !isHarmless(action, doubt) ? 1 : 0, Integer::sum);
   }
 
   /** The task runs well, or has finished. */

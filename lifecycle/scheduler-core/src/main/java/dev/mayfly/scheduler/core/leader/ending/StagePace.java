@@ -1,4 +1,4 @@
-package dev.mayfly.scheduler.core.leader.stragglers;
+package dev.mayfly.scheduler.core.leader.ending;
 
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.scheduler.core.leader.executors.Headway;

@@ -1,4 +1,4 @@
-package dev.mayfly.scheduler.core.leader.merging;
+package dev.mayfly.scheduler.core.leader.ending;
 
 import dev.mayfly.proto.MergeSpec;
 import dev.mayfly.proto.ObjectRef;
@@ -33,6 +33,7 @@ final class Batches {
   private static final int LEAST_SEGMENTS = 20;
 
   private final List<ObjectRef> candidates;
+  private final long candidateBytes;
   private final boolean shrinks;
   private final int leastSegments;
 
@@ -40,11 +41,13 @@ final class Batches {
   private long writtenBytes;
 
   private long writtenRows;
+  private int writtenSegments;
   private long outputRows;
 
   /** What the last merge wrote, or a guess. */
   private long outputBytes = 16 << 20;
 
+  private long largestOutputBytes;
   private int done;
   private int failed;
   private int taken;
@@ -58,9 +61,11 @@ final class Batches {
       if (merge.state() == SavedMerge.State.DONE) {
         done++;
         outputBytes = bytesOf(merge.outputs());
+        largestOutputBytes = Math.max(largestOutputBytes, outputBytes);
         outputRows = rowsOf(merge.outputs());
         writtenBytes -= outputBytes;
         writtenRows -= outputRows;
+        writtenSegments -= merge.outputs().size();
         countWritten(merge.inputs());
         double enough = merge.inputs().size() < LEAST_SEGMENTS ? SHRINKING_OF_FEW : SHRINKING;
         shrank |= (double) bytesOf(merge.inputs()) >= enough * (double) outputBytes;
@@ -75,6 +80,7 @@ final class Batches {
         merges.free().stream()
             .filter(each -> failed <= done / 4 && (shrinks || each.getSize() < SMALL_BYTES))
             .toList();
+    candidateBytes = bytesOf(candidates);
   }
 
   static long bytesOf(Collection<ObjectRef> segments) {
@@ -88,6 +94,15 @@ final class Batches {
   private void countWritten(Collection<ObjectRef> segments) {
     writtenBytes += bytesOf(segments);
     writtenRows += rowsOf(segments);
+    writtenSegments += segments.size();
+  }
+
+  int writtenSegments() {
+    return writtenSegments;
+  }
+
+  boolean shrinks() {
+    return shrinks;
   }
 
   long writtenBytes() {
@@ -109,17 +124,23 @@ final class Batches {
     return done == 0 ? (double) rowsOf(batch) / SHRINKING : (double) outputRows;
   }
 
+  /** What a merge of so many bytes will probably write. */
+  double outputOf(double bytes) {
+    return shrinks ? Math.min(bytes, (double) outputBytes) : bytes;
+  }
+
+  /** The least that would be left if all were merged. Infinite if rows don't shrink. */
+  double mergedBytes() {
+    return shrinks ? (double) Math.max(largestOutputBytes, outputBytes) : Double.POSITIVE_INFINITY;
+  }
+
   /** How many segments no batch has taken. */
   int left() {
     return candidates.size() - taken;
   }
 
   long bytes() {
-    return bytesOf(candidates);
-  }
-
-  boolean shrinks() {
-    return shrinks;
+    return candidateBytes;
   }
 
   /** Whether merges are being tried, and none has yet shown that it shrinks its rows. */
@@ -132,33 +153,39 @@ final class Batches {
    *
    * @param readable the bytes that merges can read before the stage ends
    * @param sure the most bytes that may be left unmerged, should the store be slow
+   * @param inTime the most bytes that one merge can read in good time
    * @param tooMany whether the stage's readers would need a level of mergers anyway
    */
-  List<ObjectRef> next(double readable, double sure, boolean tooMany) {
+  List<ObjectRef> next(double readable, double sure, double inTime, boolean tooMany) {
     List<ObjectRef> batch = new ArrayList<>();
     int room = Limits.INLINE_LISTS;
+    double least = LEAST_GAIN * (double) outputBytes;
+    long bytes = 0;
     for (ObjectRef segment : candidates.subList(taken, candidates.size())) {
       // Eight bytes cover what a list puts around it.
       room -= segment.getSerializedSize() + 8;
       // A bundle counts as its segments would, so that a merge gets no more of them.
       room -= Math.clamp(segment.getBundle().getLength(), 0, Limits.INLINE_LISTS / 3);
-      if (room < 0) {
+      if (room < 0 || isLong(batch, bytes, Math.max(least, inTime))) {
         break;
       }
       batch.add(segment);
+      bytes += segment.getSize();
     }
-    double least = LEAST_GAIN * (double) outputBytes;
+    boolean full = room < 0 || isLong(batch, bytes, Math.max(least, inTime));
     double wanted =
         Math.clamp(
             Math.min(readable / 5, sure), least, (double) PATIENT_GAIN * (double) outputBytes);
     boolean worthIt =
-        shrinks
-            ? (tooMany || readable >= least) && (room < 0 || (double) bytesOf(batch) >= wanted)
-            : tooMany;
-    if (!worthIt || batch.size() < (room < 0 ? 2 : leastSegments)) {
+        shrinks ? (tooMany || readable >= least) && (full || (double) bytes >= wanted) : tooMany;
+    if (!worthIt || batch.size() < (full ? 2 : leastSegments)) {
       return List.of();
     }
     taken += batch.size();
     return batch;
+  }
+
+  private static boolean isLong(List<ObjectRef> batch, long bytes, double mostBytes) {
+    return (double) bytes >= mostBytes && batch.size() >= 2 * LEAST_GAIN;
   }
 }

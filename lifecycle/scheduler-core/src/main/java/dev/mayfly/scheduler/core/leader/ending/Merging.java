@@ -1,0 +1,193 @@
+package dev.mayfly.scheduler.core.leader.ending;
+
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.PlanMerge;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.executors.Recalls;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Merge;
+import dev.mayfly.scheduler.core.state.Stage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Offers just enough merges to keep up with a stage, each short enough to end before it does. Once
+ * the stage's own tasks have finished, it offers to drop those that are not worth waiting for. If
+ * the log is slow it may repeat a record, which is refused.
+ */
+record Merging(LeaderContext context, Recalls recalls) implements Estimator {
+  /** A worker's table holds this many groups of about 100 bytes for each of its megabytes. */
+  private static final double ROWS_PER_MB = 4000;
+
+  /**
+   * A merge's tasks should take this long at most, since each keeps a task of the stage waiting.
+   */
+  private static final double LONGEST_PART_SECONDS = 6;
+
+  private static final double SHORTEST_PART_SECONDS = 1.5;
+
+  /** A task reads at least this much of each segment, to be worth its request. */
+  private static final long LEAST_READ_BYTES = 512 << 10;
+
+  /** The planner adds a level of mergers rather than have its readers make more requests. */
+  private static final int DIRECT_READS = 3072;
+
+  private static final int MOST_ON_TRIAL = 4;
+
+  @Override
+  public void offer(Forecast stage, Consumer<Option> options) {
+    Backlog backlog = stage.backlog;
+    if (backlog == null) {
+      return;
+    }
+    double bytes = backlog.unread + (double) backlog.batches.bytes();
+    int wanted =
+        Math.clamp((long) Math.ceil(bytes / backlog.taskRate / horizon(stage)), 1, backlog.most);
+    Backlog.Outcome now = backlog.outcomeWith(List.of());
+    if (stage.allFinished() && !now.late().isEmpty()) {
+      offerDrops(now, options);
+    } else {
+      offerRound(stage, backlog, 2 * wanted, now, options);
+    }
+    makeRoom(stage, backlog, wanted);
+  }
+
+  /** The time in which the backlog should be merged. */
+  private static double horizon(Forecast stage) {
+    return Math.clamp(stage.even / 8, 0.5, 60);
+  }
+
+  private static double partSeconds(Forecast stage) {
+    return Math.clamp(stage.end / 2, SHORTEST_PART_SECONDS, LONGEST_PART_SECONDS);
+  }
+
+  private void offerDrops(Backlog.Outcome outcome, Consumer<Option> options) {
+    for (Backlog.Work late : outcome.late()) {
+      Merge merge = Objects.requireNonNull(late.merge());
+      options.accept(
+          new Option(
+              Action.DROP_MERGE,
+              Reason.SLOWER_THAN_THE_READERS,
+              merge.tasks().getFirst(),
+              Math.max(0, late.seconds() - outcome.cutOff()),
+              -late.seconds() - Backlog.START_SECONDS,
+              () -> {
+                context.dropMerge(merge.tasks().getFirst(), false);
+                return true;
+              }));
+    }
+  }
+
+  /** One merge that outlasts its stage gains too little by itself, so all are offered together. */
+  private void offerRound(
+      Forecast stage,
+      Backlog backlog,
+      int wantedTasks,
+      Backlog.Outcome without,
+      Consumer<Option> options) {
+    Batches batches = backlog.batches;
+    List<PlanMerge> plans = new ArrayList<>();
+    List<Backlog.Work> round = new ArrayList<>();
+    int slots = context.settings.slots();
+    // The stage's readers take this many segments at once.
+    int few = DIRECT_READS / Math.min(slots, 64);
+    double inTime = backlog.taskRate * Math.max(SHORTEST_PART_SECONDS, stage.end / 2);
+    int tasks = openTasks(backlog);
+    while (tasks < wantedTasks
+        && !(batches.onTrial() && backlog.open.size() + plans.size() >= MOST_ON_TRIAL)) {
+      List<ObjectRef> batch =
+          batches.next(
+              backlog.rate() * stage.end,
+              sureToMove(stage, backlog),
+              inTime,
+              batches.left() + tasks > few);
+      if (batch.isEmpty()) {
+        break;
+      }
+      plans.add(planOf(batch, partsOf(batch, stage, backlog), backlog.merges.stage()));
+      round.add(backlog.workOf(batch, plans.getLast().getParts()));
+      tasks += plans.getLast().getParts();
+    }
+    if (!plans.isEmpty()) {
+      options.accept(
+          new Option(
+              Action.MERGE,
+              Reason.SPARES_THE_READERS,
+              null,
+              without.end() - backlog.outcomeWith(round).end(),
+              round.stream().mapToDouble(Backlog.Work::bytes).sum() / backlog.taskRate,
+              () -> {
+                plans.forEach(plan -> context.propose(LogRecord.newBuilder().setPlanMerge(plan)));
+                return true;
+              }));
+    }
+  }
+
+  private static int openTasks(Backlog backlog) {
+    return backlog.merges.stage().taskCount() - backlog.merges.stage().finishedCount();
+  }
+
+  /** What a slow store moves in the time left, at the rate at which the stage has written. */
+  private double sureToMove(Forecast stage, Backlog backlog) {
+    long elapsedMs = Math.max(1, context.wallMs() - stage.stage.startedAtMs());
+    return backlog.storeIsSlow()
+        ? 1000 * stage.even * (double) (backlog.batches.writtenBytes() + 1) / (double) elapsedMs
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private static PlanMerge planOf(List<ObjectRef> batch, int parts, Stage merging) {
+    Job job = merging.job();
+    return PlanMerge.newBuilder()
+        .setJob(job.id())
+        .setStage(merging.index())
+        .setEpoch(job.epoch())
+        .setParts(parts)
+        .addAllInputs(batch.stream().map(ObjectRef::getKey).toList())
+        .build();
+  }
+
+  private static int allowedParts(Backlog backlog) {
+    return Math.min(Limits.MERGE_PARTS, backlog.merges.stage().spec().getMerges().getMostParts());
+  }
+
+  /** More parts end sooner, and each reads from every segment. */
+  private int partsOf(List<ObjectRef> batch, Forecast stage, Backlog backlog) {
+    double bytes = (double) Batches.bytesOf(batch);
+    double byTime = Math.rint(bytes / backlog.taskRate / partSeconds(stage));
+    // If all segments to come were read so, their requests should take no longer than a part does.
+    double toCome = backlog.merges.free().size() + stage.running;
+    double byRequests =
+        Math.min(
+            bytes / batch.size() / LEAST_READ_BYTES,
+            Math.sqrt(bytes / backlog.taskRate * backlog.readsPerSecond / toCome));
+    // A task whose table fills passes its groups on several times, and the merge gains nothing.
+    double byMemory = backlog.batches.rowsToHold(batch) / ROWS_PER_MB / backlog.worker.memoryMb();
+    double wanted =
+        Math.max(byMemory, Math.min(backlog.most, Math.min(byTime, Math.floor(byRequests))));
+    return Math.clamp((long) Math.ceil(wanted), 1, allowedParts(backlog));
+  }
+
+  /** The task that is furthest ahead gives up its slot, since it would idle at the end. */
+  private void makeRoom(Forecast stage, Backlog backlog, int wanted) {
+    long coming =
+        backlog.merges.stage().leases().size()
+            + stage.stage.leases().size()
+            - stage.count(LiveAttempt::working);
+    long needed = Math.min(-(long) stage.spare, Math.min(wanted, openTasks(backlog)) - coming);
+    if (needed > 0) {
+      stage.inView.stream()
+          .filter(each -> each.working() && each.hasPaidItsWay() && each.headway.speed() > 0)
+          .filter(each -> stage.secondsLeft(each) > 2)
+          .sorted(Comparator.comparingDouble(stage::secondsLeft))
+          .limit(needed)
+          .forEach(each -> recalls.makeRoom(Stream.of(each)));
+    }
+  }
+}
