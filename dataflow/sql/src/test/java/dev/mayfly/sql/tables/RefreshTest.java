@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
@@ -49,6 +50,29 @@ class RefreshTest {
 
   private static List<String> notes(MaterializedView.Refresh refresh) {
     return refresh.uses().stream().map(use -> use.table() + " " + use.note()).toList();
+  }
+
+  @Test
+  void storedPartsPassThroughALevelWhoseReadersWerePlannedWithIt() throws IOException {
+    views.tester = views.tester.withSlots(32).withFaults(1);
+    views.costs = Costs.AS_IF_LARGE;
+    views.tuning = new Tuning(Tuning.TASK_PER_FILE, 0);
+    views.put("rates/a.csv", "id,rate\n" + linesOfIds(3));
+    ViewLake.View view = views.view(TOTALS);
+
+    for (int day = 3; day <= 4; day++) {
+      for (int file = 0; file < 200; file++) {
+        views.put("t/day=" + day + "/" + file + ".csv", "id,n\n" + linesOfIds(file));
+      }
+      view.refresh();
+      assertThat(view.stages).anyMatch(stage -> stage.contains("what was merged, store parts"));
+    }
+  }
+
+  private static String linesOfIds(int value) {
+    return IntStream.range(0, 600)
+        .mapToObj(id -> id + "," + value + "\n")
+        .collect(Collectors.joining());
   }
 
   @Test

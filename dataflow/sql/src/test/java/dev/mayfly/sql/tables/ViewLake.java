@@ -107,6 +107,9 @@ final class ViewLake {
     /** Its index, and then its parts' segments. */
     List<String> cached = List.of();
 
+    /** Those of its last job. */
+    List<String> stages = List.of();
+
     /** As a scheduler does while an older job runs. */
     boolean keepsReleased;
 
@@ -152,7 +155,9 @@ final class ViewLake {
 
     TableCommit.Result run(MaterializedView.Refresh planned) throws IOException {
 
-      TableCommit.Result result = tester.commit(planned.job(), List.of(base)).result();
+      JobTester.Committed committed = tester.commit(planned.job(), List.of(base));
+      stages = committed.job().stages();
+      TableCommit.Result result = committed.result();
       if (result instanceof TableCommit.NewHeads heads) {
         TableCommit.NewHead head = heads.tables().getFirst();
         List<String> released = new ArrayList<>();
