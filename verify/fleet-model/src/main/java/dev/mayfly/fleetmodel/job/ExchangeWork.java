@@ -20,8 +20,13 @@ final class ExchangeWork implements Work {
   /** Merges computed for about 50 ns a byte, with 3 bytes a row. */
   private static final double NANOS_PER_ROW = 150;
 
-  /** To join a group, work out its row and write it, in code that is still being compiled. */
-  private static final double SECONDS_PER_RESULT = 3.5e-6;
+  /** To join a group, work out its row and write it. */
+  private static final double SECONDS_PER_RESULT = 0.4e-6;
+
+  /** A view's task also writes its parts, and has the Parquet writer to load and compile. */
+  private static final double SECONDS_PER_ROW_OF_A_VIEW = 1e-6;
+
+  private static final double SECONDS_TO_BEGIN_A_TABLE = 0.27;
 
   private static final double CSV_BYTES_PER_RESULT = 40.7;
   private static final double PARQUET_BYTES_PER_RESULT = 19.6;
@@ -104,10 +109,14 @@ final class ExchangeWork implements Work {
       into.addSegments(
           file(newKey.apply(PartKeeper.extension(0)), groups, read.bytes(segments.keys)));
     }
-    double each =
-        workload.form() == Workload.Form.QUERY ? CSV_BYTES_PER_RESULT : PARQUET_BYTES_PER_RESULT;
+    boolean view = workload.form() != Workload.Form.QUERY;
+    double each = view ? PARQUET_BYTES_PER_RESULT : CSV_BYTES_PER_RESULT;
+    double seconds =
+        view
+            ? SECONDS_TO_BEGIN_A_TABLE + groups * SECONDS_PER_ROW_OF_A_VIEW
+            : groups * SECONDS_PER_RESULT;
     into.addSegments(file(newKey.apply("result"), groups, groups * each));
-    return new Flush(groups * SECONDS_PER_RESULT, 0, true, 0);
+    return new Flush(seconds, 0, true, 0);
   }
 
   private static ObjectRef.Builder file(String key, double rows, double bytes) {

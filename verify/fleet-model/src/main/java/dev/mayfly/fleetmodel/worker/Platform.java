@@ -65,6 +65,11 @@ public final class Platform {
   private final List<ModelledWorker> workers = new ArrayList<>();
   private final Map<String, ModelledWorker> everStarted = new HashMap<>();
   private final Set<Long> backups = new HashSet<>();
+
+  /** Those on lost hosts, which no longer count as running. */
+  private final Set<ModelledWorker> writtenOff = new HashSet<>();
+
+  private int running;
   private double calledUntilMs;
   private int nextHost;
   private double endedGbSeconds;
@@ -101,17 +106,24 @@ public final class Platform {
     admit(new Call(call.invocation(), call.function(), null));
   }
 
+  /** As on the rig, the platform runs no more than the leader's slots, zombies included. */
   private void admit(Call call) {
+    if (running >= site.settings().slots() && call.caller() != null) {
+      report(call, Event.InvocationResult.THROTTLED);
+      return;
+    }
     Function function = call.function();
     function.warm.removeIf(each -> !lost.isEmpty() && lost.contains(each.host));
     Sandbox warm = function.warm.pollLast();
     double wholeAtMs =
         Math.max(function.wholeAtMs, (double) site.nowMs()) + START_PERIOD_MS / STARTS_PER_FUNCTION;
     if (warm != null) {
+      running++;
       site.world().after(WARM_MS, () -> start(call, warm));
     } else if (wholeAtMs - (double) site.nowMs() > START_PERIOD_MS) {
       report(call, Event.InvocationResult.THROTTLED);
     } else {
+      running++;
       function.wholeAtMs = wholeAtMs;
       Sandbox cold = new Sandbox(nextHost(), function.memoryMb, random);
       double coldMs =
@@ -154,6 +166,7 @@ public final class Platform {
   }
 
   void ended(ModelledWorker worker, Event.InvocationResult result) {
+    running -= writtenOff.remove(worker) ? 0 : 1;
     endedGbSeconds += gbSecondsOf(worker);
     if (result == Event.InvocationResult.RETURNED && worker.sandbox.health == 1) {
       worker.call.function().warm.add(worker.sandbox);
@@ -176,9 +189,12 @@ public final class Platform {
         lost.add(hosts.get(index));
       }
     }
-    workers.stream()
-        .filter(worker -> worker.isAlive() && lost.contains(worker.host()))
-        .forEach(worker -> worker.freeze(durationMs));
+    for (ModelledWorker worker : workers) {
+      if (worker.isAlive() && lost.contains(worker.host()) && writtenOff.add(worker)) {
+        running--;
+        worker.freeze(durationMs);
+      }
+    }
   }
 
   /** Those that are alive, and those that have ended in this round. */
