@@ -30,6 +30,7 @@ class JobOptions(TypedDict, total=False):
     lookup: str | list[str] | None
     allow_loop: bool
     replace: bool
+    replace_newer: bool
     name: str | None
     deadline: str | datetime.timedelta | None
     max_cost: float | None
@@ -220,11 +221,13 @@ class Job:
         max_cost: float | None = None,
         repeatable: bool = False,
         jar: LocalPath | None = None,
+        replace_newer: bool = False,
     ) -> Job:
         """Starts a job that goes on from this failed one's work, as `mayfly resume` does."""
         options = {"deadline": deadline, "max_cost": max_cost, "repeatable": repeatable}
         more = {"jar": None if jar is None else os.fspath(jar), "detach": True}
-        started = self._cluster._call("resume", [self.id], {**options, **more})
+        newer = {"replace_newer": replace_newer}
+        started = self._cluster._call("resume", [self.id], {**options, **more, **newer})
         return Job(self._cluster, started["id"])
 
     def cancel(self) -> None:

@@ -24,6 +24,7 @@ class StatementOptions(TypedDict, total=False):
     """The session's properties that have these names after `mayfly.`."""
 
     key: str | None
+    replace_newer: bool | None
     deadline: str | datetime.timedelta | None
     max_cost: float | None
     priority: int | None

@@ -126,6 +126,21 @@ public final class MayflyClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Submits the next phase of a job.
+   *
+   * @param first what its first phase was planned on, whose load it keeps, so that a resume has the
+   *     same tasks
+   */
+  public JobStatus submitPhase(JobStatus job, Submission.Transacting planning, StoreCatalog first)
+      throws IOException {
+    try (ListingOnWorkers listings = new ListingOnWorkers(this, job.limits(), notices)) {
+      StoreCatalog bucket = StoreCatalog.open(store, api::cluster, true, listings, notices);
+      return submitter.submitPhase(
+          job, planning, bucket.forLoad(first.slots(), first.speeds().share()));
+    }
+  }
+
   /** The last of the jobs that have gone on with this one's very request, or else itself. */
   public JobStatus lastHeir(String job) throws IOException {
     JobStatus status = api.status(job);

@@ -11,13 +11,14 @@ import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.Statement;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
+import dev.mayfly.statements.plan.UsedNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -26,25 +27,26 @@ import java.util.stream.Stream;
  * don't count. Nor do the versions at the query's own output path, since the leader checks that the
  * newest was made from the key's result.
  */
-record EarlierInputs(Planning planning, SqlFile file, int place, String output) {
+record EarlierInputs(Planning planning, List<Script> steps, String output) {
   List<String> in(StoreCatalog storage) throws IOException {
     List<String> inputs = new ArrayList<>();
-    for (int earlier = 0; earlier < place; earlier++) {
-      for (Script step : file.stepsAt(earlier)) {
-        try {
-          inputs.addAll(planning.run(storage.aside(), catalog -> of(step, catalog)));
-        } catch (SqlException | BadInputException e) {
-          // That is no change if it was so the first time too, since the file drops what this
-          // reads.
-          inputs.add("unreadable");
-        }
+    for (Script step : steps) {
+      try {
+        inputs.addAll(planning.run(storage.aside(), catalog -> of(step, catalog)));
+      } catch (SqlException | BadInputException e) {
+        // That is no change if it was so the first time too, since the file drops what this
+        // reads.
+        inputs.add("unreadable");
       }
     }
     return inputs;
   }
 
   private List<String> of(Script step, CatalogReader catalog) throws IOException {
-    StatementPlanner.Source source = StatementText.plannerOf(step, catalog).source().orElse(null);
+    StatementPlanner.Source source =
+        new StatementPlanner(step, catalog, catalog.storage()::columns, List::of)
+            .source()
+            .orElse(null);
     if (source == null) {
       return List.of();
     }
@@ -69,6 +71,8 @@ record EarlierInputs(Planning planning, SqlFile file, int place, String output) 
   }
 
   private boolean isWritten(EntryName name) {
-    return IntStream.range(0, place).anyMatch(at -> file.targetsAt(at).contains(name));
+    return steps.stream()
+        .anyMatch(
+            step -> UsedNames.nameOf(((Statement.Change) step.statement()).target()).equals(name));
   }
 }

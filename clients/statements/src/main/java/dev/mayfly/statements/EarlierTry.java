@@ -1,8 +1,9 @@
 package dev.mayfly.statements;
 
-import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.catalog.KeyTry;
+import dev.mayfly.sql.script.Place;
+import dev.mayfly.statements.plan.RetryGuard;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ public record EarlierTry(Map<String, String> origin) {
 
   private static final String RESUMES = "resumes";
   private static final String RETRIES = "retries";
-  private static final String ONLY_CLOCK = "only the clock";
+  private static final String REPLAYS = "replays";
 
   /** The same, for the job that resumes it. */
   EarlierTry resumedFrom(String job) {
@@ -39,24 +40,45 @@ public record EarlierTry(Map<String, String> origin) {
     return SessionOrigin.in(origin).map(session -> session.clock().instant());
   }
 
-  /** Whether the statement had been given up, and has been taken up again without a resume. */
-  boolean isRetried() {
-    return origin.containsKey(RETRIES);
-  }
-
-  /** Whether it noted what it found under the names that it writes, as no job of 0.5.0 did. */
-  boolean hasNotes() {
-    return origin.containsKey(RecipeInSource.TRY) && !isOnlyAClock();
-  }
-
-  /** Whether all that is known of it is its clock, as of an earlier statement of its file. */
-  boolean isOnlyAClock() {
-    return origin.containsKey(ONLY_CLOCK);
-  }
-
-  /** The same, for a try that may replace nothing which has been written since. */
+  /** The same, for a statement that had been given up and is taken up again without a resume. */
   EarlierTry retried() {
-    return hasNotes() ? with(Map.of(RETRIES, "")) : this;
+    return with(Map.of(RETRIES, ""));
+  }
+
+  /** What keeps the next try from undoing newer work. */
+  RetryGuard guard(Session session, Place place) {
+    Instant now = session.clock().instant();
+    Instant then = clock().orElse(now);
+    boolean isFree = session.replacesNewer() || origin.containsKey(REPLAYS);
+    boolean sameDay = session.dayAt(then).equals(session.dayAt(now));
+    return new RetryGuard(
+        !session.replacesNewer() && (origin.containsKey(RESUMES) || origin.containsKey(RETRIES)),
+        readings ->
+            !isFree
+                && !then.equals(now)
+                && readings.stream()
+                    .anyMatch(reading -> !(sameDay && reading.startsWith("current_date"))),
+        origin,
+        then,
+        what -> refusal(what, session),
+        place);
+  }
+
+  private String refusal(String what, Session session) {
+    String advice = "If it is still wanted, send it again with --replace-newer";
+    if (resumes().isPresent()) {
+      return "job %s can't be resumed: %s since. If it is still wanted, resume it with --replace-newer"
+          .formatted(resumes().get(), what);
+    } else if (!origin.containsKey(RETRIES)) {
+      return "%s since the statement read the clock, so another try could undo newer work. %s"
+          .formatted(what, advice);
+    }
+    return session.key() == null
+        ? what
+            + " since its client has gone, so another try could undo newer work. If it is still"
+            + " wanted, send it again"
+        : "%s since an earlier try of this key failed, so a retry could undo newer work. %s or under a new key"
+            .formatted(what, advice);
   }
 
   /**
@@ -70,7 +92,7 @@ public record EarlierTry(Map<String, String> origin) {
     EarlierTry then = sentAt == null ? this : with(SessionOrigin.ofClock(sentAt));
     boolean sameDay = then.day().equals(day());
     if (found.isEmpty()) {
-      return sameDay ? NONE : then.with(Map.of(ONLY_CLOCK, ""));
+      return sameDay ? NONE : then;
     }
     Map<String, String> notes = new HashMap<>();
     found.forEach((name, note) -> notes.put(KeyTry.FOUND + name, note));
@@ -82,9 +104,8 @@ public record EarlierTry(Map<String, String> origin) {
    * replay of an earlier night, and so is no newer work.
    */
   EarlierTry replayed(@Nullable Instant sentAt) {
-    Map<String, String> then = new HashMap<>(sentAgain(sentAt, Map.of()).origin);
-    then.keySet().removeAll(Set.of(RecipeInSource.TRY, ONLY_CLOCK));
-    return new EarlierTry(then);
+    EarlierTry then = sentAgain(sentAt, Map.of());
+    return then.equals(NONE) ? NONE : then.with(Map.of(REPLAYS, ""));
   }
 
   /** What a new send of an output's query takes from this try, which has failed: only a clock. */
@@ -103,15 +124,18 @@ public record EarlierTry(Map<String, String> origin) {
     return SessionOrigin.in(origin).map(session -> session.dayAt(session.clock().instant()));
   }
 
-  /** Has a try tell the next that the statement has been resumed or retried, and from what. */
+  /**
+   * Has a try tell the next that the statement has been resumed or retried, and what the first
+   * found.
+   */
   Submission passOn(Submission next) {
     Map<String, String> marks = new HashMap<>(origin);
     marks
         .keySet()
         .removeIf(
             name ->
-                !Set.of(RESUMES, RETRIES).contains(name)
-                    && !(isRetried() && name.startsWith(KeyTry.FOUND)));
+                !Set.of(RESUMES, RETRIES, REPLAYS).contains(name)
+                    && !name.startsWith(KeyTry.FOUND));
     return next.madeFrom(marks);
   }
 }

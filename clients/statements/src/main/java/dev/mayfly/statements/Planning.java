@@ -39,8 +39,7 @@ record Planning(MayflyClient client, SystemTables system, InstantSource clock, Z
               client.bucket(),
               new WholeObjects(client),
               system,
-              client.api()::me,
-              () -> client.api().level().level());
+              client.api()::me);
       AtomicReference<@Nullable Instant> now = new AtomicReference<>();
       InstantSource once =
           () ->

@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ public record PreparedJob(
     MayflyClient client, Path jar, String className, List<String> arguments, Session session) {
   /** For a job that ends with {@code write}. */
   public Submission publishingAt(String output) {
-    return submission(OutputPaths.normalise(output), null, EarlierTry.NONE);
+    return submission(OutputPaths.normalise(output), null);
   }
 
   /**
@@ -38,12 +37,8 @@ public record PreparedJob(
     return new PreparedChange(
         client,
         "INSERT",
-        key,
-        earlier -> submission(Submission.NO_OUTPUT, key, earlier),
-        null,
-        null,
-        new AtomicReference<>(),
-        _ -> {});
+        new KeyedSends(client, key),
+        (_, _) -> submission(Submission.NO_OUTPUT, key));
   }
 
   private List<String> wordsOf(byte[] code) {
@@ -51,7 +46,7 @@ public record PreparedJob(
     return Stream.concat(Stream.of(digest, className), arguments.stream()).toList();
   }
 
-  private Submission submission(String output, @Nullable CommitKey key, EarlierTry earlier) {
+  private Submission submission(String output, @Nullable CommitKey key) {
     Instant now = session.clock().instant();
     var scope =
         new Planning(
@@ -62,13 +57,10 @@ public record PreparedJob(
     boolean appends = output.equals(Submission.NO_OUTPUT);
     Submission.TablePlanning planning =
         (job, storage) ->
-            new NewerWork(earlier, StatementText.NONE, session)
-                .plan(
-                    scope,
-                    storage,
-                    catalog ->
-                        new DataflowPlanner(catalog, session.sql())
-                            .plan(job, arguments, appends, key));
+            scope.run(
+                storage,
+                catalog ->
+                    new DataflowPlanner(catalog, session.sql()).plan(job, arguments, appends, key));
     return Submission.ofTableJob(jar, className, arguments, planning, output)
         .limitedTo(session.limits())
         .madeFrom(SessionOrigin.of(session, now));

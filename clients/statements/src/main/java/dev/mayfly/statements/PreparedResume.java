@@ -14,7 +14,9 @@ import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -31,16 +33,30 @@ import org.jspecify.annotations.Nullable;
  * @param limits each that is null is the failed job's. All count from the new job's submit
  * @param repeatable as in {@link Submission#repeatable}, unless the failed job has declared it
  * @param jar where a Java job's JAR is now, or null if it has not moved
+ * @param replacesNewer as {@link Session#replacesNewer}
  */
 public record PreparedResume(
-    MayflyClient client, String job, JobLimits limits, boolean repeatable, @Nullable Path jar) {
+    MayflyClient client,
+    String job,
+    JobLimits limits,
+    boolean repeatable,
+    @Nullable Path jar,
+    boolean replacesNewer) {
+  public PreparedResume(
+      MayflyClient client, String job, JobLimits limits, boolean repeatable, @Nullable Path jar) {
+    this(client, job, limits, repeatable, jar, false);
+  }
 
   public static PreparedResume of(MayflyClient client, String job) {
     return new PreparedResume(client, job, JobLimits.DEFAULTS, false, null);
   }
 
   public PreparedResume limitedTo(JobLimits newLimits) {
-    return new PreparedResume(client, job, newLimits, repeatable, jar);
+    return new PreparedResume(client, job, newLimits, repeatable, jar, replacesNewer);
+  }
+
+  public PreparedResume replacingNewer(boolean declared) {
+    return new PreparedResume(client, job, limits, repeatable, jar, declared);
   }
 
   /**
@@ -57,7 +73,7 @@ public record PreparedResume(
   }
 
   /** The same. After a conflict it is planned again, as any statement is. */
-  public JobStatus run(PreparedChange.Follower follower) throws IOException {
+  public JobStatus run(Follower follower) throws IOException {
     var driver = new StatementDriver(client, follower);
     StatementStatus statement = client.api().catalog().statement(job);
     JobStatus last = statement.asOneJob();
@@ -88,7 +104,10 @@ public record PreparedResume(
   }
 
   private TryPlanner plannerOf(JobStatus failed, Recipe recipe) throws IOException {
-    return Replanning.of(client, failed, recipe, jar)
+    // The declaration is about the work that its user has seen, so each resume needs its own.
+    Map<String, String> origin = new HashMap<>(recipe.origin());
+    origin.compute(SessionOrigin.REPLACES_NEWER, (_, _) -> replacesNewer ? "" : null);
+    return Replanning.of(client, failed, recipe.withOrigin(origin), jar)
         .with(plain -> keyed(plain, failed).repeatable(repeatable || recipe.repeatable()));
   }
 

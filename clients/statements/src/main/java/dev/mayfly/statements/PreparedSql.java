@@ -4,15 +4,18 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
-import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.sql.script.ExternalTable;
+import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
@@ -20,7 +23,11 @@ import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.RowShelf;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
+import dev.mayfly.statements.plan.RetryGuard;
 import dev.mayfly.statements.plan.StatementPlanner;
+import dev.mayfly.statements.plan.UsedNames;
+import dev.mayfly.statements.transaction.Phase;
+import dev.mayfly.statements.transaction.PhaseSender;
 import dev.mayfly.tables.MaterializedView;
 import java.io.IOException;
 import java.time.Instant;
@@ -28,7 +35,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -43,37 +49,30 @@ import org.jspecify.annotations.Nullable;
  * its clock stays at the time when it was read.
  */
 public final class PreparedSql {
-  private static final String LATER = "later statements";
 
   /** A refresh looks through this many for one that found a stored part damaged. */
   private static final int RECENT_FAILURES = 200;
 
-  /** The level from which a query's listing covers its {@link EarlierInputs}. */
-  private static final int EARLIER_INPUTS_LEVEL = 6;
-
   private final MayflyClient client;
   private final SystemTables system;
-  private final SqlFile file;
-  private final int place;
+  private final FilePart file;
   private final Session session;
   private final Script script;
 
-  PreparedSql(MayflyClient client, SystemTables system, SqlFile file, int place) {
+  PreparedSql(MayflyClient client, SystemTables system, FilePart file) {
     this.client = client;
     this.system = system;
     this.file = file;
-    this.place = place;
-    session = file.sessionAt(place);
-    script = file.scriptAt(place);
+    session = file.session();
+    script = file.script();
     if (!session.trusted()) {
+      script.steps().forEach(PreparedSql::refuseLocations);
       refuseLocations(script);
     }
   }
 
   private static void refuseLocations(Script script) {
-    if (script.statement() instanceof Statement.Transaction(List<Script> steps)) {
-      steps.forEach(PreparedSql::refuseLocations);
-    }
+
     List<ExternalTable> named = new ArrayList<>(script.tables().values());
     if (script.statement() instanceof Statement.CreateExternalTable create) {
       named.add(create.table());
@@ -104,7 +103,7 @@ public final class PreparedSql {
       return Optional.empty();
     }
     try {
-      Plan rows = new PreparedSql(client, system.withoutShelf(), file, place).rows();
+      Plan rows = new PreparedSql(client, system.withoutShelf(), file).rows();
       return Optional.of(new Outcome.Rows(rows.schema(), LocalRun.rows(rows)));
     } catch (RowShelf.Needed tooLarge) {
       if (system.hasShelf()) {
@@ -119,7 +118,7 @@ public final class PreparedSql {
         .catalog()
         .inOneState(
             storage ->
-                planningAt(file.received)
+                planningAt(file.received())
                     .run(storage, catalog -> plannerIn(catalog).rows().findFirst().orElseThrow()));
   }
 
@@ -130,27 +129,59 @@ public final class PreparedSql {
    */
   public PlannedTransaction plan(StoreCatalog storage, Function<Plan, Output> write)
       throws IOException {
-    return script.statement() instanceof Statement.Change change
-        ? plan(storage, change, file.keyAt(place, client.api()), EarlierTry.NONE)
-        : planningAt(file.received).run(storage, checked(planner -> planner.query(write)));
+    return changeType().isPresent()
+        ? plan(storage, commitKey(), EarlierTry.NONE, _ -> {})
+        : planningAt(file.received()).run(storage, catalog -> plannerIn(catalog).query(write));
   }
 
   private PlannedTransaction plan(
-      StoreCatalog storage, Statement.Change change, @Nullable CommitKey key, EarlierTry earlier)
+      StoreCatalog storage, @Nullable CommitKey key, EarlierTry earlier, Consumer<Follower> rest)
       throws IOException {
-    Planning.Step<CatalogReader, PlannedTransaction> step =
-        checked(planner -> planner.change(change, key, !earlier.equals(EarlierTry.NONE)));
-    if (!(change instanceof Statement.RefreshMaterializedView) || earlier.resumes().isPresent()) {
-      Planning planning = planningAt(earlier.clock().orElse(file.received));
-      return new NewerWork(earlier, StatementText.at(file, place), session)
-          .plan(planning, storage, new Staging(planning, file, place).guarding(storage, step));
+    Place place = ((Statement.Change) script.statement()).target().place();
+    boolean isRetry = !earlier.equals(EarlierTry.NONE);
+    if (script.statement() instanceof Statement.RefreshMaterializedView
+        && earlier.resumes().isEmpty()) {
+      // A refresh reads the clock after its view's head, so no earlier refresh had a later time.
+      var read = new AtomicReference<>(file.received());
+      InstantSource clock = () -> read.updateAndGet(_ -> session.clock().instant());
+      return new Planning(client, system, clock, session.sql().timeZone())
+          .run(
+              storage,
+              catalog ->
+                  plannerIn(catalog).change(key, isRetry, EarlierTry.NONE.guard(session, place)))
+          .noting(SessionOrigin.ofClock(Objects.requireNonNull(read.get())));
     }
-    // A refresh reads the clock after its view's head, so no earlier refresh had a later time.
-    var read = new AtomicReference<>(file.received);
-    InstantSource clock = () -> read.updateAndGet(_ -> session.clock().instant());
-    return new NewerWork(EarlierTry.NONE, StatementText.at(file, place), session)
-        .plan(new Planning(client, system, clock, session.sql().timeZone()), storage, step)
-        .noting(SessionOrigin.ofClock(Objects.requireNonNull(read.get())));
+    Planning planning = planningAt(earlier.clock().orElse(file.received()));
+    RetryGuard guard = earlier.guard(session, place);
+    return planning.run(
+        storage,
+        catalog ->
+            script.statement() instanceof Statement.Transaction
+                ? firstPhase(
+                    planning, Phase.first(script, key, guard, catalog), catalog.level(), rest)
+                : plannerIn(catalog).change(key, isRetry, guard));
+  }
+
+  private PlannedTransaction firstPhase(
+      Planning planning, Phase first, int level, Consumer<Follower> rest) throws IOException {
+    if (file.isJoined() && level < Phase.LEVEL) {
+      throw script
+          .place()
+          .error(
+              SqlException.Code.NOT_SUPPORTED,
+              "A file with a key is one transaction, which needs the cluster to be at level %d. Until it is, send each statement under a key of its own"
+                  .formatted(Phase.LEVEL));
+    }
+    PlannedTransaction planned = first.plan();
+    var sender = new PhaseSender(client, (storage, phase) -> planning.run(storage, phase::with));
+    rest.accept(planned.phase() == null ? job -> job : job -> sender.sendAfter(first, job));
+    return planned;
+  }
+
+  private @Nullable CommitKey commitKey() throws IOException {
+    return session.key() == null
+        ? null
+        : new EarlierKeys(client.api().catalog()).of(session.key(), script);
   }
 
   /**
@@ -161,21 +192,11 @@ public final class PreparedSql {
     if (last != null && (!last.state().ended() || last.state() == JobState.SUCCEEDED)) {
       return this;
     }
-    return (last == null ? EarlierTry.NONE : Replanning.earlierTry(client, last.id()))
-        .forRetry(new EarlierTry(SessionOrigin.of(session, file.received)), file.sentAt.get())
+    return (last == null ? EarlierTry.NONE : Recipes.earlierTry(client, last.id()))
+        .forRetry(new EarlierTry(SessionOrigin.of(session, file.received())), file.sentAt().get())
         .clock()
-        .map(then -> new PreparedSql(client, system, file.receivedAt(then), place))
+        .map(then -> new PreparedSql(client, system, file.receivedAt(then)))
         .orElse(this);
-  }
-
-  private Planning.Step<CatalogReader, PlannedTransaction> checked(
-      Planning.Step<StatementPlanner, PlannedTransaction> step) {
-    return catalog -> {
-      StatementPlanner planner = plannerIn(catalog);
-      PlannedTransaction planned = step.with(planner);
-      return new EarlierSteps(planningAt(file.received), file, place)
-          .check(planned, planner.compiled(), catalog);
-    };
   }
 
   private Planning planningAt(Instant now) {
@@ -231,14 +252,14 @@ public final class PreparedSql {
           return output.write(rows);
         };
     Submission query = output.submission("query", List.of(hash()), storage -> plan(storage, write));
-    JobStatus job = client.submit(options.apply(inSession(query, file.received)), reserved);
+    JobStatus job = client.submit(options.apply(inSession(query, file.received())), reserved);
     return new Outcome.Query(job, columns.get());
   }
 
   /** The commit that it would repeat, as things stand. This starts nothing. */
   public Optional<Outcome.Finished> earlierCommit() throws IOException {
     String type = changeType().orElse(null);
-    CommitKey key = type == null ? null : file.keyAt(place, client.api());
+    CommitKey key = type == null ? null : commitKey();
     return type == null || key == null
         ? Optional.empty()
         : Optional.ofNullable(client.api().catalog().key(key, List.of()).repeat())
@@ -247,35 +268,46 @@ public final class PreparedSql {
 
   /** Only for a statement that has a {@link #changeType}. */
   public PreparedChange asChange() throws IOException {
-    CommitKey key = file.keyAt(place, client.api());
-    Statement.Change change = (Statement.Change) script.statement();
+    CommitKey key = commitKey();
+    List<EntryName> targets = UsedNames.writtenBy(script);
     return new PreparedChange(
         client,
-        change.type(),
-        key,
-        earlier -> submission(change, key, earlier),
-        new OwnDrops(file, place),
-        new FileNotes(planningAt(file.received), file, place),
-        file.sentAt,
-        commit -> {
-          new UndoneColumns(planningAt(file.received), file.changesAt(place)).refuse(commit);
-          file.committed(place, commit);
-        });
+        changeType().orElseThrow(),
+        new KeyedSends(client, key, targets, file.sentAt(), asked -> statusOf(asked, targets)),
+        (earlier, rest) -> submission(key, earlier, rest));
+  }
+
+  private CommitKeyStatus statusOf(CommitKey key, List<EntryName> targets) throws IOException {
+    CommitKeyStatus known;
+    try {
+      known = client.api().catalog().key(key, targets);
+    } catch (RefusedException e) {
+      known =
+          new CommitKeyStatus(
+              new EarlierKeys(client.api().catalog()).repeatOf(file, e), null, null);
+    }
+    if (known.repeat() != null && !file.isJoined()) {
+      new UndoneColumns(
+              planningAt(file.received()),
+              script.steps().stream().map(step -> (Statement.Change) step.statement()).toList())
+          .refuse(known.repeat());
+    }
+    return known;
   }
 
   private Submission submission(
-      Statement.Change change, @Nullable CommitKey key, EarlierTry earlier) {
+      @Nullable CommitKey key, EarlierTry earlier, Consumer<Follower> rest) {
     Submission.Transacting work =
         storage -> {
-          PlannedTransaction planned = plan(storage, change, key, earlier);
-          if (planned.transaction().writes().isEmpty() && session.key() == null) {
+          PlannedTransaction planned = plan(storage, key, earlier, rest);
+          if (planned.transaction().writes().isEmpty() && key == null && planned.phase() == null) {
             throw new PreparedChange.NothingToCommit();
           }
           return planned;
         };
-    String name = change.type().toLowerCase(Locale.ROOT);
+    String name = changeType().orElseThrow().toLowerCase(Locale.ROOT);
     Submission plain = Submission.transacting(name, List.of(hash()), work, Submission.NO_OUTPUT);
-    return inSession(plain, earlier.clock().orElse(file.received));
+    return inSession(plain, earlier.clock().orElse(file.received()));
   }
 
   private Submission inSession(Submission plain, Instant now) {
@@ -283,32 +315,7 @@ public final class PreparedSql {
         .limitedTo(session.limits())
         .describedAs(description())
         .madeFrom(SessionOrigin.of(session, now))
-        .madeFrom(origin(file.sql, file.size() - place - 1));
-  }
-
-  /** What says which statement of a text a job was made from. */
-  static Map<String, String> origin(String sql, int laterStatements) {
-    return Map.of(RecipeInSource.SQL, sql, LATER, String.valueOf(laterStatements));
-  }
-
-  /** The statement that a job was made from, if it was. */
-  static Optional<PreparedSql> in(Map<String, String> origin, MayflyClient client) {
-    String later = origin.get(LATER);
-    String sql = origin.get(RecipeInSource.SQL);
-    if (later == null) {
-      return Optional.empty();
-    } else if (sql == null) {
-      throw Replanning.tooLong();
-    }
-    Session session = SessionOrigin.in(origin).orElseThrow();
-    List<Script> scripts = Script.readAll(sql, session.sql());
-    int place = scripts.size() - Integer.parseInt(later) - 1;
-    return Optional.of(
-        new PreparedSql(
-            client,
-            new SystemTables(List.of()),
-            SqlFile.around(sql, scripts, place, origin),
-            place));
+        .madeFrom(file.origin());
   }
 
   /** The submit of a query that is published. Its planning must write the same files. */
@@ -317,18 +324,16 @@ public final class PreparedSql {
     Submission.Transacting work =
         storage -> {
           PlannedTransaction planned = query.plan(storage);
-          if (place > 0
-              && session.key() != null
-              && !output.startsWith(Layout.PRINTED)
-              && client.api().level().level() >= EARLIER_INPUTS_LEVEL) {
+          if (file.first() > 0 && session.key() != null && !output.startsWith(Layout.PRINTED)) {
             storage.willFollow(
-                new EarlierInputs(planningAt(file.received), file, place, output).in(storage));
+                new EarlierInputs(planningAt(file.received()), file.earlierSteps(), output)
+                    .in(storage));
           }
           return planned;
         };
     return inSession(
-            Submission.transacting(name, files.source(file.sql, session.sql()), work, output),
-            file.received)
+            Submission.transacting(name, files.source(file.sql(), session.sql()), work, output),
+            file.received())
         .madeFrom(files.origin());
   }
 
@@ -341,6 +346,6 @@ public final class PreparedSql {
     StringBuilder text = new StringBuilder();
     new TreeMap<>(session.sql().parameters())
         .forEach((name, value) -> text.append("-- --param " + name + "=" + value + "\n"));
-    return text + file.sql;
+    return text + file.sql();
   }
 }

@@ -4,12 +4,12 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.ClassOrigin;
 import dev.mayfly.client.submit.Recipe;
-import dev.mayfly.client.submit.RecipeInSource;
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.statements.catalog.SystemTables;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,23 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Makes a job's planner again from its {@link Recipe}, for a resume or for its next try. */
 final class Replanning {
   private Replanning() {}
-
-  /** The recipe that a job's source keeps, which outlasts its work. */
-  static Optional<Recipe> recipeOf(MayflyClient client, String job) throws IOException {
-    JobSource source = client.api().source(job);
-    return DetachedSql.isIn(source)
-        ? Optional.of(DetachedSql.recipe(source, client.api().status(job).output()))
-        : RecipeInSource.read(source);
-  }
-
-  static EarlierTry earlierTry(MayflyClient client, String job) throws IOException {
-    return recipeOf(client, job).map(kept -> new EarlierTry(kept.origin())).orElse(EarlierTry.NONE);
-  }
-
-  static BadInputException tooLong() {
-    return new BadInputException(
-        "its text is too long for its job to keep, so only its sender can plan it again");
-  }
 
   /**
    * The planner of a job, with the recipe's options.
@@ -62,7 +45,10 @@ final class Replanning {
       throws IOException {
     String output = job.output();
     boolean commits = output.equals(Submission.NO_OUTPUT);
-    PreparedSql sql = PreparedSql.in(origin, client).orElse(null);
+    PreparedSql sql =
+        FilePart.in(origin)
+            .map(part -> new PreparedSql(client, new SystemTables(List.of()), part))
+            .orElse(null);
     ResultFiles files = ResultFiles.in(origin).orElse(null);
     if (sql != null && commits) {
       return sql.asChange();

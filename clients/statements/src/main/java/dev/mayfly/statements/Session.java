@@ -14,9 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param key under which a change commits at most once, whoever sends it. A query ignores it
  * @param trusted whether the SQL may name locations in storage
  * @param clock is read once for each statement, for {@code current_date} and {@code now()}
+ * @param replacesNewer whether a retry of its key may replace what has been written since the first
+ *     send
  */
 public record Session(
-    SqlSettings sql, @Nullable String key, JobLimits limits, boolean trusted, InstantSource clock) {
+    SqlSettings sql,
+    @Nullable String key,
+    JobLimits limits,
+    boolean trusted,
+    InstantSource clock,
+    boolean replacesNewer) {
   public static final Session DEFAULT =
       new Session(SqlSettings.DEFAULT, null, JobLimits.DEFAULTS, true);
 
@@ -24,9 +31,26 @@ public record Session(
     this(sql, key, limits, trusted, InstantSource.system());
   }
 
+  public Session(
+      SqlSettings sql,
+      @Nullable String key,
+      JobLimits limits,
+      boolean trusted,
+      InstantSource clock) {
+    this(sql, key, limits, trusted, clock, false);
+  }
+
+  public Session replacingNewer(boolean declared) {
+    return new Session(sql, key, limits, trusted, clock, declared);
+  }
+
+  Session on(InstantSource other) {
+    return new Session(sql, key, limits, trusted, other, replacesNewer);
+  }
+
   /** Stops the clock at a time. */
   public Session at(Instant time) {
-    return new Session(sql, key, limits, trusted, InstantSource.fixed(time));
+    return on(InstantSource.fixed(time));
   }
 
   LocalDate dayAt(Instant time) {
@@ -34,7 +58,7 @@ public record Session(
   }
 
   public Session withSql(SqlSettings settings) {
-    return new Session(settings, key, limits, trusted, clock);
+    return new Session(settings, key, limits, trusted, clock, replacesNewer);
   }
 
   public Session inSchema(@Nullable String schema) {
@@ -46,10 +70,10 @@ public record Session(
   }
 
   public Session withKey(@Nullable String commitKey) {
-    return new Session(sql, commitKey, limits, trusted, clock);
+    return new Session(sql, commitKey, limits, trusted, clock, replacesNewer);
   }
 
   public Session limitedTo(JobLimits newLimits) {
-    return new Session(sql, key, newLimits, trusted, clock);
+    return new Session(sql, key, newLimits, trusted, clock, replacesNewer);
   }
 }

@@ -16,6 +16,9 @@ import java.util.Optional;
 final class SessionOrigin {
   private static final String PARAMETER = "parameter ";
 
+  /** Present if its user has declared that newer work is to be replaced. */
+  static final String REPLACES_NEWER = "replaces newer";
+
   private SessionOrigin() {}
 
   /** The time is the one that the statement took for the present. */
@@ -28,6 +31,9 @@ final class SessionOrigin {
     origin.put("dialect", sql.dialect().name());
     origin.put("zone", sql.timeZone().getId());
     origin.put("trusted", String.valueOf(session.trusted()));
+    if (session.replacesNewer()) {
+      origin.put(REPLACES_NEWER, "");
+    }
     origin.putAll(ofClock(now));
     sql.parameters().forEach((name, value) -> origin.put(PARAMETER + name, value));
     return origin;
@@ -62,6 +68,9 @@ final class SessionOrigin {
             origin.get("key"),
             JobLimits.DEFAULTS,
             Boolean.parseBoolean(origin.get("trusted")));
-    return Optional.of(session.at(Instant.EPOCH.plusNanos(Long.parseLong(clock))));
+    return Optional.of(
+        session
+            .replacingNewer(origin.containsKey(REPLACES_NEWER))
+            .at(Instant.EPOCH.plusNanos(Long.parseLong(clock))));
   }
 }

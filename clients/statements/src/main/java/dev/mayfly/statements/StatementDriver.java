@@ -6,40 +6,24 @@ import dev.mayfly.client.Parallel;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.http.SchedulerApi;
-import dev.mayfly.client.submit.NoJobNeeded;
 import dev.mayfly.client.submit.Recipe;
-import dev.mayfly.client.submit.RecipeInSource;
-import dev.mayfly.client.submit.Submission;
-import dev.mayfly.scheduler.api.CloseRequest;
 import dev.mayfly.scheduler.api.Closing;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.StatementStatus;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a statement to its one outcome, for every kind of client. The leader says whether another
- * try is due, and under which submit key, so any number of drivers start one job between them. A
- * try that starts no job closes that key. So an outcome that is reported is in the log, and is
- * final.
+ * Takes any statement to its one outcome, and can plan its {@link Tries} from what its job has
+ * kept.
  */
-public record StatementDriver(MayflyClient client, PreparedChange.Follower follower) {
+public record StatementDriver(MayflyClient client, Follower follower) {
   /** How long a client that can't make a try waits for the statement's sender to make it. */
   private static final Duration SENDERS_TURN = Duration.ofSeconds(30);
 
   private static final Duration POLL = Duration.ofMillis(250);
-
-  /** Stops the submit of a try that is no longer due. */
-  private static final class NotDue extends NoJobNeeded {
-    private static final long serialVersionUID = 1;
-  }
 
   /** One that waits silently. */
   public StatementDriver(MayflyClient client) {
@@ -58,74 +42,32 @@ public record StatementDriver(MayflyClient client, PreparedChange.Follower follo
     try {
       first = client.api().status(job);
     } catch (RefusedException | UnavailableException e) {
-      throw mayPass(e) ? stillOpen(job, String.valueOf(e.getMessage())) : e;
+      throw Tries.mayPass(e) ? Tries.stillOpen(job, String.valueOf(e.getMessage())) : e;
     }
     return finish(first, null);
   }
 
   /** The same, with the sender's own planner. It returns early if the follower does. */
   public JobStatus finish(JobStatus first, @Nullable TryPlanner planner) throws IOException {
-    try {
-      return follow(first, planner);
-    } catch (RefusedException | UnavailableException e) {
-      throw stillOpen(first.id(), String.valueOf(e.getMessage()));
-    }
+    return tries().finish(first, due -> planner == null ? keptPlanner(due) : planner);
   }
 
-  private JobStatus follow(JobStatus first, @Nullable TryPlanner planner) throws IOException {
-    JobStatus job = first;
-    boolean repeat = first.repeat();
-    while (true) {
-      job = follower.follow(job);
-      if (job.state() != JobState.FAILED) {
-        return repeat ? job.asRepeat() : job;
-      }
-      StatementStatus statement = statementOf(job);
-      while (statement.next() != null) {
-        tryAgain(statement, planner);
-        statement = statementOf(job);
-      }
-      repeat |= statement.job().repeat();
-      if (statement.job().id().equals(job.id())) {
-        return repeat ? statement.asOneJob().asRepeat() : statement.asOneJob();
-      }
-      job = statement.job();
-    }
-  }
-
-  /** Once this returns, the try that was due has started or never will. */
-  private void tryAgain(StatementStatus due, @Nullable TryPlanner own) throws IOException {
-    JobStatus ended = due.job();
-    if (own == null && !ended.analyst().equals(client.api().me().name())) {
-      if (!isMadeByItsSender(due)) {
-        throw stillOpen(
-            ended.id(),
-            "only " + ended.analyst() + " can give its statement the new plan that it needs");
-      }
-      return;
-    }
-    try {
-      TryPlanner planner = own == null ? keptPlanner(due) : own;
-      if (planner != null) {
-        start(due, planner);
-      }
-    } catch (IOException | RuntimeException e) {
-      if (mayPass(e)) {
-        throw e;
-      } else if (UnavailableException.isStorageDown(e)) {
-        throw new UnavailableException(String.valueOf(e.getMessage()));
-      }
-      end(
-          client.api(),
-          due,
-          Closing.refused(Objects.requireNonNullElse(e.getMessage(), e.toString())));
-    }
+  private Tries tries() {
+    return new Tries(client, follower);
   }
 
   /** Null if there is none, and the statement's sender has made the try. */
   private @Nullable TryPlanner keptPlanner(StatementStatus due) throws IOException {
+    String analyst = due.job().analyst();
+    if (!analyst.equals(client.api().me().name())) {
+      if (isMadeByItsSender(due)) {
+        return null;
+      }
+      throw new UnavailableException(
+          "only " + analyst + " can give its statement the new plan that it needs");
+    }
     try {
-      Recipe recipe = Replanning.recipeOf(client, due.job().id()).orElseThrow(Replanning::tooLong);
+      Recipe recipe = Recipes.of(client, due.job().id()).orElseThrow(Recipes::tooLong);
       TryPlanner planner = Replanning.of(client, due.job(), recipe, null);
       if (Objects.requireNonNull(due.next()).key().startsWith(StatementStatus.NextTry.AFTER)) {
         return planner;
@@ -145,88 +87,24 @@ public record StatementDriver(MayflyClient client, PreparedChange.Follower follo
         planner.with(earlier.retried()::passOn).start(earlier.retried(), options, reserved);
   }
 
-  /** Whether a failure is the cluster's for now, or this client's, and not the statement's. */
-  private static boolean mayPass(Exception failure) {
-    return switch (failure) {
-      case UncheckedIOException e -> mayPass(Objects.requireNonNull(e.getCause()));
-      case UnavailableException _, InterruptedIOException _ -> true;
-      case RefusedException e -> e.refusal().reason() == Refusal.Reason.STALE;
-      default -> false;
-    };
-  }
-
   /**
    * Makes the try that is due. If this fails, call {@link #end} before reporting that, since
    * another client may be making the same try.
    */
   public void start(StatementStatus due, TryPlanner planner) throws IOException {
-    Closing closing = due.closing() == null ? submit(due, planner) : due.closing();
-    if (closing != null) {
-      end(client.api(), due, closing);
-    }
-  }
-
-  /** Returns why the try needs no job of its own, or null. */
-  private @Nullable Closing submit(StatementStatus due, TryPlanner planner) throws IOException {
-    EarlierTry earlier = Replanning.earlierTry(client, due.job().id());
-    // A send that has joined may make the try, but that is still the first send's, comments and
-    // all.
-    String text = client.api().source(due.job().id()).text();
-    TryPlanner asSent =
-        earlier.origin().containsKey(RecipeInSource.SQL)
-            ? planner.with(plain -> plain.describedAs(DetachedSql.without(text)))
-            : planner;
-    try {
-      return switch (asSent.start(
-          earlier, plain -> earlier.passOn(asTry(due, plain)), _ -> requireDue(due, earlier))) {
-        case Outcome.Change(_, JobStatus job) when job.repeat() -> Closing.joining(job.id());
-        case Outcome.Finished done when done.repeat() -> Closing.repeating(done.job(), done.rows());
-        case Outcome.Finished _ -> Closing.NOTHING_TO_DO;
-        case Outcome.Change _, Outcome.Query _ -> null;
-        case Outcome.Rows _ -> throw new IllegalStateException("its first try needed a job");
-      };
-    } catch (NotDue e) {
-      return null;
-    }
-  }
-
-  private static Submission asTry(StatementStatus due, Submission plain) {
-    JobStatus ended = due.job();
-    StatementStatus.NextTry next = Objects.requireNonNull(due.next());
-    Submission numbered =
-        plain
-            .named(ended.name())
-            .limitedTo(ended.limits())
-            .madeFrom(Map.of(RecipeInSource.TRY, String.valueOf(next.number())));
-    // An output's own key must be spent by whichever try succeeds.
-    return plain.key() == null
-        ? numbered.withKey(next.key()).firstTriedAt(ended.endedAt())
-        : numbered.retrying(true);
-  }
-
-  /** The log does not bar a try under an output's own key, so each looks once it has reserved. */
-  private void requireDue(StatementStatus due, EarlierTry earlier) {
-    try {
-      if (!isStillDue(due)) {
-        throw new NotDue();
-      }
-      NewerWork.requireNoneAtItsPath(client, due.job(), earlier);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    tries().start(due, planner);
   }
 
   /**
    * Ends a statement instead of making the try that is due, unless another client has been first.
    */
   public static void end(SchedulerApi api, StatementStatus due, Closing why) throws IOException {
-    String key = Objects.requireNonNull(due.next()).key();
-    var _ = api.catalog().close(new CloseRequest(key, due.job().endedAt(), why));
+    Tries.end(api, due, why);
   }
 
   private boolean isMadeByItsSender(StatementStatus due) throws IOException {
     long began = System.nanoTime();
-    while (isStillDue(due)) {
+    while (tries().isStillDue(due)) {
       if (System.nanoTime() - began > SENDERS_TURN.toNanos()) {
         return false;
       }
@@ -237,20 +115,5 @@ public record StatementDriver(MayflyClient client, PreparedChange.Follower follo
       }
     }
     return true;
-  }
-
-  private boolean isStillDue(StatementStatus due) throws IOException {
-    StatementStatus now = statementOf(due.job());
-    return now.closing() == null && Objects.equals(now.next(), due.next());
-  }
-
-  private StatementStatus statementOf(JobStatus job) throws IOException {
-    return client.api().catalog().statement(job.id());
-  }
-
-  private static UnavailableException stillOpen(String job, String problem) {
-    return new UnavailableException(
-        "%s; job %s may still take effect, so run `mayfly wait %2$s` before you send it again"
-            .formatted(problem, job));
   }
 }

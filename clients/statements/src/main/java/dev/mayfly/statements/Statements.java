@@ -2,18 +2,13 @@ package dev.mayfly.statements;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.plan.Plan;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
-import dev.mayfly.client.submit.PlannedTransaction;
-import dev.mayfly.client.submit.Submission;
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.api.catalog.Read;
-import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.statements.catalog.RowShelf;
 import dev.mayfly.statements.catalog.SystemTable;
 import dev.mayfly.statements.catalog.SystemTables;
@@ -24,7 +19,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.IntStream;
 
 /**
  * Runs SQL on a cluster. Thread-safe. A statement that is wrong throws {@link SqlException}.
@@ -73,19 +67,16 @@ public final class Statements {
 
   /** The same for a statement that was received earlier, and takes that time for the present. */
   public PreparedSql prepare(String sql, Session session, Instant received) {
-    var file = new SqlFile(sql, List.of(Script.read(sql, session.sql())), session, received);
-    return new PreparedSql(client, system, file, 0);
+    return new PreparedSql(client, system, FilePart.only(sql, session, received));
   }
 
   /**
-   * The same for a file of statements, each of which commits by itself. The first has the session's
-   * key, so that a file which grows does not run it again. The second has that key and {@code #2}.
+   * The same for a file, as the parts that commit in turn. Under a key its changes are one part,
+   * and upkeep that follows them as the file's third statement has that key and {@code #3}.
    */
   public List<PreparedSql> prepareAll(String sql, Session session) {
-    var file =
-        new SqlFile(sql, Script.readAll(sql, session.sql()), session, session.clock().instant());
-    return IntStream.range(0, file.size())
-        .mapToObj(at -> new PreparedSql(client, system, file, at))
+    return FilePart.all(sql, session, session.clock().instant()).stream()
+        .map(part -> new PreparedSql(client, system, part))
         .toList();
   }
 
@@ -128,10 +119,21 @@ public final class Statements {
     if (all.getLast().changeType().isEmpty()) {
       throw new IllegalArgumentException("this is a query, so call query");
     }
-    for (PreparedSql earlier : all.subList(0, all.size() - 1)) {
-      var _ = earlier.asChange().commit();
+    Outcome.Finished done = all.getFirst().asChange().commit();
+    for (PreparedSql later : all.subList(1, all.size())) {
+      try {
+        done = later.asChange().commit();
+      } catch (StatementFailedException e) {
+        throw e.afterACommit();
+      } catch (SqlException e) {
+        throw new SqlException(
+            e.code(),
+            e.line(),
+            e.column(),
+            e.problem() + " (" + StatementFailedException.AFTER_A_COMMIT + ")");
+      }
     }
-    return all.getLast().asChange().commit();
+    return done;
   }
 
   /** Runs a query whose result fits in memory: up to a million rows, and 64 MB of Parquet. */
@@ -154,22 +156,6 @@ public final class Statements {
     List<Row> rows = client.catalog().inOneState(storage -> LocalRun.read(storage, path, columns));
     var _ = client.remove(path);
     return new Outcome.Rows(columns, rows);
-  }
-
-  /** Counts the rows of a plan that reads some data files of one table. */
-  long count(Plan rows, Read table) throws IOException {
-    String path = newPath();
-    Submission query =
-        Submission.transacting(
-            "check of a keyed file",
-            List.of(path),
-            storage ->
-                PlannedTransaction.ofQuery(
-                    Planner.plan(LocalRun.asParquet(rows), storage), List.of(table)),
-            path);
-    long count = resultOf(client.submit(query), TryPlanner.of(client, query), path).rows();
-    var _ = client.remove(path);
-    return count;
   }
 
   private String newPath() throws IOException {

@@ -11,6 +11,7 @@ import dev.mayfly.sql.script.Alteration;
 import dev.mayfly.sql.script.Identifier;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
+import dev.mayfly.statements.plan.UsedNames;
 import dev.mayfly.tables.Table;
 import java.io.IOException;
 import java.time.Instant;
@@ -50,7 +51,7 @@ record UndoneColumns(Planning planning, List<Statement.Change> changes) {
       return false;
     }
     boolean adds = alter.alteration() instanceof Alteration.AddColumn;
-    EntryName name = SqlFile.nameOf(alter.target());
+    EntryName name = UsedNames.nameOf(alter.target());
     return planning
         .client()
         .catalog()

@@ -116,15 +116,6 @@ public final class ParsedQuery {
     isAsStored = test;
   }
 
-  /**
-   * Respells a compiled query in Trino's dialect so that both editions give it the same columns.
-   *
-   * @param written its text as the file has it
-   */
-  public String inBothEditions(String written) {
-    return text.portable(written, analyzer.narrowedStars());
-  }
-
   /** Whether it may need to be told who asks, which takes a request to find out. */
   public boolean mentionsTheUser() {
     return text.text().toLowerCase(Locale.ROOT).contains("current_user");

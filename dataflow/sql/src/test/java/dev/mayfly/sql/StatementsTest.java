@@ -37,13 +37,15 @@ class StatementsTest {
     CREATE TABLE t (a INT ^PRIMARY KEY) => PRIMARY KEY
     CREATE TABLE ^a.b.c.d (a INT) => one to three parts
     CREATE TABLE s.^"" (a INT) => the table's name
-    CREATE ^TEMPORARY TABLE t (a INT) => CREATE TEMPORARY TABLE is not supported
+    CREATE ^TEMPORARY VIEW v AS SELECT 1 => CREATE TEMPORARY VIEW is not supported
+    CREATE TEMPORARY TABLE ^s.t (a INT) => has no schema
+    BEGIN; ^REFRESH MATERIALIZED VIEW v; COMMIT => inside a transaction
     CREATE VIEW v SECURITY ^INVOKER AS SELECT 1 => INVOKER is not supported
     DROP TABLE t; ^DROP TABLE u => one query or other statement
     ^BEGIN; DROP TABLE t => has no COMMIT
     ^BEGIN; COMMIT => is empty
     BEGIN; ^SELECT 1; COMMIT => A query inside a transaction
-    START TRANSACTION; DROP TABLE t; ^ROLLBACK => ROLLBACK is not supported
+    ^ROLLBACK => This ROLLBACK has no BEGIN
     BEGIN; ^BEGIN; DROP TABLE t; COMMIT => BEGIN at this place
     ^COMMIT => has no BEGIN
     CREATE MATERIALIZED VIEW v ^GRACE PERIOD INTERVAL '1' DAY AS SELECT 1 => GRACE PERIOD is not

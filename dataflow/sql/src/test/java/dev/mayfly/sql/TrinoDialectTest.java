@@ -12,7 +12,6 @@ import dev.mayfly.operators.scalar.TrinoTypeNames;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlSettings;
-import dev.mayfly.sql.script.Statement;
 import dev.mayfly.testkit.JobTester;
 import dev.mayfly.testkit.TaskFailedException;
 import java.io.IOException;
@@ -227,54 +226,6 @@ class TrinoDialectTest {
     Plan plan = query.plans(Map.of(), Map.of()).findFirst().orElseThrow();
     assertThat(plan.schema()).isEqualTo(Schema.parse(columns));
     assertThat(values(plan)).hasToString(values);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          SELECT 7 / 2. AS q, a . /* all */ *, b.* FROM # | SELECT 7 / 2. AS q, a."n", a."N m", b."x" FROM #
-          SELECT * FROM (SELECT "a".* FROM #) AS t        | SELECT * FROM (SELECT "a"."n", "a"."N m" FROM #) AS t
-          SELECT * FROM #                                 | SELECT * FROM #
-          SELECT a.* FROM (SELECT 1 AS k) a               | SELECT a.* FROM (SELECT 1 AS k) a
-          SELECT CAST(ROW(1, ARRAY[ROW(2)]) AS ROW(Xy INT, "Ab" ARRAY(ROW(Cd INT)))) AS R | SELECT CAST(ROW(1, ARRAY[ROW(2)]) AS ROW(xy INT, "Ab" ARRAY(ROW(cd INT)))) AS R
-          """)
-  void aViewCanBeSpelledSoThatBothReleasesGiveItTheSameColumns(String given, String portable)
-      throws IOException {
-    String from =
-        "(SELECT 1 AS k, 2 AS n, 3 AS \"N m\") a JOIN (SELECT 1 AS k, 4 AS x) b USING (k)";
-    String sql = given.replace("#", from);
-    var query =
-        new ParsedQuery(
-            QueryText.of("-- a view\n " + sql),
-            Set.of(),
-            SqlSettings.DEFAULT.inDialect(Dialect.TRINO));
-    Plan plan = query.plans(Map.of(), Map.of()).findFirst().orElseThrow();
-
-    assertThat(query.inBothEditions(sql)).isEqualTo(portable.replace("#", from));
-    // The default dialect still has the earlier rules for both.
-    for (Dialect dialect : Dialect.values()) {
-      assertThat(plan(query.inBothEditions(sql), dialect).schema().columns())
-          .filteredOn(column -> !column.name().equals("q"))
-          .isNotEmpty()
-          .isSubsetOf(plan.schema().columns());
-    }
-  }
-
-  @Test
-  void suchAViewKeepsItsParameters() {
-    String sql =
-        "SELECT a.*, $who AS w FROM (SELECT 1 AS k, 2 AS n) a JOIN (SELECT 1 AS k) b USING (k)";
-    SqlSettings settings =
-        SqlSettings.DEFAULT.inDialect(Dialect.TRINO).withParameters(Map.of("who", "ana"));
-    var view =
-        (Statement.CreateView) Script.read("CREATE VIEW s.v AS " + sql, settings).statement();
-    var query = new ParsedQuery(view.query(), Set.of(), settings);
-
-    assertThat(query.plans(Map.of(), Map.of()).findFirst()).isPresent();
-    assertThat(query.inBothEditions(view.text())).isEqualTo(sql.replace("a.*", "a.\"n\""));
   }
 
   @Test

@@ -54,13 +54,8 @@ final class RowChanges {
 
   /** A scan of some of a table's files. A plan may have one such choice for each table. */
   static Plan.Scan only(List<InputFile> files, Plan.Scan whole, Table table) {
-    return only(files, whole, table, "to be changed");
-  }
-
-  /** The same, for a plan that tells several choices apart by their names. */
-  static Plan.Scan only(List<InputFile> files, Plan.Scan whole, Table table, String choice) {
     List<StoredField> fields = Objects.requireNonNull(whole.index()).fields();
-    var identity = new SnapshotIndex.Identity(table.metadata.uuid(), null, fields, choice);
+    var identity = new SnapshotIndex.Identity(table.metadata.uuid(), null, fields, "to be changed");
     return whole.withIndex(new SnapshotIndex(identity, null, _ -> files));
   }
 
@@ -68,7 +63,7 @@ final class RowChanges {
   static Commit.Removal wholeFilesOf(Plan rowIds) {
     return OverScan.of(rowIds, List.of())
         .<Commit.Removal>map(filter -> new Commit.Deleted(filter.rows()))
-        .orElseGet(Commit.Nothing::new);
+        .orElseGet(Commit.Found::new);
   }
 
   Plan deleting(Plan rowIds) {

@@ -12,7 +12,6 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.KeptCommits;
 import dev.mayfly.tables.commit.SameRows;
-import dev.mayfly.tables.commit.StagedRows;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
@@ -21,25 +20,24 @@ import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.Stamps;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
-import dev.mayfly.tables.scan.RowSet;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Snapshots;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.FileLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -61,15 +59,7 @@ public final class Table implements Snapshots {
   /** Whether a plan may depend on all its files, without a scan that says so. */
   volatile boolean isDescribedInAPlan;
 
-  final Commit.Guards guards;
-
   private Table(String name, String bucket, TableMetadata metadata, FileIO storage) {
-    this(name, bucket, metadata, storage, Commit.Guards.NONE);
-  }
-
-  private Table(
-      String name, String bucket, TableMetadata metadata, FileIO storage, Commit.Guards guards) {
-    this.guards = guards;
     this.name = name;
     this.bucket = bucket;
     this.metadata = metadata;
@@ -107,19 +97,18 @@ public final class Table implements Snapshots {
     return new Table(name, bucket, History.whole(metadata, storage), storage);
   }
 
-  /** The same table, for a write that must not remove newer rows. */
-  public Table sparing(Commit.Spared rows) {
-    return new Table(name, bucket, metadata, storage, new Commit.Guards(rows, guards.staged()));
+  /** Reads the bytes of a head that is not stored. */
+  public static Table parse(String name, byte[] head, String bucket, Catalog storage) {
+    return new Table(
+        name,
+        bucket,
+        TableMetadataParser.fromJson(new String(head, StandardCharsets.UTF_8)),
+        MetadataFiles.readFrom(storage::read));
   }
 
-  /** Refuses a keyed file, by its tag, if another has rows staged here. */
-  public void requireNoneStagedByOthers(String file) {
-    StagedRows.requireNoneOfOthers(holding(RowSet.ALL.parts()), Set.of(), file, name);
-  }
-
-  /** The same table, for a write whose file removes its rows again. */
-  public Table staging(Commit.Staged rows) {
-    return new Table(name, bucket, metadata, storage, new Commit.Guards(guards.spared(), rows));
+  /** The same table, as it finds its files in the planning of a later phase. */
+  Table in(Catalog later) {
+    return new Table(name, bucket, metadata, MetadataFiles.readFrom(later::read));
   }
 
   /**
@@ -139,13 +128,9 @@ public final class Table implements Snapshots {
             .orElse(0));
   }
 
-  /**
-   * Whether its history shows that no rows but some have changed since a version in the catalog.
-   */
-  public boolean hasTheRowsOf(long version, RowSet butFor) {
-    return SameRows.since(version, History.whole(metadata, storage))
-        || (!butFor.parts().isEmpty()
-            && SameRows.in(holding(RowSet.ALL.parts()).butFor(butFor), version, List.of()));
+  /** Whether its history shows that no rows have changed since a version in the catalog. */
+  public boolean hasTheRowsOf(long version) {
+    return SameRows.since(version, History.whole(metadata, storage));
   }
 
   /** Whether a roll-back since some time has gone to a snapshot from before it. */
@@ -158,15 +143,14 @@ public final class Table implements Snapshots {
   }
 
   /** Taken from the plan as it is written, since planning may answer a scan from the metadata. */
-  List<Wanted> readsOf(Plan plan, Predicate<SnapshotIndex> counts) {
+  List<Wanted> readsOf(Plan plan) {
     if (isDescribedInAPlan) {
       return List.of(Wanted.EVERYTHING);
     }
     List<Wanted> reads = new ArrayList<>();
     for (Plan.Scan scan : Planner.scansOf(plan)) {
       if (scan.index() instanceof SnapshotIndex index
-          && index.identity().table().equals(metadata.uuid())
-          && counts.test(index)) {
+          && index.identity().table().equals(metadata.uuid())) {
         reads.add(new Wanted(index.fields(), Exprs.and(scan.conditions())));
       }
     }

@@ -22,6 +22,7 @@ import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
@@ -40,7 +41,14 @@ public final class TableWrite {
   private final Input input;
   private final Commit.Removal replaced;
 
+  private final Commit.Terms terms;
+
   private TableWrite(Table table, Input input, Commit.Removal replaced) {
+    this(table, input, replaced, Commit.Terms.NONE);
+  }
+
+  private TableWrite(Table table, Input input, Commit.Removal replaced, Commit.Terms terms) {
+    this.terms = terms;
     this.table = table;
     this.input = input;
     this.replaced = replaced;
@@ -85,6 +93,17 @@ public final class TableWrite {
     return new TableWrite(table, Input.CHANGES, new Commit.Nothing());
   }
 
+  public TableWrite under(Commit.Terms other) {
+    return new TableWrite(table, input, replaced, other);
+  }
+
+  /** What it changes, if it was made by {@link #alter}. */
+  public Optional<List<TableChange>> alterations() {
+    return replaced instanceof Commit.Altered(List<TableChange> changes)
+        ? Optional.of(changes)
+        : Optional.empty();
+  }
+
   public TaskGraph plan(Plan rows, Catalog catalog) throws IOException {
     return plan(Stream.of(rows), Tuning.AUTOMATIC, catalog);
   }
@@ -104,7 +123,11 @@ public final class TableWrite {
     return table.metadata.uuid();
   }
 
-  boolean isAppend() {
+  public Table table() {
+    return table;
+  }
+
+  public boolean isAppend() {
     return input == Input.ROWS && replaced instanceof Commit.Nothing;
   }
 
@@ -148,7 +171,7 @@ public final class TableWrite {
   }
 
   List<Wanted> readsOf(Plan plan) {
-    return table.readsOf(plan, _ -> true);
+    return table.readsOf(plan);
   }
 
   Commit commit(List<Wanted> reads, Commit.Removal removal) {
@@ -161,10 +184,10 @@ public final class TableWrite {
             now.uuid(),
             now.currentSchemaId(),
             now.defaultSpecId(),
-            snapshot == null ? null : snapshot.snapshotId(),
-            table.guards),
+            snapshot == null ? null : snapshot.snapshotId()),
         now.metadataFileLocation() == null ? TableMetadataParser.toJson(now) : null,
         reads,
-        removal);
+        removal,
+        terms);
   }
 }

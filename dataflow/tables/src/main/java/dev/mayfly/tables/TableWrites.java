@@ -3,6 +3,7 @@ package dev.mayfly.tables;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Destination;
@@ -10,7 +11,9 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.JointCommit;
+import dev.mayfly.tables.commit.PrivateCommit;
 import dev.mayfly.tables.scan.SnapshotIndex;
+import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,8 +21,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadataParser;
 
 /** Plans one job for the writes of several statements. They all read the tables as they are now. */
 public final class TableWrites {
@@ -34,19 +42,93 @@ public final class TableWrites {
    */
   public static TaskGraph plan(List<Rows> all, Tuning tuning, Catalog catalog, Costs costs)
       throws IOException {
+    return all.size() == 1
+        ? all.getFirst().write().plan(all.getFirst().ways(), tuning, catalog, costs)
+        : plan(all, parts -> new JointCommit(List.copyOf(parts), 0), tuning, catalog, costs);
+  }
+
+  /** Plans a phase that ends in a {@link PrivateCommit} of the same tables, in the same order. */
+  public static TaskGraph planPrivately(List<Rows> all, Catalog catalog) throws IOException {
+    Map<String, Table> tables = new HashMap<>();
+    all.forEach(rows -> tables.put(rows.write().tableId(), rows.write().table()));
+    UnaryOperator<JointCommit.Written> fromItsHead =
+        part -> {
+          Commit own = part.commit();
+          String head =
+              TableMetadataParser.toJson(
+                  Objects.requireNonNull(tables.get(own.planned().uuid())).metadata);
+          return new JointCommit.Written(
+              new Commit(
+                  own.table(),
+                  own.bucket(),
+                  own.planned(),
+                  head,
+                  own.reads(),
+                  own.removal(),
+                  Commit.Terms.NONE),
+              part.inputs(),
+              List.of());
+        };
+    return plan(
+        all,
+        parts -> new PrivateCommit(parts.stream().map(fromItsHead).toList()),
+        Tuning.AUTOMATIC,
+        catalog,
+        Costs.of(catalog.speeds()));
+  }
+
+  /** A table that a transaction commits. */
+  public record Committed(PrivateTable table, Commit.Terms terms) {}
+
+  /**
+   * Plans the last phase of a transaction.
+   *
+   * @param all they may write only tables that are {@linkplain PrivateTable#isUntouched untouched}
+   * @param tables in the order of the transaction's writes
+   * @param earlierRows the count of the earlier phases
+   */
+  public static TaskGraph planLast(
+      List<Rows> all, List<Committed> tables, long earlierRows, Catalog catalog)
+      throws IOException {
+    Function<List<JointCommit.Written>, TableCommit> ending =
+        parts -> {
+          Map<String, JointCommit.Written> written =
+              parts.stream()
+                  .collect(Collectors.toMap(part -> part.commit().planned().uuid(), part -> part));
+          return new JointCommit(
+              tables.stream().map(each -> each.table().partOf(written, each.terms())).toList(),
+              earlierRows);
+        };
+    return all.isEmpty()
+        ? new TaskGraph(
+            List.of(ending.apply(List.of()).asStage(List.of())), WrittenFile.EXTENSION, List.of())
+        : plan(all, ending, Tuning.AUTOMATIC, catalog, Costs.of(catalog.speeds()));
+  }
+
+  private static TaskGraph plan(
+      List<Rows> all,
+      Function<List<JointCommit.Written>, TableCommit> ending,
+      Tuning tuning,
+      Catalog catalog,
+      Costs costs)
+      throws IOException {
     if (all.size() == 1) {
-      return all.getFirst().write().plan(all.getFirst().ways(), tuning, catalog, costs);
+      TableWrite only = all.getFirst().write();
+      return Planner.planDelivery(
+          all.getFirst().ways().map(rows -> ended(only.delivery(rows, tuning), ending)),
+          catalog,
+          costs);
     }
     List<TableWrite> writes = all.stream().map(Rows::write).toList();
     List<Plan> plans = all.stream().map(each -> each.ways().findFirst().orElseThrow()).toList();
     List<Planner.Delivery> deliveries = new ArrayList<>();
-    Map<String, JointCommit.Part> tables = new LinkedHashMap<>();
+    Map<String, JointCommit.Written> tables = new LinkedHashMap<>();
     Map<String, BitSet> readers = readersByTable(plans);
     for (int index = 0; index < all.size(); index++) {
       TableWrite write = writes.get(index);
       Planner.Delivery delivery = write.delivery(plans.get(index), tuning);
       deliveries.add(delivery);
-      JointCommit.Part part = tables.get(write.tableId());
+      JointCommit.Written part = tables.get(write.tableId());
       if (part == null) {
         int own = index;
         List<Plan> others =
@@ -55,7 +137,7 @@ public final class TableWrites {
                 .mapToObj(plans::get)
                 .toList();
         part =
-            new JointCommit.Part(
+            new JointCommit.Written(
                 (Commit) ((IntoTable) delivery.destination()).commit(),
                 new ArrayList<>(),
                 others.stream().flatMap(plan -> write.readsOf(plan).stream()).toList());
@@ -65,8 +147,17 @@ public final class TableWrites {
       }
       part.inputs().add(index);
     }
-    JointCommit commit = new JointCommit(List.copyOf(tables.values()));
+    TableCommit commit = ending.apply(List.copyOf(tables.values()));
     return Planner.planTogether(deliveries, new Committing(commit), catalog, costs);
+  }
+
+  private static Planner.Delivery ended(
+      Planner.Delivery plain, Function<List<JointCommit.Written>, TableCommit> ending) {
+    IntoTable into = (IntoTable) plain.destination();
+    var part = new JointCommit.Written((Commit) into.commit(), List.of(0), List.of());
+    return new Planner.Delivery(
+        plain.output(),
+        new IntoTable(into.files(), into.hasTallies(), ending.apply(List.of(part))));
   }
 
   /** For each table's id, the places of the plans that scan it. */
@@ -82,7 +173,7 @@ public final class TableWrites {
     return readers;
   }
 
-  private record Committing(JointCommit commit) implements Destination.LastStage {
+  private record Committing(TableCommit commit) implements Destination.LastStage {
     @Override
     public Optional<TaskGraph.Stage> after(List<Integer> writers, List<Integer> keepers) {
       return Optional.of(commit.asStage(writers));

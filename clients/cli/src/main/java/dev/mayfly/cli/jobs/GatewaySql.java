@@ -64,6 +64,7 @@ final class GatewaySql {
     Map<String, @Nullable Object> properties = new TreeMap<>();
     session.sql().parameters().forEach((name, value) -> properties.put("param." + name, value));
     properties.put("key", session.key());
+    properties.put("replace_newer", session.replacesNewer() ? "true" : null);
     properties.put("deadline", limits.deadlineMs() == null ? null : limits.deadlineMs() + "ms");
     properties.put("max_cost", limits.maxDollars());
     properties.put("priority", limits.priority());

@@ -26,6 +26,9 @@ public final class ResumeCommand extends FollowingCommand {
       "Declare that the job's own code reads no clock, no chance and nothing but its inputs, so"
           + " that a resume or a retry may reuse its work.";
 
+  static final String REPLACE_NEWER =
+      "Replace rows and tables even if others have written them since the first try.";
+
   @Parameters(paramLabel = "JOB", description = "The failed job's id.")
   private String id;
 
@@ -36,6 +39,9 @@ public final class ResumeCommand extends FollowingCommand {
 
   @Option(names = "--repeatable", description = REPEATABLE)
   private boolean repeatable;
+
+  @Option(names = "--replace-newer", description = REPLACE_NEWER)
+  private boolean replacesNewer;
 
   @Option(names = "--jar", paramLabel = "JAR", description = "A Java job's JAR, if it has moved.")
   private @Nullable Path jar;
@@ -57,7 +63,7 @@ public final class ResumeCommand extends FollowingCommand {
   }
 
   private boolean resume(MayflyClient client) throws IOException {
-    var resume = new PreparedResume(client, id, limits.with(null), repeatable, jar);
+    var resume = new PreparedResume(client, id, limits.with(null), repeatable, jar, replacesNewer);
     if (!detach) {
       return conclude(resume.run(job -> follow(client, job)));
     }

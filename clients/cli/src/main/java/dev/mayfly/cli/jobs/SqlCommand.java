@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
 /** {@code mayfly sql}. */
 @Command(
     description = {
-      "Run SQL: statements, which commit one after another, and perhaps a query.",
+      "Run SQL: changes, and perhaps a query. Under a --key, the changes are one transaction.",
       "With no --output, print a query's result if it is small."
     })
 public final class SqlCommand extends SubmittingCommand {
@@ -80,6 +80,9 @@ public final class SqlCommand extends SubmittingCommand {
           "The session's zone, such as Europe/Oslo, for current_date and now() (default: UTC).")
   private ZoneId timeZone = ZoneOffset.UTC;
 
+  @Option(names = "--replace-newer", description = ResumeCommand.REPLACE_NEWER)
+  private boolean replacesNewer;
+
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
 
@@ -89,6 +92,8 @@ public final class SqlCommand extends SubmittingCommand {
   /** Those of the result, as the query was last planned. */
   private @Nullable Schema columns;
 
+  private boolean hasCommitted;
+
   @Override
   protected boolean run() throws IOException {
     QueryText text = QueryText.of(argument);
@@ -96,18 +101,28 @@ public final class SqlCommand extends SubmittingCommand {
     if (!profile().hasStorage()) {
       return runOnGateway(text, session);
     }
+    boolean succeeded = false;
     try (MayflyClient client = explain ? connect() : connectPatiently()) {
 
       List<PreparedSql> all = new Statements(client).prepareAll(text.sql(), session);
-      return (all.size() == 1 || runAllButLast(client, text, all))
-          && run(client, text, all.getLast());
+      succeeded =
+          (all.size() == 1 || runAllButLast(client, text, all)) && run(client, text, all.getLast());
+      return succeeded;
     } catch (SqlException e) {
       throw new IllegalArgumentException(text.origin() + ", " + e.getMessage(), e);
+    } finally {
+      if (hasCommitted && !succeeded) {
+        terminal().note("the file's earlier changes have committed");
+      }
     }
   }
 
   private Session session() {
-    return Session.DEFAULT.withSql(settings()).withKey(key()).limitedTo(limits());
+    return Session.DEFAULT
+        .withSql(settings())
+        .withKey(key())
+        .replacingNewer(replacesNewer)
+        .limitedTo(limits());
   }
 
   /** Options that don't suit the last statement are refused before the first runs. */
@@ -125,6 +140,7 @@ public final class SqlCommand extends SubmittingCommand {
       if (!changeFirst(client, earlier.asChange(), text.name())) {
         return false;
       }
+      hasCommitted = true;
     }
     return true;
   }
@@ -167,8 +183,11 @@ public final class SqlCommand extends SubmittingCommand {
   private boolean run(MayflyClient client, QueryText text, PreparedSql sql) throws IOException {
     Request request = request(text, sql);
     if (explain) {
-      Explanation explanation =
-          Explanation.of(client.catalog().inOneState(catalog -> plan(request, catalog)).graph());
+      PlannedTransaction planned = client.catalog().inOneState(catalog -> plan(request, catalog));
+      if (planned.phase() != null) {
+        terminal().note("the later statements are planned only once these stages have run");
+      }
+      Explanation explanation = Explanation.of(planned.graph());
       report(explanation, explanation.lines());
       return true;
     } else if (sql.changeType().isPresent()) {

@@ -2,6 +2,7 @@ package dev.mayfly.client.http;
 
 import dev.mayfly.client.http.Transport.Request;
 import dev.mayfly.scheduler.api.CloseRequest;
+import dev.mayfly.scheduler.api.PhaseStatus;
 import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
@@ -10,6 +11,7 @@ import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.KeyQuestion;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** The scheduler's routes for tables and statements. They fail as {@link SchedulerApi}'s do. */
@@ -25,6 +27,19 @@ public final class CatalogApi {
     return leader
         .call(Request.get(SchedulerApi.path(job) + "/statement"))
         .as(StatementStatus.class);
+  }
+
+  /** Waits up to a second for a job to need its next phase, and shows that its sender is there. */
+  public PhaseStatus phase(String job, String sender) throws IOException {
+    return leader
+        .call(
+            Request.poll(SchedulerApi.path(job) + "/phase?sender=" + sender, Duration.ofSeconds(1)))
+        .as(PhaseStatus.class);
+  }
+
+  /** Fails a job, if it still waits for that phase. */
+  public void failPhase(String job, PhaseStatus.Failure failure) throws IOException {
+    var _ = leader.call(Request.write("POST", SchedulerApi.path(job) + "/phase/fail", failure));
   }
 
   /** Settles whether a submit key has a job. If it has none, it never will. */

@@ -1,8 +1,10 @@
 package dev.mayfly.client.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.scheduler.api.SubmitRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,7 +26,15 @@ final class Transport {
 
   // A newer scheduler may say more than this client knows.
   private static final JsonMapper JSON =
-      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          // An older one refuses a field that it does not know.
+          .withConfigOverride(
+              SubmitRequest.Phase.class,
+              phase ->
+                  phase.setIncludeAsProperty(
+                      JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null)))
+          .build();
 
   private final String token;
   private final @Nullable String gatewaySecret;

@@ -55,7 +55,10 @@ final class EncodedJob {
     int mostStages =
         Limits.stagesFor(
             graph.stages().stream()
-                .filter(stage -> stage.code() instanceof CommitTask)
+                .filter(
+                    stage ->
+                        stage.code() instanceof CommitTask
+                            || (planned.phase() != null && stage.equals(graph.stages().getLast())))
                 .mapToInt(stage -> stage.inputs().size())
                 .sum());
     if (graph.stages().size() > mostStages || tasks > Limits.JOB_TASKS) {
@@ -170,7 +173,7 @@ final class EncodedJob {
         });
   }
 
-  SubmitRequest request(Submission submission) {
+  SubmitRequest request(Submission submission, String job) {
     List<SubmitRequest.Stage> stages = new ArrayList<>();
     for (int i = 0; i < code.size(); i++) {
       TaskGraph.Stage stage = graph.stages().get(i);
@@ -201,7 +204,7 @@ final class EncodedJob {
     }
     List<SubmitRequest.Column> columns =
         graph.columns().stream().map(c -> new SubmitRequest.Column(c.name(), c.type())).toList();
-    Transaction transaction = planned.transaction();
+    Transaction transaction = planned.transaction().asMadeBy(job);
     return new SubmitRequest(
         submission.name(),
         part(shipped),
@@ -214,7 +217,8 @@ final class EncodedJob {
         recipe.length == 0
             ? null
             : new SubmitRequest.Resumable(
-                parts.partFor(recipe), submission.resumption().repeatable()));
+                parts.partFor(recipe), submission.resumption().repeatable()),
+        planned.phase());
   }
 
   /** Stepping back by a code point never parts a surrogate pair. */

@@ -36,4 +36,13 @@ public final class HeadUpload {
   void store(ObjectStore store, String job) throws IOException {
     var _ = LastingPut.put(store, Layout.jobFolder(job) + head.key(), bytes);
   }
+
+  public byte[] bytes() {
+    return bytes.clone();
+  }
+
+  /** The same bytes under another name, since no two entries may share an object. */
+  public HeadUpload numbered(int number) {
+    return new HeadUpload(bytes, number + head.key().substring(head.key().indexOf('.')));
+  }
 }

@@ -88,7 +88,7 @@ public record Recipe(
         .toList();
   }
 
-  Recipe withOrigin(Map<String, String> other) {
+  public Recipe withOrigin(Map<String, String> other) {
     return new Recipe(slots, share, output, key, replace, onChange, allowLoop, repeatable, other);
   }
 

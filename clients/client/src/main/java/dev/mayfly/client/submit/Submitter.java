@@ -116,6 +116,16 @@ public final class Submitter {
     }
   }
 
+  /** Plans the next phase of a job that waits for it, and returns once that is durable. */
+  public JobStatus submitPhase(JobStatus job, Submission.Transacting planning, StoreCatalog bucket)
+      throws IOException {
+    Submission phase =
+        Submission.transacting(job.name(), List.of(), planning, Submission.NO_OUTPUT);
+    EncodedJob encoded = bucket.inOneState(state -> encode(phase, state));
+    encoded.upload(store, job.id());
+    return api.submit(job.id(), encoded.request(phase, job.id()));
+  }
+
   /**
    * Leaves a trace of a run that got no job, for whoever looks at the page in the morning. A query
    * whose rows somebody waits for needs none.
@@ -346,7 +356,7 @@ public final class Submitter {
       throws IOException, ReservationEnded {
     try {
       encoded.upload(store, job);
-      return sendPlan(job, encoded.request(submission), reservation);
+      return sendPlan(job, encoded.request(submission, job), reservation);
     } catch (UnavailableException | InterruptedIOException e) {
       throw e;
     } catch (IOException | RuntimeException e) {

@@ -170,8 +170,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
           new CloseRequest.Result(
               cursor.after(), user.api().catalog().statement(cursor.after()).closing());
     }
-    // A gateway of 0.5.0 gives no reason.
-    if (refused.equals(result.closing()) || Closing.refused("").equals(result.closing())) {
+    if (refused.equals(result.closing())) {
       return fail(user, cursor, new StatementException(error), statement.firstWord());
     }
     return settled(user, cursor, result, statement.firstWord(), results);

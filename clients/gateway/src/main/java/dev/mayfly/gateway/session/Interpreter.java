@@ -132,7 +132,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
             output,
             _ -> {});
 
-    if (prepared.changeType().equals(Optional.of("COMMIT"))) {
+    if (prepared.changeType().filter(type -> type.matches("COMMIT|ROLLBACK")).isPresent()) {
       throw SessionStatements.noTransactions();
     }
     return switch (prepared.start(launch)) {

@@ -23,6 +23,8 @@ final class SessionProperties {
   private static final String MAX_COST = "mayfly.max_cost";
   private static final String PRIORITY = "mayfly.priority";
 
+  private static final String REPLACE_NEWER = "mayfly.replace_newer";
+
   /** Trino's name for a deadline, under which JDBC sends its query timeout. */
   private static final String RUN_TIME = "query_max_run_time";
 
@@ -39,6 +41,7 @@ final class SessionProperties {
           new Property(KEY, "varchar", "The key under which a write commits at most once"),
           new Property(MAX_COST, "double", "The cost in dollars at which a statement fails"),
           new Property(PRIORITY, "integer", "Your jobs get workers in falling order of this"),
+          new Property(REPLACE_NEWER, "boolean", "Whether a retry of a key may replace newer work"),
           new Property(RUN_TIME, "varchar", "A second deadline; the shorter one counts"),
           new Property(TIME_ZONE, "varchar", "The zone that SET TIME ZONE chose"));
 
@@ -80,6 +83,11 @@ final class SessionProperties {
   private static Session with(Session session, String name, String value) {
     if (name.startsWith(PARAMETER)) {
       return session;
+    } else if (name.equals(REPLACE_NEWER)) {
+      if (!value.matches("(?i)true|false")) {
+        throw new IllegalArgumentException("it is true or false");
+      }
+      return session.replacingNewer(Boolean.parseBoolean(value));
     }
     JobLimits old = session.limits();
     var limits =
@@ -99,6 +107,8 @@ final class SessionProperties {
         name.equals(TIME_ZONE) ? session.sql().inTimeZone(ZoneId.of(value)) : session.sql(),
         name.equals(KEY) ? value : session.key(),
         limits,
-        session.trusted());
+        session.trusted(),
+        session.clock(),
+        session.replacesNewer());
   }
 }

@@ -35,7 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog and its heads, for one planning of one statement. Thread-safe. */
 public final class CatalogReader {
@@ -43,6 +43,15 @@ public final class CatalogReader {
   @FunctionalInterface
   public interface Entries {
     CatalogListing read(CatalogRequest request) throws IOException;
+  }
+
+  /** The catalog as the earlier steps of a transaction have left it. */
+  public interface Overlay extends Entries {
+    /** Null if the transaction does not name it. */
+    @Nullable Table table(CatalogEntry entry) throws IOException;
+
+    /** Null unless the transaction has made it. */
+    byte @Nullable [] head(CatalogEntry entry);
   }
 
   /** The grantee that stands for all users. */
@@ -54,18 +63,15 @@ public final class CatalogReader {
   private final OutsideFiles outside;
   private final SystemTables system;
   private final Parallel.Call<SignedIn> user;
-  private final Parallel.Call<Integer> level;
+  private volatile int level;
   private final Map<CatalogRequest, List<CatalogEntry>> listings = new HashMap<>();
   private final Set<EntryName> closed = ConcurrentHashMap.newKeySet();
 
   /** A write finds its conflicts from the reads of the very same object. */
   private final Map<Read, Table> tables = new ConcurrentHashMap<>();
 
-  /** What is done to a table as it is opened, by its name. */
-  private final Map<EntryName, UnaryOperator<Table>> guards = new ConcurrentHashMap<>();
-
   /** Every use of one in a statement reads the same version. */
-  private final Map<List<?>, OutsideTable> outsideTables = new ConcurrentHashMap<>();
+  private final Map<List<?>, OutsideTable> outsideTables;
 
   public CatalogReader(
       Entries entries,
@@ -73,15 +79,26 @@ public final class CatalogReader {
       String bucket,
       WholeObjects objects,
       SystemTables system,
-      Parallel.Call<SignedIn> user,
-      Parallel.Call<Integer> level) {
+      Parallel.Call<SignedIn> user) {
     this.user = user;
-    this.level = level;
     this.entries = entries;
     this.storage = storage;
     this.bucket = bucket;
     this.outside = new OutsideFiles(objects::open, objects::sizeOf, objects::list, bucket);
     this.system = system;
+    outsideTables = new ConcurrentHashMap<>();
+  }
+
+  /** The reader of one step of a transaction. */
+  public CatalogReader(
+      CatalogReader whole, Overlay overlay, Map<List<?>, OutsideTable> outsideTables) {
+    user = whole.user;
+    entries = overlay;
+    storage = whole.storage;
+    bucket = whole.bucket;
+    outside = whole.outside;
+    system = whole.system;
+    this.outsideTables = outsideTables;
   }
 
   public static TableName nameOf(CatalogEntry entry) {
@@ -92,9 +109,9 @@ public final class CatalogReader {
     return storage;
   }
 
-  /** Asks for the cluster's level. */
-  public int level() throws IOException {
-    return level.run();
+  /** The cluster's level as of the last listing, or zero if none has told it. */
+  public int level() {
+    return level;
   }
 
   public String userName() throws IOException {
@@ -112,6 +129,11 @@ public final class CatalogReader {
     return Collections.disjoint(closed, names) || user.run().trusted();
   }
 
+  /** Those that the listed views read, and that the user may not read directly. */
+  public List<EntryName> closed() {
+    return List.copyOf(closed);
+  }
+
   public SystemTables system() {
     return system;
   }
@@ -122,6 +144,7 @@ public final class CatalogReader {
     if (known == null) {
       CatalogListing listing = entries.read(request);
       closed.addAll(listing.closed());
+      level = Objects.requireNonNullElse(listing.level(), 0);
       known = listing.entries();
       listings.put(request, known);
     }
@@ -130,19 +153,12 @@ public final class CatalogReader {
 
   /** A table that is not stored yet. */
   public Table define(TableName name, TableDefinition definition) {
-    return guards
-        .getOrDefault(new EntryName(name.schema(), name.table()), UnaryOperator.identity())
-        .apply(Table.define(name.toString(), definition, bucket));
+    return Table.define(name.toString(), definition, bucket);
   }
 
-  /** The table that a name stands for, if it does. */
-  public Optional<Table> tableNamed(EntryName name) throws IOException {
-    for (CatalogEntry entry : list(CatalogRequest.named(List.of(name)))) {
-      if (entry.name().equals(name) && entry.kind() == EntryKind.TABLE) {
-        return Optional.of(table(entry));
-      }
-    }
-    return Optional.empty();
+  /** One whose head is not stored. */
+  public Table parse(CatalogEntry entry, byte[] head) {
+    return Table.parse(nameOf(entry).toString(), head, bucket, storage);
   }
 
   public Table table(CatalogEntry entry) throws IOException {
@@ -151,12 +167,14 @@ public final class CatalogReader {
       return known;
     }
     Table opened = open(entry);
-    return tables.computeIfAbsent(
-        Read.of(entry),
-        _ -> guards.getOrDefault(entry.name(), UnaryOperator.identity()).apply(opened));
+    return tables.computeIfAbsent(Read.of(entry), _ -> opened);
   }
 
   private Table open(CatalogEntry entry) throws IOException {
+    Table own = entries instanceof Overlay overlay ? overlay.table(entry) : null;
+    if (own != null) {
+      return own;
+    }
     Head head = Objects.requireNonNull(entry.head());
     return Table.open(
         nameOf(entry).toString(),
@@ -165,15 +183,14 @@ public final class CatalogReader {
         storage);
   }
 
-  /** Adds a condition to the writes of a table that has yet to be opened. */
-  public void guard(EntryName name, UnaryOperator<Table> guard) {
-    guards.merge(name, guard, (first, second) -> table -> second.apply(first.apply(table)));
+  /** All that this planning has been shown. */
+  public synchronized List<CatalogEntry> listed() {
+    return listings.values().stream().flatMap(List::stream).toList();
   }
 
   /** An entry that this planning has read. */
-  public synchronized Optional<CatalogEntry> entry(Read read) {
-    return listings.values().stream()
-        .flatMap(List::stream)
+  public Optional<CatalogEntry> entry(Read read) {
+    return listed().stream()
         .filter(entry -> entry.id().equals(read.id()) && entry.version() == read.version())
         .findFirst();
   }
@@ -207,6 +224,10 @@ public final class CatalogReader {
   public StoredDefinition definition(CatalogEntry entry) throws IOException {
     if (entry.kind() == EntryKind.MATERIALIZED_VIEW) {
       return definitionIn(table(entry), entry);
+    }
+    byte[] own = entries instanceof Overlay overlay ? overlay.head(entry) : null;
+    if (own != null) {
+      return StoredDefinition.read(own, nameOf(entry));
     }
     Head head = Objects.requireNonNull(entry.head());
     try (InputStream in =

@@ -62,30 +62,10 @@ final class Binder {
 
   private @Nullable ResolvedNames names;
 
-  /** Whether a transaction has resolved them, with those of its other statements. */
-  private boolean isStep;
-
   Binder(Script script, CatalogReader catalog, StatedColumns stated) {
     this.script = script;
     this.catalog = catalog;
     this.stated = stated;
-  }
-
-  /** The binder of one of a transaction's statements, for which some names have been left free. */
-  Binder forStep(Script step, Set<EntryName> vacated) {
-    Binder binder = new Binder(step, catalog, stated);
-    binder.isStep = true;
-    if (names != null) {
-      binder.names =
-          new ResolvedNames(
-              names.all().stream().filter(entry -> !vacated.contains(entry.name())).toList());
-    }
-    return binder;
-  }
-
-  /** Takes over what such a statement reads. */
-  void alsoRead(List<Read> more) {
-    more.forEach(read -> reads.merge(read.id(), read, Read::and));
   }
 
   ParsedQuery parse(QueryText query) {
@@ -94,9 +74,7 @@ final class Binder {
 
   /** Makes the statement's one call. Views come with all that they read. */
   ResolvedNames resolve(List<Target> targets, List<TableReference> tables) throws IOException {
-    if (isStep) {
-      return Objects.requireNonNull(names);
-    } else if (names != null) {
+    if (names != null) {
       throw new IllegalStateException("a statement reads the catalog at one place in the log");
     }
     List<EntryName> wanted =
@@ -122,7 +100,7 @@ final class Binder {
   }
 
   /** The latest time as of which a table is read, or zero. */
-  private static long latestPast(List<TableReference> tables) {
+  static long latestPast(List<TableReference> tables) {
     long latest = 0;
     for (TableReference use : tables) {
       if (use.asOf() instanceof AsOf(boolean isVersion, long time) && !isVersion) {
@@ -285,7 +263,8 @@ final class Binder {
     catalog.storage().willRead(entry);
     String suffix = name.table().substring(entry.name().name().length());
     Read read = open.isEmpty() ? Read.of(entry) : Read.throughView(entry);
-    alsoRead(List.of(table.asOf() == null && suffix.isEmpty() ? read : read.ofThePast()));
+    reads.merge(
+        read.id(), table.asOf() == null && suffix.isEmpty() ? read : read.ofThePast(), Read::and);
     StoredDefinition external =
         entry.kind() == EntryKind.EXTERNAL ? catalog.definition(entry) : null;
     if (external != null && external.isIceberg() && suffix.isEmpty()) {

@@ -7,7 +7,6 @@ import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Head;
 import dev.mayfly.scheduler.api.catalog.Write;
-import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.Ways;
 import dev.mayfly.sql.script.Place;
@@ -31,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans CREATE. */
 final class Creations {
-  private static final int LEVEL_OF_OWN_EDITION = 6;
 
   private final Binder binder;
   private final CatalogReader catalog;
@@ -158,13 +156,6 @@ final class Creations {
     }
   }
 
-  /** While the cluster can go back to 0.5, that release must give a view the same columns. */
-  private String toStore(ParsedQuery query, String written) throws IOException {
-    String portable =
-        script.settings().dialect() == Dialect.TRINO ? query.inBothEditions(written) : written;
-    return portable.equals(written) || catalog.level() >= LEVEL_OF_OWN_EDITION ? written : portable;
-  }
-
   Draft view(Statement.CreateView create) throws IOException {
     refuseDeclarations();
     ParsedQuery query = binder.parse(create.query());
@@ -175,10 +166,17 @@ final class Creations {
     Plan rows = binder.plans(query, List.of()).findFirst().orElseThrow();
     query.requireNames();
     refuseLoop(create.target(), vacancy);
+    for (TableReference table : query.tables()) {
+      if (table.name().isTemporary()) {
+        throw table
+            .place()
+            .error(
+                Code.NOT_SUPPORTED, "A view can't read a temporary table, which it would outlive");
+      }
+    }
     Schema columns = NewColumns.of(rows.schema(), List.of(), create.query().place());
     return Draft.storing(
-        StoredDefinition.ofView(
-                columns, create.comment(), toStore(query, create.text()), script.settings())
+        StoredDefinition.ofView(columns, create.comment(), create.text(), script.settings())
             .upload(),
         head -> vacancy.fill(head).reading(binder.entryNames(query.tables())));
   }
@@ -201,8 +199,7 @@ final class Creations {
         vacancy.fill(null).byCommitStage().reading(binder.entryNames(query.tables())),
         refreshes.first(
             define(create.target(), properties.define(optional(columns), create.comment())),
-            StoredDefinition.ofView(
-                columns, null, toStore(query, create.text()), script.settings()),
+            StoredDefinition.ofView(columns, null, create.text(), script.settings()),
             ways.all()));
   }
 

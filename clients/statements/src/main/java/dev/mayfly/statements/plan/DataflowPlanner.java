@@ -30,6 +30,7 @@ import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
+import dev.mayfly.tables.commit.Commit;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -100,12 +101,18 @@ public record DataflowPlanner(CatalogReader catalog, SqlSettings settings) {
     CatalogEntry entry = names.requireTable(targets.getFirst());
     Write write = Write.commit(entry, List.of(Privilege.INSERT));
     return new PlannedTransaction(
-        append(result, catalog.table(entry), targets.getFirst().place()),
-        new Transaction(binder.reads(), List.of(write), key),
-        List.of());
+            append(
+                result,
+                catalog.table(entry),
+                CommitTerms.usedBeside(entry.id(), binder.reads(), List.of(write), catalog.level()),
+                targets.getFirst().place()),
+            new Transaction(binder.reads(), List.of(write), key),
+            List.of())
+        .noting(RetryGuard.notesOn(List.of(entry.name()), List.of(entry)));
   }
 
-  private TaskGraph append(Output result, Table table, Place place) throws IOException {
+  private TaskGraph append(Output result, Table table, List<String> used, Place place)
+      throws IOException {
     List<Identifier> columns =
         result.plan().schema().columns().stream()
             .map(column -> new Identifier(column.name().toLowerCase(Locale.ROOT), place))
@@ -115,6 +122,7 @@ public record DataflowPlanner(CatalogReader catalog, SqlSettings settings) {
         NewRows.ofDataflow(table, settings.dialect())
             .inserted(result.plan(), columns, Map.of(), place);
     return TableWrite.append(table)
+        .under(new Commit.Terms(null, used, List.of()))
         .plan(
             Stream.of(StoredRoundings.refuse(rows)),
             result.tuning(),

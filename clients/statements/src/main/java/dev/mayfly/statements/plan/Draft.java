@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param graph its job, if that is planned already
  * @param rows otherwise what its job is to write; nothing if it changes only definitions
  */
-record Draft(
+public record Draft(
     List<Write> writes,
     List<HeadUpload> uploads,
     @Nullable TaskGraph graph,

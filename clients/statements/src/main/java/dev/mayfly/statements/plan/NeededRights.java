@@ -2,7 +2,6 @@ package dev.mayfly.statements.plan;
 
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.Privilege;
-import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
 import java.util.List;
@@ -14,8 +13,6 @@ final class NeededRights {
   /** Other changes open no head of their target, so they are judged only as they are admitted. */
   static List<CatalogRequest.Change> of(Statement statement) {
     return switch (statement) {
-      case Statement.Transaction(List<Script> steps) ->
-          steps.stream().flatMap(step -> of(step.statement()).stream()).distinct().toList();
       case Statement.RowChange rows -> on(rows.target(), toChange(rows));
       case Statement.AlterTable _, Statement.Comment _, Statement.RefreshMaterializedView _ ->
           on(((Statement.Change) statement).target(), List.of());

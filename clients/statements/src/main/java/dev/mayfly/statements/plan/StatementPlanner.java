@@ -6,15 +6,17 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
-import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.Ways;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.StatedColumns;
@@ -24,9 +26,11 @@ import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.TableWrites;
+import dev.mayfly.tables.commit.Commit;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,24 +42,16 @@ public final class StatementPlanner {
   private final CatalogReader catalog;
   private final Binder binder;
   private final Refreshes refreshes;
-  private final List<Plan> compiled = new ArrayList<>();
 
   public StatementPlanner(
       Script script,
       CatalogReader catalog,
       StatedColumns stated,
       Parallel.Call<List<MaterializedView.Damage>> damagedParts) {
-    this(script, catalog, new Binder(script, catalog, stated), damagedParts);
-  }
 
-  StatementPlanner(
-      Script script,
-      CatalogReader catalog,
-      Binder binder,
-      Parallel.Call<List<MaterializedView.Damage>> damagedParts) {
     this.script = script;
     this.catalog = catalog;
-    this.binder = binder;
+    this.binder = new Binder(script, catalog, stated);
     this.refreshes = new Refreshes(binder, catalog, script.settings(), damagedParts);
   }
 
@@ -97,34 +93,81 @@ public final class StatementPlanner {
   public PlannedTransaction query(Function<Plan, Output> write) throws IOException {
     Catalog storage = catalog.storage();
     TaskGraph graph =
-        Planner.planFirstThatFits(
-            rows().peek(compiled::add).map(write), storage, Costs.of(storage.speeds()));
+        Planner.planFirstThatFits(rows().map(write), storage, Costs.of(storage.speeds()));
     return PlannedTransaction.ofQuery(graph, binder.reads());
   }
 
-  /** The job of a change. Its transaction has no writes if there is nothing to do. */
-  public PlannedTransaction change(
-      Statement.Change change, @Nullable CommitKey key, boolean isRetry) throws IOException {
-    Draft draft =
-        binder.located(
-            change.target().place(),
-            () -> draft(change, new Alterations.Sending(key != null, isRetry)));
-    Catalog storage = catalog.storage();
-    TaskGraph graph =
-        draft.rows().isEmpty()
-            ? draft.graph()
-            : binder.located(
-                change.target().place(),
-                () ->
-                    TableWrites.plan(
-                        draft.rows().stream().map(this::noted).toList(),
-                        Tuning.AUTOMATIC,
-                        storage,
-                        Costs.of(storage.speeds())));
-    Transaction transaction = new Transaction(binder.reads(), draft.writes(), key);
-    return graph == null
-        ? PlannedTransaction.ofDefinitions(transaction, draft.uploads())
-        : new PlannedTransaction(graph, transaction, draft.uploads());
+  /** The job of a single change. Its transaction has no writes if there is nothing to do. */
+  public PlannedTransaction change(@Nullable CommitKey key, boolean isRetry, RetryGuard guard)
+      throws IOException {
+    Statement.Change change = (Statement.Change) script.statement();
+    Step step = step(new Alterations.Sending(key != null, isRetry));
+    Draft draft = step.draft();
+    StoreCatalog storage = catalog.storage();
+    Map<String, CatalogEntry> entries = new HashMap<>();
+    catalog.listed().forEach(entry -> entries.put(entry.id(), entry));
+    Transaction transaction =
+        guard.checked(
+            new Transaction(step.reads(), draft.writes(), key),
+            entries::get,
+            storage.clockReadings(),
+            catalog);
+    TaskGraph graph = draft.graph();
+    for (TableWrites.Rows rows : draft.rows()) {
+      Write write = draft.writes().getFirst();
+      CatalogEntry table = write.action() == Write.Action.COMMIT ? entries.get(write.id()) : null;
+      var terms =
+          table == null
+              ? Commit.Terms.NONE
+              : new Commit.Terms(
+                  rows.write().isAppend()
+                      ? null
+                      : guard.sparedIn(
+                          table,
+                          change instanceof Statement.Insert,
+                          storage.clockReadings(),
+                          catalog),
+                  CommitTerms.usedBeside(table.id(), step.reads(), draft.writes(), catalog.level()),
+                  List.of());
+      graph =
+          binder.located(
+              change.target().place(),
+              () -> rows.write().under(terms).plan(rows.ways(), Tuning.AUTOMATIC, storage));
+    }
+    return (graph == null
+            ? PlannedTransaction.ofDefinitions(transaction, draft.uploads())
+            : new PlannedTransaction(graph, transaction, draft.uploads()))
+        .noting(guard.newNotesOn(UsedNames.writtenBy(script), catalog.listed()));
+  }
+
+  /**
+   * A single change, short of its job.
+   *
+   * @param query the best way to compute its rows, if it writes any
+   */
+  public record Step(Draft draft, List<Read> reads, @Nullable Plan query) {}
+
+  /** As a step of a transaction. It leaves every change of a table to the commit stage. */
+  public Step step() throws IOException {
+    return step(new Alterations.Sending(true, true));
+  }
+
+  private Step step(Alterations.Sending sending) throws IOException {
+    Statement.Change change = (Statement.Change) script.statement();
+    return binder.located(
+        change.target().place(),
+        () -> {
+          Draft draft = draft(change, sending);
+          if (draft.rows().isEmpty()) {
+            return new Step(draft, binder.reads(), null);
+          }
+          // Only now has it read the clock, if it does.
+          Ways ways = Ways.withFirstCompiled(draft.rows().getFirst().ways());
+          return new Step(
+              Draft.writing(draft.writes().getFirst(), draft.rows().getFirst().write(), ways.all()),
+              binder.reads(),
+              ways.best());
+        });
   }
 
   /** The query from which a statement takes rows, and the entries that it reads. */
@@ -132,7 +175,10 @@ public final class StatementPlanner {
 
   /** That of a single change, even if the change could not run again. */
   public Optional<Source> source() throws IOException {
-    QueryText text = sourceText();
+    boolean takesNone =
+        script.statement() instanceof Statement.CreateView
+            || (script.statement() instanceof Statement.CreateTableAs create && !create.withData());
+    QueryText text = takesNone ? null : UsedNames.queryOf(script.statement());
     ParsedQuery query;
     if (script.statement() instanceof Statement.RefreshMaterializedView(Target view)) {
       query = binder.resolveWithItsQuery(view).query();
@@ -145,40 +191,12 @@ public final class StatementPlanner {
     return Optional.of(new Source(binder.plans(query).findFirst().orElseThrow(), binder.reads()));
   }
 
-  /** The entries that its query names. */
-  public List<EntryName> sourceNames() {
-    QueryText text = sourceText();
-    return text == null ? List.of() : binder.entryNames(binder.parse(text).tables());
-  }
-
-  private @Nullable QueryText sourceText() {
-    return switch (script.statement()) {
-      case Statement.Query(QueryText text) -> text;
-      case Statement.Insert insert -> insert.query();
-      case Statement.Delete delete when delete.where() != null -> ChangeQueries.of(delete);
-      case Statement.Update update -> ChangeQueries.of(update);
-      case Statement.Merge merge -> ChangeQueries.of(merge);
-      case Statement.CreateTableAs create -> create.withData() ? create.query() : null;
-      case Statement.CreateMaterializedView create -> create.query();
-      default -> null;
-    };
-  }
-
-  private TableWrites.Rows noted(TableWrites.Rows rows) {
-    return new TableWrites.Rows(rows.write(), rows.ways().peek(compiled::add));
-  }
-
-  /** The queries from which its job was planned, unless that fills a materialized view. */
-  public List<Plan> compiled() {
-    return List.copyOf(compiled);
-  }
-
-  Draft draft(Statement.Change change, Alterations.Sending sending) throws IOException {
+  private Draft draft(Statement.Change change, Alterations.Sending sending) throws IOException {
     Creations creations = new Creations(binder, catalog, script);
     EntryChanges entries = new EntryChanges(binder, catalog);
     return switch (change) {
-      case Statement.Transaction steps ->
-          new TransactionSteps(binder, catalog).draft(steps, sending);
+      case Statement.Transaction _ ->
+          throw new IllegalStateException("a transaction is planned step by step");
       case Statement.CreateSchema create -> creations.schema(create);
       case Statement.CreateRole create -> creations.role(create.target());
       case Statement.CreateTable create -> creations.table(create);

@@ -3,7 +3,6 @@ package dev.mayfly.scheduler.api;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.KeyTry;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,7 +20,9 @@ public record JobSource(String text, boolean cut, String recipe) {
 
   /** The first line of a stored source. No SQL starts so. */
   private static final Pattern HEADING =
-      Pattern.compile("try (\\d{1,9})(?: of (\\w+) (?<notes>[^\\s:]+))?: (?<recipe>\\S*)\\n");
+      Pattern.compile("try (\\d{1,9})(?: of (?<key>\\w+) (?<notes>[^\\s:]+))?: (?<recipe>\\S*)\\n");
+
+  private static final Pattern CLOSED = Pattern.compile(CLOCK_KEYS + "(?<key>\\w+) ");
 
   /** That of a statement which 0.5.0 detached. It stays in the text, where that release looks. */
   private static final Pattern DETACHED = Pattern.compile("detached: \\{.*?\"tries\":(\\d{1,9})");
@@ -40,26 +41,35 @@ public record JobSource(String text, boolean cut, String recipe) {
     return "try " + tryNumber + " of " + tagOf(key) + " " + notes + ": " + recipe + "\n";
   }
 
-  /** Reads a stored source, if it is that of a try of any statement under a key. */
-  public static Function<String, Optional<KeyTry>> tryOf(CommitKey key) {
-    String tag = tagOf(key);
-    return stored -> {
-      Matcher heading = HEADING.matcher(stored);
-      return stored.contains(tag) && heading.lookingAt() && tag.equals(heading.group(2))
-          ? KeyTry.parse(heading.group("notes"))
-          : Optional.empty();
-    };
+  /** Reads a stored source, if it is that of a try of any statement under the key with this tag. */
+  public static Optional<KeyTry> tryIn(String stored, String tag) {
+    if (!stored.contains(tag)) {
+      return Optional.empty();
+    }
+    Matcher heading = HEADING.matcher(stored);
+    return heading.lookingAt() && tag.equals(heading.group("key"))
+        ? KeyTry.parse(heading.group("notes"))
+        : Optional.empty();
+  }
+
+  /** The tag of the key of which a job is a try, if it is one. */
+  public static Optional<String> keyTagIn(String submitKey, String stored) {
+    return Stream.of(CLOSED.matcher(submitKey), HEADING.matcher(stored))
+        .filter(Matcher::lookingAt)
+        .findFirst()
+        .map(found -> found.group("key"))
+        .filter(tag -> tag.matches("\\p{XDigit}{1,16}"));
   }
 
   /**
    * How the submit keys start that a keyed change closes if it fails with no job. The detail is a
    * {@link KeyTry#text}.
    */
-  public static String clockKeyOf(CommitKey key) {
-    return CLOCK_KEYS + tagOf(key) + " ";
+  public static String clockKeyOf(String tag) {
+    return CLOCK_KEYS + tag + " ";
   }
 
-  private static String tagOf(CommitKey key) {
+  public static String tagOf(CommitKey key) {
     return KeyTry.tagOf(key.key());
   }
 

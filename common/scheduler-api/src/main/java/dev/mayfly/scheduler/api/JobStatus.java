@@ -279,6 +279,9 @@ public record JobStatus(
      * damaged.
      */
     public static final String DAMAGED_PART = "DAMAGED_PART";
+
+    /** The error's name if the client that submitted the job's phases has gone. */
+    public static final String ABANDONED = "ABANDONED_QUERY";
   }
 
   /**

@@ -17,9 +17,24 @@ public record SubmitRequest(
     @Nullable String source,
     @Nullable JobLimits limits,
     @Nullable Transaction transaction,
-    @Nullable Resumable resumable) {
+    @Nullable Resumable resumable,
+    @Nullable Phase phase) {
   /** The name of a job that lists a large table for a plan. */
   public static final String LISTING = "list files";
+
+  /** For a job that is submitted whole. */
+  public SubmitRequest(
+      String name,
+      @Nullable Part jar,
+      List<Stage> stages,
+      String format,
+      List<Column> columns,
+      @Nullable String source,
+      @Nullable JobLimits limits,
+      @Nullable Transaction transaction,
+      @Nullable Resumable resumable) {
+    this(name, jar, stages, format, columns, source, limits, transaction, resumable, null);
+  }
 
   /** For a job that does not use the catalog. */
   public SubmitRequest(
@@ -47,6 +62,9 @@ public record SubmitRequest(
    *     its inputs
    */
   public record Resumable(Part recipe, boolean repeatable) {}
+
+  /** Which phase of its job this is. A later one counts only for its stages, reads and writes. */
+  public record Phase(String sender, int number, boolean open, boolean readsOutputs) {}
 
   /** Tasks that run the same code. */
   public record Stage(

@@ -1,8 +1,6 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.plan.Expr;
-import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
@@ -16,8 +14,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,32 +176,6 @@ public final class Planner {
   /** A plan's scans, each with only the columns that can change its result. */
   public static List<Plan.Scan> prunedScansOf(Plan plan) {
     return ColumnReads.scans(ColumnPruning.apply(Repeats.apply(plan)));
-  }
-
-  /** What a plan computes beside its constant columns. A list of values computes nothing. */
-  public static Optional<Plan> withoutConstants(Plan plan) {
-    Plan input = plan;
-    List<Expr> columns = Plans.identity(plan.schema().types());
-    while (input instanceof Plan.Project project) {
-      columns = columns.stream().map(column -> Exprs.inline(column, project.exprs())).toList();
-      input = project.input();
-    }
-    List<Expr> computed =
-        columns.stream().filter(column -> !Plans.readsOnly(column, 0, 0)).toList();
-    boolean isList =
-        Plans.steps(input).stream()
-            .allMatch(
-                step ->
-                    step instanceof Plan.Values
-                        || step instanceof Plan.Project
-                        || step instanceof Plan.UnionAll);
-    return isList
-        ? Optional.empty()
-        : Optional.of(
-            new Plan.Project(
-                input,
-                computed,
-                IntStream.range(0, computed.size()).mapToObj(at -> "c" + at).toList()));
   }
 
   /** The same rows, which are computed once however many steps read them. */

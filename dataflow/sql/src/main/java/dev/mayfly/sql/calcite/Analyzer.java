@@ -10,7 +10,6 @@ import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.TableReference;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,8 +48,6 @@ import org.jspecify.annotations.Nullable;
 /** Takes a query through Calcite. */
 public final class Analyzer {
   private static final int MAX_NAME_LENGTH = 1024;
-
-  private final Set<QueryText.Star> narrowedStars = new HashSet<>();
 
   /** A table or a view, as Calcite sees it. */
   public static final class Table extends AbstractTable {
@@ -180,11 +177,6 @@ public final class Analyzer {
     }
   }
 
-  /** Each {@code t.*} of the analyzed query that may have left out a column of USING. */
-  public Set<QueryText.Star> narrowedStars() {
-    return Set.copyOf(narrowedStars);
-  }
-
   private SqlNode parseAgain() {
     SqlNode whole = parseInDialect();
     var _ = StoredNames.rename(whole, text, declared, settings);
@@ -210,7 +202,6 @@ public final class Analyzer {
             names,
             settings.dialect(),
             edition,
-            narrowedStars::add,
             operators(),
             catalog,
             types,

@@ -60,8 +60,6 @@ final class FromColumns {
 
   private boolean followsLeftSide;
 
-  private boolean hidesUsingColumns;
-
   /** The join whose ON is being validated. */
   private @Nullable SqlJoin joining;
 
@@ -167,13 +165,7 @@ final class FromColumns {
         if (starred.isEmpty() && item instanceof SqlIdentifier star && star.names.size() > 1) {
           throw Refusals.at(place, star + " has no columns besides those of USING; name them");
         }
-        List<String> names = starred.stream().map(Column::name).toList();
-        // A name that is made up, or that will be, can't be written in the star's place.
-        if (hidesUsingColumns
-            && ((SqlIdentifier) item).names.size() > 1
-            && names.stream().allMatch(name -> realNames.has(name) && !taken.contains(name))) {
-          validator.noteNarrowed(place, names);
-        }
+
         for (Column column : starred) {
           String name = taken.add(column.name()) ? column.name() : madeUp(column.name(), reserved);
           resolved.add(SqlValidatorUtil.addAlias(column.value().apply(place), name));
@@ -281,7 +273,7 @@ final class FromColumns {
         throw Refusals.at(name.getParserPosition(), "USING has the column " + name + " twice");
       }
       if (!join.isNatural() && validator.edition().hidesUsingColumns(validator.dialect())) {
-        hidesUsingColumns = true;
+
         tables.replaceAll(
             (_, all) ->
                 all.stream().filter(each -> !each.equals(first) && !each.equals(second)).toList());

@@ -138,7 +138,7 @@ final class StoredNames {
     }
     SqlParserPos position = table.getParserPosition();
     Place place = (code, problem) -> Refusals.at(code, position, problem);
-    if (table.isSimple() && settings.schema() == null) {
+    if (table.isSimple() && settings.schema() == null && !settings.isTemporary(table.getSimple())) {
       throw place.error(
           SqlException.Code.TABLE_NOT_FOUND,
           "Object '%s' not found; declare it, or name a stored table with its schema"

@@ -9,7 +9,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
@@ -23,7 +22,6 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
-import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
@@ -41,13 +39,11 @@ final class Validator extends SqlValidatorImpl {
   private final RealNames realNames;
   private final Dialect dialect;
   private final Edition edition;
-  private final Consumer<QueryText.Star> narrowedStars;
 
   Validator(
       RealNames realNames,
       Dialect dialect,
       Edition edition,
-      Consumer<QueryText.Star> narrowedStars,
       SqlOperatorTable operators,
       SqlValidatorCatalogReader catalog,
       RelDataTypeFactory types,
@@ -56,12 +52,6 @@ final class Validator extends SqlValidatorImpl {
     this.realNames = realNames;
     this.dialect = dialect;
     this.edition = edition;
-    this.narrowedStars = narrowedStars;
-  }
-
-  /** Notes a {@code t.*} that the earlier edition may give more columns. */
-  void noteNarrowed(SqlParserPos star, List<String> columns) {
-    narrowedStars.accept(new QueryText.Star(star.getLineNum(), star.getColumnNum(), columns));
   }
 
   Edition edition() {

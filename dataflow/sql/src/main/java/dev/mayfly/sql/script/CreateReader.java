@@ -29,7 +29,9 @@ final class CreateReader {
       throw tokens.unsupported("CREATE OR REPLACE SCHEMA");
     }
     boolean external = tokens.skip("EXTERNAL", "TABLE");
-    Target.Kind kind = external ? Target.Kind.TABLE : names.kind("CREATE");
+    boolean temporary =
+        !external && (tokens.skip("TEMPORARY", "TABLE") || tokens.skip("TEMP", "TABLE"));
+    Target.Kind kind = external || temporary ? Target.Kind.TABLE : names.kind("CREATE");
     Place place = tokens.place();
     boolean skips = tokens.skip("IF", "NOT", "EXISTS");
     if (replaces && skips) {
@@ -37,7 +39,7 @@ final class CreateReader {
           SqlException.Code.SYNTAX_ERROR, "Write OR REPLACE or IF NOT EXISTS, but not both");
     }
     IfExists ifExists = replaces ? IfExists.REPLACE : skips ? IfExists.SKIP : IfExists.FAIL;
-    Target target = names.target(kind);
+    Target target = temporary ? names.temporaryTable() : names.target(kind);
     return switch (kind) {
       case SCHEMA -> schema(target, ifExists);
       case VIEW -> view(target, ifExists);

@@ -4,24 +4,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads names, and completes them with the session's schema. */
 final class NameReader {
   private final Tokens tokens;
-  private final @Nullable String schema;
+  private final SqlSettings settings;
 
   /** Hears of each table or view that is named without its schema. */
   private final Consumer<Identifier> bareNames;
 
-  NameReader(Tokens tokens, @Nullable String schema, Consumer<Identifier> bareNames) {
+  NameReader(Tokens tokens, SqlSettings settings, Consumer<Identifier> bareNames) {
     this.bareNames = bareNames;
     this.tokens = tokens;
-    this.schema = schema;
+    this.settings = settings;
   }
 
   NameReader inSchema(String other) {
-    return new NameReader(tokens, other, bareNames);
+    return new NameReader(tokens, settings.inSchema(other), bareNames);
   }
 
   /** Reads the kind of an entry, and refuses by name whatever else a verb is applied to. */
@@ -47,6 +46,17 @@ final class NameReader {
     return target(Target.Kind.TABLE);
   }
 
+  Target temporaryTable() {
+    Identifier name = identifier("the table's name");
+    if (tokens.peek().is(".")) {
+      throw name.place()
+          .error(SqlException.Code.SYNTAX_ERROR, "A temporary table's name has no schema");
+    }
+    bareNames.accept(name);
+    return new Target(
+        Target.Kind.TABLE, TableName.of(TableName.TEMPORARY, name.name()), name.place());
+  }
+
   Target target(Target.Kind kind) {
     Place place = tokens.place();
     return complete(kind, parts("the " + kind.noun() + "'s name"), place);
@@ -57,7 +67,7 @@ final class NameReader {
       if (parts.size() == 1) {
         bareNames.accept(new Identifier(parts.getFirst(), place));
       }
-      return new Target(kind, TableName.complete(parts, schema, place), place);
+      return new Target(kind, settings.complete(parts, place), place);
     } else if (parts.size() > 2) {
       throw place.error(SqlException.Code.SYNTAX_ERROR, "A schema's name has one or two parts");
     }
@@ -67,6 +77,7 @@ final class NameReader {
 
   /** The session's schema, for a statement that names none. */
   Target currentSchema() {
+    String schema = settings.schema();
     if (schema == null) {
       throw tokens
           .place()

@@ -2,7 +2,6 @@ package dev.mayfly.sql.script;
 
 import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.sql.Dialect;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -367,21 +366,6 @@ public final class QueryText {
   public boolean isBare(String word, int line, int column) {
     Integer origin = origins.get(offsetOf(line, column));
     return origin != null && file.regionMatches(true, origin, word, 0, word.length());
-  }
-
-  /** The columns for which a {@code t.*} stands, at a line and a column of this text. */
-  public record Star(int line, int column, List<String> columns) {}
-
-  /** Gives the {@link PortableText} of this query, from its text as the file has it. */
-  public String portable(String written, Collection<Star> stars) {
-    Map<Integer, List<String>> byOffset = new HashMap<>();
-    for (Star star : stars) {
-      Integer origin = origins.get(offsetOf(star.line(), star.column()));
-      if (origin != null) {
-        byOffset.put(origin - start, star.columns());
-      }
-    }
-    return PortableText.of(tokens.ofPart(written), byOffset);
   }
 
   private int offsetOf(int line, int column) {

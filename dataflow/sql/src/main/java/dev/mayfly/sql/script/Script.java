@@ -2,10 +2,13 @@ package dev.mayfly.sql.script;
 
 import dev.mayfly.api.plan.Plan;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * One statement of a SQL file. Reading one looks at nothing but its text.
@@ -33,6 +36,52 @@ public record Script(
    */
   public static List<Script> readAll(String file, SqlSettings settings) {
     return new ScriptReader(file, settings).all();
+  }
+
+  /** Several changes, or transactions, as one transaction. */
+  public static Script joined(List<Script> changes) {
+    List<Script> steps =
+        changes.stream()
+            .flatMap(
+                each ->
+                    each.statement()
+                                instanceof
+                                Statement.Transaction(List<Script> inner, boolean rollsBack)
+                            && !rollsBack
+                        ? inner.stream()
+                        : Stream.of(each))
+            .toList();
+    Script last = changes.getLast();
+    List<String> words = wordsOf(steps, Script::ownWords, false);
+    return new Script(
+        last.tables,
+        new Statement.Transaction(steps, false),
+        changes.getFirst().place,
+        last.settings,
+        words,
+        words);
+  }
+
+  /** Those of a transaction. Spent keys are compared by them, so they must never change. */
+  static List<String> wordsOf(
+      List<Script> steps, Function<Script, List<String>> words, boolean rollsBack) {
+    List<String> all = new ArrayList<>(List.of("BEGIN"));
+    for (Script step : steps) {
+      all.add(";");
+      all.addAll(words.apply(step));
+    }
+    all.addAll(rollsBack ? List.of(";", "ROLLBACK") : List.of());
+    return List.copyOf(all);
+  }
+
+  /** Its single changes, in order: a transaction has several, and a query none. */
+  public List<Script> steps() {
+    return switch (statement) {
+      case Statement.Transaction all ->
+          all.steps().stream().flatMap(step -> step.steps().stream()).toList();
+      case Statement.Change _ -> List.of(this);
+      default -> List.of();
+    };
   }
 
   /** The rows of each table that it declares. */
@@ -70,16 +119,9 @@ public record Script(
         yield new Statement.ExplainRefresh(refreshed(tokens, names));
       }
       case "BEGIN", "START" -> throw tokens.unsupported(word + " at this place");
-      case "COMMIT" -> throw tokens.error(tokens.peek().offset(), "This COMMIT has no BEGIN");
-      case "ANALYZE",
-          "DEALLOCATE",
-          "DENY",
-          "EXECUTE",
-          "PREPARE",
-          "RESET",
-          "ROLLBACK",
-          "SET",
-          "USE" ->
+      case "COMMIT", "ROLLBACK" ->
+          throw tokens.error(tokens.peek().offset(), "This " + word + " has no BEGIN");
+      case "ANALYZE", "DEALLOCATE", "DENY", "EXECUTE", "PREPARE", "RESET", "SET", "USE" ->
           throw tokens.unsupported(word);
       default -> throw tokens.expected("a query or another statement");
     };

@@ -1,11 +1,12 @@
 package dev.mayfly.sql.script;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ final class ScriptReader {
   private static final Pattern QUOTES = Pattern.compile("[\"`]");
 
   private final Tokens tokens;
-  private final SqlSettings settings;
+  private SqlSettings settings;
   private final TreeMap<String, ExternalTable> tables =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -61,29 +62,26 @@ final class ScriptReader {
       return statement();
     }
     endStatement();
+    SqlSettings before = settings;
     List<Script> steps = new ArrayList<>();
-
     do {
       readDeclarations();
       steps.add(step(place));
-
-    } while (!skipVerb("COMMIT"));
+    } while (!endsTransaction());
+    boolean rollsBack = !skipVerb("COMMIT") && skipVerb("ROLLBACK");
     endStatement();
+    settings = rollsBack ? before : settings;
     return new Script(
         new TreeMap<>(tables),
-        new Statement.Transaction(steps),
+        new Statement.Transaction(steps, rollsBack),
         place,
-        settings,
-        joined(steps, Script::words),
-        joined(steps, Script::ownWords));
+        before,
+        Script.wordsOf(steps, Script::words, rollsBack),
+        Script.wordsOf(steps, Script::ownWords, rollsBack));
   }
 
-  private static List<String> joined(List<Script> steps, Function<Script, List<String>> words) {
-    return Stream.concat(
-            Stream.of("BEGIN"),
-            steps.stream()
-                .flatMap(step -> Stream.concat(Stream.of(";"), words.apply(step).stream())))
-        .toList();
+  private boolean endsTransaction() {
+    return tokens.peek().is("COMMIT") || tokens.peek().is("ROLLBACK");
   }
 
   private boolean skipVerb(String verb) {
@@ -93,13 +91,18 @@ final class ScriptReader {
   private Script step(Place begin) {
     if (tokens.atEnd()) {
       throw begin.error(SqlException.Code.SYNTAX_ERROR, "This transaction has no COMMIT");
-    } else if (tokens.peek().is("COMMIT")) {
+    } else if (endsTransaction()) {
       throw begin.error(SqlException.Code.SYNTAX_ERROR, "This transaction is empty");
     }
     Script step = statement();
-    if (!(step.statement() instanceof Statement.Change)) {
+    if (!(step.statement() instanceof Statement.Change change)) {
       throw step.place()
           .error(SqlException.Code.NOT_SUPPORTED, "A query inside a transaction is not supported");
+    } else if (change.standsAlone()) {
+      throw step.place()
+          .error(
+              SqlException.Code.NOT_SUPPORTED,
+              change.type() + " inside a transaction is not supported. Put it after COMMIT");
     }
     return step;
   }
@@ -108,16 +111,39 @@ final class ScriptReader {
     List<String> own = nextWords();
     Place place = tokens.place();
     Statement statement =
-        Script.statement(
-            tokens, new NameReader(tokens, settings.schema(), this::noteBare), settings);
+        Script.statement(tokens, new NameReader(tokens, settings, this::noteBare), settings);
     endStatement();
+    SqlSettings before = settings;
+    followTemporary(statement);
     return new Script(
         new TreeMap<>(tables),
         statement,
         place,
-        settings,
+        before,
         after(_ -> true, own),
         after(table -> own.stream().anyMatch(word -> mayName(word, table)), own));
+  }
+
+  private void followTemporary(Statement statement) {
+    if (!(statement instanceof Statement.Change change)) {
+      return;
+    }
+    Set<String> names = new HashSet<>(settings.temporary());
+    TableName name = change.target().name();
+    switch (change) {
+      case Statement.Rename rename when name.isTemporary() || rename.to().name().isTemporary() ->
+          throw change
+              .target()
+              .place()
+              .error(
+                  SqlException.Code.NOT_SUPPORTED,
+                  "A temporary table can't be renamed, or lose its name");
+      case Statement.CreateTable _, Statement.CreateTableAs _ when name.isTemporary() ->
+          names.add(name.table());
+      case Statement.Drop _ when name.isTemporary() -> names.remove(name.table());
+      default -> {}
+    }
+    settings = settings.withTemporary(names);
   }
 
   /** A statement's tokens, after those of some tables' declarations. */

@@ -3,8 +3,10 @@ package dev.mayfly.sql.script;
 import dev.mayfly.sql.Dialect;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema that of the stored tables whose names have none
  * @param parameters the values of {@code $name} and {@code :name}
+ * @param temporary the temporary tables that earlier statements of its file have made
  */
 public record SqlSettings(
-    @Nullable String schema, Dialect dialect, ZoneId timeZone, Map<String, String> parameters) {
+    @Nullable String schema,
+    Dialect dialect,
+    ZoneId timeZone,
+    Map<String, String> parameters,
+    Set<String> temporary) {
   public static final SqlSettings DEFAULT =
       new SqlSettings(null, Dialect.MAYFLY, ZoneOffset.UTC, Map.of());
 
@@ -22,21 +29,42 @@ public record SqlSettings(
     schema = schema == null ? null : schema.toLowerCase(Locale.ROOT);
     timeZone = timeZone.normalized();
     parameters = Map.copyOf(parameters);
+    temporary = Set.copyOf(temporary);
+  }
+
+  public SqlSettings(
+      @Nullable String schema, Dialect dialect, ZoneId timeZone, Map<String, String> parameters) {
+    this(schema, dialect, timeZone, parameters, Set.of());
+  }
+
+  /** Completes a table's name. A temporary table hides a stored one. */
+  public TableName complete(List<String> parts, Place place) {
+    return parts.size() == 1 && isTemporary(parts.getFirst())
+        ? TableName.of(TableName.TEMPORARY, parts.getFirst())
+        : TableName.complete(parts, schema, place);
+  }
+
+  public boolean isTemporary(String name) {
+    return temporary.contains(name.toLowerCase(Locale.ROOT));
+  }
+
+  SqlSettings withTemporary(Set<String> names) {
+    return new SqlSettings(schema, dialect, timeZone, parameters, names);
   }
 
   public SqlSettings inSchema(@Nullable String name) {
-    return new SqlSettings(name, dialect, timeZone, parameters);
+    return new SqlSettings(name, dialect, timeZone, parameters, temporary);
   }
 
   public SqlSettings inDialect(Dialect other) {
-    return new SqlSettings(schema, other, timeZone, parameters);
+    return new SqlSettings(schema, other, timeZone, parameters, temporary);
   }
 
   public SqlSettings inTimeZone(ZoneId zone) {
-    return new SqlSettings(schema, dialect, zone, parameters);
+    return new SqlSettings(schema, dialect, zone, parameters, temporary);
   }
 
   public SqlSettings withParameters(Map<String, String> values) {
-    return new SqlSettings(schema, dialect, timeZone, values);
+    return new SqlSettings(schema, dialect, timeZone, values, temporary);
   }
 }

@@ -29,13 +29,26 @@ public sealed interface Statement {
 
     /** Its first words, which Trino's protocol calls its update type. */
     String type();
+
+    /** Whether it is upkeep or a refresh, which works on what has been committed. */
+    default boolean standsAlone() {
+      return this instanceof CreateMaterializedView
+          || this instanceof RefreshMaterializedView
+          || (this instanceof AlterTable alter
+              && alter.alteration() instanceof Alteration.Execute call
+              && !call.procedure().name().equals("rollback_to_snapshot"));
+    }
   }
 
   /** A change of the rows of a table that exists. */
   sealed interface RowChange extends Change {}
 
-  /** The changes between BEGIN and COMMIT. Its target is that of the first. */
-  record Transaction(List<Script> steps) implements Change {
+  /**
+   * The changes between BEGIN and COMMIT or ROLLBACK. Its target is that of the first.
+   *
+   * @param steps those of a keyed file may be transactions that roll back
+   */
+  record Transaction(List<Script> steps, boolean rollsBack) implements Change {
     @Override
     public Target target() {
       return ((Change) steps.getFirst().statement()).target();
@@ -43,7 +56,7 @@ public sealed interface Statement {
 
     @Override
     public String type() {
-      return "COMMIT";
+      return rollsBack ? "ROLLBACK" : "COMMIT";
     }
   }
 

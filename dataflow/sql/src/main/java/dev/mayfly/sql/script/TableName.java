@@ -14,6 +14,9 @@ public record TableName(String catalog, String schema, String table) {
 
   public static final String INFORMATION_SCHEMA = "information_schema";
 
+  /** The schema of a transaction's temporary tables, which no catalog holds. */
+  public static final String TEMPORARY = "$temporary";
+
   public TableName {
     catalog = catalog.toLowerCase(Locale.ROOT);
     schema = schema.toLowerCase(Locale.ROOT);
@@ -42,6 +45,10 @@ public record TableName(String catalog, String schema, String table) {
     return of(schema, parts.getFirst());
   }
 
+  public boolean isTemporary() {
+    return schema.equals(TEMPORARY);
+  }
+
   public boolean isSchema() {
     return table.isEmpty();
   }
@@ -61,6 +68,8 @@ public record TableName(String catalog, String schema, String table) {
 
   @Override
   public String toString() {
-    return schema.isEmpty() ? table : catalog + "." + schema + (isSchema() ? "" : "." + table);
+    return schema.isEmpty() || isTemporary()
+        ? table
+        : catalog + "." + schema + (isSchema() ? "" : "." + table);
   }
 }

@@ -19,8 +19,7 @@ public record TableReference(TableName name, @Nullable AsOf asOf, boolean withRo
     AsOf asOf = parts.size() == 1 ? null : AsOf.ofPart(parts.getLast(), settings.timeZone(), place);
     boolean withRowIds = parts.size() == 4 && parts.getLast().equals(ROW_IDS);
     List<String> name = parts.subList(0, parts.size() - (asOf != null || withRowIds ? 1 : 0));
-    return new TableReference(
-        TableName.complete(name, settings.schema(), place), asOf, withRowIds, place);
+    return new TableReference(settings.complete(name, place), asOf, withRowIds, place);
   }
 
   /** How a query names a table to get the ids of its rows too. */

@@ -8,7 +8,7 @@ public record Target(Kind kind, TableName name, Place place) {
   /** Reads a table's name that stands alone. */
   public static Target table(String name, SqlSettings settings) {
     Tokens tokens = new Tokens(name, Map.of());
-    Target table = new NameReader(tokens, settings.schema(), _ -> {}).table();
+    Target table = new NameReader(tokens, settings, _ -> {}).table();
     if (!tokens.atEnd()) {
       throw tokens.expected("the end of the table's name");
     }

@@ -68,11 +68,6 @@ public final class Tokens {
     tokens.add(new Token("", text.stripTrailing().length(), text.length(), false));
   }
 
-  /** The tokens of a part of this file, which has the same parameters. */
-  Tokens ofPart(String part) {
-    return new Tokens(part, parameters);
-  }
-
   /** Reads what starts at a place, and returns its end. */
   private int read(Matcher matcher, int at) {
     char first = text.charAt(at);

@@ -15,21 +15,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The files of a statement that only adds rows, as one commit stage offers them to another. */
-record Append(Commit.Planned planned, List<File> files) {
+/**
+ * The files of a statement that only adds rows, as one commit stage offers them to another.
+ *
+ * @param used as {@link Loads#listOf} gives it
+ */
+record Append(Commit.Planned planned, String used, List<File> files) {
   /** A worker of another release leaves the offer to its own job. */
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** A data file, and what its writer noted of it. */
   record File(StoredObject object, ByteBuffer note) {}
 
-  static TableCommit.Offer offer(Commit.Planned planned, TaskContext context) throws IOException {
+  static TableCommit.Offer offer(Commit.Planned planned, String used, TaskContext context)
+      throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream out = new DataOutputStream(bytes);
     out.writeByte(FORMAT);
     out.writeUTF(planned.uuid());
     out.writeInt(planned.schema());
     out.writeInt(planned.partitioning());
+    out.writeUTF(used);
     List<StoredObject> objects = new ArrayList<>();
     for (Segment segment : context.input(0)) {
       StoredObject object = segment.object();
@@ -57,14 +63,14 @@ record Append(Commit.Planned planned, List<File> files) {
     if (in.readByte() != FORMAT) {
       return Optional.empty();
     }
-    var planned =
-        new Commit.Planned(in.readUTF(), in.readInt(), in.readInt(), null, Commit.Guards.NONE);
+    var planned = new Commit.Planned(in.readUTF(), in.readInt(), in.readInt(), null);
+    String used = in.readUTF();
     List<File> files = new ArrayList<>();
     while (in.available() > 0) {
       var object = new StoredObject(in.readUTF(), in.readLong(), in.readInt(), in.readLong());
       files.add(new File(object, ByteBuffer.wrap(in.readNBytes(in.readInt()))));
     }
-    return Optional.of(new Append(planned, files));
+    return Optional.of(new Append(planned, used, files));
   }
 
   private static byte[] bytesOf(ByteBuffer buffer) {

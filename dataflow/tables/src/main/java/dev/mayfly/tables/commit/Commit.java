@@ -2,7 +2,6 @@ package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.TableChange;
-import dev.mayfly.tables.scan.RowSet;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
 import java.io.Serializable;
@@ -22,47 +21,39 @@ public record Commit(
     Planned planned,
     @Nullable String created,
     List<Wanted> reads,
-    Removal removal)
+    Removal removal,
+    Terms terms)
     implements LibraryCommit {
   /** In a snapshot's summary, the catalog's version of the table whose rows it has. */
   public static final String VERSION = "mayfly.version";
 
   /** The table as the statement saw it. */
-  public record Planned(
-      String uuid, int schema, int partitioning, @Nullable Long snapshot, Guards guards)
+  public record Planned(String uuid, int schema, int partitioning, @Nullable Long snapshot)
       implements Serializable {}
 
-  /** What the other sends of a statement, and the rest of its file, ask of its commit. */
-  public record Guards(@Nullable Spared spared, @Nullable Staged staged) implements Serializable {
-    public static final Guards NONE = new Guards(null, null);
+  /**
+   * What the rest of its transaction, and the other sends of that, ask of a commit.
+   *
+   * @param used the ids of the entries that the transaction reads, and of the others that it writes
+   * @param besideLoads the ids of all that it writes, if it has several steps and only appends to
+   *     this table. It then meets no conflict with {@link Loads}
+   */
+  public record Terms(@Nullable Spared spared, List<String> used, List<String> besideLoads)
+      implements Serializable {
+    public static final Terms NONE = new Terms(null, List.of(), List.of());
   }
 
-  /**
-   * Says that a write is part of a keyed file which later removes these rows of the table.
-   *
-   * @param file a tag of the file's key
-   * @param claimed those among which no other file may have staged any
-   * @param ifUnsure what it claims if its files' bounds do not show that all their rows are
-   *     removed. Null if they then count as ordinary rows
-   * @param isLast whether this write removes them, so that any which it leaves are ordinary rows
-   */
-  public record Staged(
-      String file, RowSet removed, RowSet claimed, @Nullable RowSet ifUnsure, boolean isLast)
-      implements Serializable {}
-
-  /**
-   * Has a commit fail if rows that it removes have changed since a {@link #VERSION}.
-   *
-   * @param own the later versions that its own file has made, which do not count
-   */
-  public record Spared(long version, List<Long> own, RowSet butFor, String refusal)
-      implements Serializable {}
+  /** Has a commit fail if what it deletes or overwrites has changed since a {@link #VERSION}. */
+  public record Spared(long version, String refusal) implements Serializable {}
 
   /** The files that go without being read. Files that a tally names go too. */
   public sealed interface Removal extends Serializable {}
 
   /** No file. */
   public record Nothing() implements Removal {}
+
+  /** No file. The statement is a DELETE, whose query finds the rows. */
+  public record Found() implements Removal {}
 
   /** None, and none is added. The head is changed in these ways instead. */
   public record Altered(List<TableChange> changes) implements Removal {}
@@ -76,11 +67,15 @@ public record Commit(
   /** Those that are known to hold only these rows, which count as changed. */
   public record Deleted(Wanted rows) implements Removal {}
 
+  public Commit under(Terms other) {
+    return new Commit(table, bucket, planned, created, reads, removal, other);
+  }
+
   /** This needs no metadata, and so does not load the library. */
   @Override
   public Offer offer(TaskContext context) throws IOException {
-    return removal instanceof Nothing && reads.isEmpty() && planned.guards().staged() == null
-        ? Append.offer(planned, context)
+    return removal instanceof Nothing && reads.isEmpty()
+        ? Append.offer(planned, Loads.listOf(terms.used()), context)
         : Offer.NONE;
   }
 

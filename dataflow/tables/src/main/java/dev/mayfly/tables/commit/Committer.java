@@ -4,14 +4,12 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.TableChange;
-import dev.mayfly.tables.metadata.MetadataFiles;
-import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.Tally;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +22,6 @@ import org.apache.iceberg.DataFile;
 
 /** One run of a {@link Commit} on one base. */
 final class Committer {
-  private static final String CHANGED = "had rows changed that the statement reads or replaces";
 
   private final Commit commit;
   private final NextHead next;
@@ -60,15 +57,12 @@ final class Committer {
       return next.conflict(conflict.get());
     }
     NextHead.Written own = next.read(inputs.getFirst());
-    List<Wanted> reads = new ArrayList<>(SourceKeys.narrow(commit.reads(), own.tallies()));
-    reads.addAll(alsoRead);
-    Set<String> rewritten =
-        own.tallies().stream()
-            .filter(Tally::namesFile)
-            .map(Tally::path)
-            .collect(Collectors.toSet());
-    requireSpared(reads, own.files());
-    conflict = catchUp(reads, rewritten, own.files());
+    RowsUsed used = usedBy(own);
+    conflict =
+        new CatchUp(commit, next, baseVersion)
+            .conflict(
+                List.of(used, new RowsUsed(alsoRead, new Commit.Nothing(), List.of())),
+                rewrittenBy(own));
     if (conflict.isPresent()) {
       return next.conflict(conflict.get());
     }
@@ -76,9 +70,47 @@ final class Committer {
       changes.forEach(next::alter);
       return new TableCommit.NewHeads(List.of(next.store(List.of(), timeMs)), 0, List.of());
     }
+    Work work = workOf(own, used, inputs);
+    SortedMap<Integer, Append> taken = takeOffers();
+    addSnapshots(work.files(), taken.values());
+    return new TableCommit.NewHeads(
+        List.of(next.store(work.files().added(), timeMs)),
+        work.rows(),
+        List.copyOf(taken.keySet()));
+  }
+
+  /** A head that only its transaction sees, and the count of rows that its statements report. */
+  record PrivateHead(String json, long rows) {}
+
+  /** Adds the same work to the commit's own metadata, which no rival can have moved. */
+  PrivateHead runPrivately(List<Integer> inputs) throws IOException {
+    NextHead.Written own = next.read(inputs.getFirst());
+    RowsUsed used = usedBy(own);
+    Work work = workOf(own, used, inputs);
+    next.change(work.files(), NetCommitter.summaryOf(used));
+    return new PrivateHead(next.json(earliestMs()), work.rows());
+  }
+
+  private record Work(Change files, long rows) {}
+
+  private RowsUsed usedBy(NextHead.Written own) throws IOException {
+    return new RowsUsed(
+        SourceKeys.narrow(commit.reads(), own.tallies()), commit.removal(), own.files());
+  }
+
+  private static Set<String> rewrittenBy(NextHead.Written own) {
+    return own.tallies().stream()
+        .filter(Tally::namesFile)
+        .map(Tally::path)
+        .collect(Collectors.toSet());
+  }
+
+  private Work workOf(NextHead.Written own, RowsUsed used, List<Integer> inputs)
+      throws IOException {
     refuseStrayRows(own.files());
-    List<DataFile> unread = removals().files(own.files());
-    List<DataFile> removed = new ArrayList<>(next.find(rewritten, reads));
+    List<DataFile> unread = next.removals(commit.removal()).files(own.files());
+    Set<String> rewritten = rewrittenBy(own);
+    List<DataFile> removed = new ArrayList<>(next.find(rewritten, used.reads()));
     if (removed.size() != rewritten.size()) {
       throw new BadInputException(
           "The statement changes rows in files that are not those of " + commit.table() + ".");
@@ -89,99 +121,38 @@ final class Committer {
       appended.addAll(next.read(input).files());
     }
     List<DataFile> added = Stream.concat(own.files().stream(), appended.stream()).toList();
-    SortedMap<Integer, List<DataFile>> taken = takeOffers();
-    List<Change> group = new ArrayList<>(List.of(new Change(removed, added)));
-    taken.values().forEach(files -> group.add(new Change(List.of(), files)));
-    addSnapshots(group);
-    return new TableCommit.NewHeads(
-        List.of(next.store(added, timeMs)),
-        count(own, unread) + NextHead.rowsOf(appended),
-        List.copyOf(taken.keySet()));
+    return new Work(new Change(removed, added), count(own, unread) + NextHead.rowsOf(appended));
   }
 
-  /** The first change is the statement's own. */
-  private void addSnapshots(List<Change> group) {
-    Commit.Staged staged = commit.planned().guards().staged();
-    for (int at = 0; at < group.size(); at++) {
-      Change change = group.get(at);
-      Map<String, String> summary = new TreeMap<>();
-      if (at < group.size() - 1) {
-        summary.putAll(KeptCommits.ofEarlierInGroup(change.added()));
-      }
-      if (at == 0 && staged != null) {
-        summary.putAll(StagedRows.summaryOf(change, staged, next, commit.table()));
-      }
-      next.change(change, summary);
+  /** One for the statement's own change, and one for each offer. */
+  private void addSnapshots(Change own, Collection<Append> offered) {
+    int later = offered.size();
+    addSnapshot(own, Loads.listOf(commit.terms().used()), later);
+    for (Append append : offered) {
+      List<DataFile> files =
+          append.files().stream().map(file -> next.entryOf(file.object(), file.note())).toList();
+      addSnapshot(new Change(List.of(), files), append.used(), --later);
     }
+  }
+
+  private void addSnapshot(Change change, String used, int laterInGroup) {
+    Map<String, String> summary = new TreeMap<>(Loads.summaryOf(used));
+    if (laterInGroup > 0) {
+      summary.putAll(KeptCommits.ofEarlierInGroup(change.added()));
+    }
+    next.change(change, summary);
   }
 
   /** An offer that no longer suits the table is left to its own job, which reports the conflict. */
-  private SortedMap<Integer, List<DataFile>> takeOffers() throws IOException {
-    SortedMap<Integer, List<DataFile>> taken = new TreeMap<>();
+  private SortedMap<Integer, Append> takeOffers() throws IOException {
+    SortedMap<Integer, Append> taken = new TreeMap<>();
     for (int place = 0; place < offers.size(); place++) {
       Append append = Append.read(offers.get(place)).orElse(null);
       if (append != null && Conflicts.ofDefinition(append.planned(), next.table()).isEmpty()) {
-        taken.put(
-            place,
-            append.files().stream().map(file -> next.entryOf(file.object(), file.note())).toList());
+        taken.put(place, append);
       }
     }
     return taken;
-  }
-
-  private void requireSpared(List<Wanted> reads, List<DataFile> added) {
-    Commit.Spared spared = commit.planned().guards().spared();
-    if (spared == null || spared.version() == baseVersion) {
-      return;
-    }
-    FileChoice removed =
-        commit.removal() instanceof Commit.Nothing || commit.removal() instanceof Commit.Deleted
-            ? next.holding(reads)
-            : removals().reach(added);
-    if (!SameRows.in(removed.butFor(spared.butFor()), spared.version(), spared.own())) {
-      throw new BadInputException(spared.refusal());
-    }
-  }
-
-  private Removals removals() {
-    return new Removals(commit.table(), next.table(), next.storage(), commit.removal());
-  }
-
-  /**
-   * Looks for a conflict in the commits since the planning. If a compaction has taken files that
-   * the statement removes, it gives way: that part of it is undone.
-   */
-  private Optional<String> catchUp(
-      List<Wanted> reads, Set<String> rewritten, List<DataFile> added) {
-    FileChoice read = next.holding(reads);
-    FileChoice replaced = removals().reach(added);
-    if (read.isEmpty() && replaced.isEmpty()) {
-      return Optional.empty();
-    }
-    Conflicts since = Conflicts.since(commit.planned(), next.table(), next.storage()).orElse(null);
-    if (since == null) {
-      return Optional.of("was rolled back, or had its history expired");
-    } else if (since.touch(read) || since.touch(replaced)) {
-      return Optional.of(CHANGED);
-    }
-    Set<String> needed = new HashSet<>(rewritten);
-    since.compactedAmong(replaced).map(MetadataFiles::keyOfFile).forEach(needed::add);
-    if (needed.isEmpty()) {
-      return Optional.empty();
-    }
-    List<Wanted> all = List.of(Wanted.EVERYTHING);
-    Change undone = since.compactionsOf(needed, next.holding(all));
-    if (!keysOf(next.find(keysOf(undone.all()), all).stream())
-        .equals(keysOf(undone.added().stream()))) {
-      return Optional.of(CHANGED);
-    } else if (!undone.isEmpty()) {
-      next.replace(new Change(/* removed= */ undone.added(), /* added= */ undone.removed()));
-    }
-    return Optional.empty();
-  }
-
-  private static Set<String> keysOf(Stream<DataFile> files) {
-    return files.map(MetadataFiles::keyOfFile).collect(Collectors.toSet());
   }
 
   private void refuseStrayRows(List<DataFile> added) {

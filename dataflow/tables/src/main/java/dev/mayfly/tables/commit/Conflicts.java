@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -30,9 +29,6 @@ final class Conflicts {
   private static final int CONCURRENT_COMMITS = 8;
 
   private record Step(@Nullable Snapshot parent, Snapshot commit) {
-    long version() {
-      return versionOf(commit);
-    }
 
     boolean compacts() {
       return commit.operation().equals(DataOperations.REPLACE);
@@ -94,13 +90,10 @@ final class Conflicts {
         + KeptCommits.lagIn(snapshot.summary());
   }
 
-  /** What the commits of some versions, other than compactions, did to these files. */
-  List<Change> changes(LongPredicate versions, FileChoice files) {
-    return of(versions).changes(false, files).toList();
-  }
-
-  Conflicts of(LongPredicate versions) {
-    return new Conflicts(steps.stream().filter(step -> versions.test(step.version())).toList());
+  /** Those that are no loads, for a transaction that writes the entries with these ids. */
+  Conflicts butForLoads(List<String> written) {
+    return new Conflicts(
+        steps.stream().filter(step -> !Loads.isLoad(step.commit(), written)).toList());
   }
 
   private static Optional<Conflicts> since(

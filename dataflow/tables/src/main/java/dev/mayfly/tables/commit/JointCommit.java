@@ -13,31 +13,52 @@ import java.util.Queue;
  * The commit stage of several statements.
  *
  * @param tables one for each base, in order
+ * @param earlierRows the count of the statements of earlier phases
  */
-public record JointCommit(List<Part> tables) implements LibraryCommit {
+public record JointCommit(List<Part> tables, long earlierRows) implements LibraryCommit {
+  /** What they do to one table. */
+  public sealed interface Part extends Serializable permits Written, NetCommit {}
+
   /**
-   * What they do to one table.
+   * The work of statements whose files are the stage's inputs.
    *
-   * @param commit that of the first statement that writes it
-   * @param inputs the stage's inputs from that statement, and from the appends that follow it
+   * @param commit that of the first statement that writes the table
+   * @param inputs those from that statement, and from the appends that follow it
    * @param alsoRead what the other statements read of it
    */
-  public record Part(Commit commit, List<Integer> inputs, List<Wanted> alsoRead)
-      implements Serializable {}
+  public record Written(Commit commit, List<Integer> inputs, List<Wanted> alsoRead)
+      implements Part {}
+
+  /** A table's part, once its base has been read. */
+  private interface Run {
+    Result at(long timeMs) throws IOException;
+  }
 
   @Override
   public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {
+    Queue<Run> runs = new ArrayDeque<>();
+    long timeMs = 0;
+    for (Part part : tables) {
+      Base base = bases.get(runs.size());
+      switch (part) {
+        case Written written -> {
+          var committer = new Committer(written.commit(), context, base);
+          timeMs = Math.max(timeMs, committer.earliestMs());
+          runs.add(time -> committer.run(written.inputs(), written.alsoRead(), time));
+        }
+        case NetCommit net -> {
+          var committer = new NetCommitter(net, context, base);
+          timeMs = Math.max(timeMs, committer.earliestMs());
+          runs.add(committer::run);
+        }
+      }
+    }
     List<NewHead> heads = new ArrayList<>();
-    long rows = 0;
+    long rows = earlierRows;
     // Only a job with one base is given offers.
     List<Integer> offersTaken = new ArrayList<>();
-    Queue<Committer> committers = new ArrayDeque<>();
-    tables.forEach(
-        part ->
-            committers.add(new Committer(part.commit(), context, bases.get(committers.size()))));
-    long timeMs = committers.stream().mapToLong(Committer::earliestMs).max().orElseThrow();
-    for (Part part : tables) {
-      Result result = committers.remove().run(part.inputs(), part.alsoRead(), timeMs);
+    while (!runs.isEmpty()) {
+      Result result = runs.remove().at(timeMs);
       if (!(result instanceof NewHeads made)) {
         return result;
       }

@@ -86,6 +86,10 @@ final class NextHead {
     return new FileChoice(table(), storage, Filters.anyOf(rows, table()));
   }
 
+  Removals removals(Commit.Removal removal) {
+    return new Removals(commit.table(), table(), storage, removal);
+  }
+
   /** Those files that have one of these keys, among the ones that may hold some rows. */
   List<DataFile> find(Set<String> keys, List<Wanted> rows) {
     return holding(keys.isEmpty() ? List.of() : rows)
@@ -175,6 +179,11 @@ final class NextHead {
                 Heads.newMetadata(table(), storage).stream())
             .toList();
     return Heads.store(context, storage, Stamps.restored(table(), start, timeMs), gains);
+  }
+
+  /** The head, if it is not to be stored. */
+  String json(long timeMs) {
+    return TableMetadataParser.toJson(Stamps.restored(table(), start, timeMs));
   }
 
   TableCommit.Conflict conflict(String what) {

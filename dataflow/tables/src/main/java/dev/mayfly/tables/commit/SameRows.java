@@ -1,7 +1,6 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.tables.scan.FileChoice;
-import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
@@ -30,10 +29,10 @@ public final class SameRows {
    * Whether no rows of some files have changed since a version. If a roll-back or an expiry hides
    * that, it is enough that there are none to lose.
    */
-  public static boolean in(FileChoice files, long version, List<Long> butForVersions) {
+  public static boolean in(FileChoice files, long version) {
     return Conflicts.afterVersion(version, files.table(), files.storage())
         .filter(_ -> !Conflicts.wentBackFrom(version, files.table(), files.storage()))
-        .map(since -> !since.of(each -> !butForVersions.contains(each)).touch(files))
+        .map(since -> !since.touch(files))
         .orElseGet(() -> files.in(files.table().currentSnapshot(), DataFile::location).isEmpty());
   }
 

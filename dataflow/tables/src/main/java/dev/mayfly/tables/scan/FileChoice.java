@@ -17,7 +17,6 @@ import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.FileIO;
@@ -88,15 +87,6 @@ public record FileChoice(
         manifestsOf(snapshot),
         reader -> reader.filterPartitions(Projections.inclusive(reader.spec()).project(filter)),
         wanted);
-  }
-
-  /** Those of its files that may hold other rows than these. */
-  public FileChoice butFor(RowSet rows) {
-    Expression others =
-        rows.parts().stream()
-            .map(part -> Filters.allBut(part, table))
-            .reduce(filter, Expressions::and);
-    return new FileChoice(table, storage, others, partitions);
   }
 
   /** Whether it chooses nothing, in any snapshot. */

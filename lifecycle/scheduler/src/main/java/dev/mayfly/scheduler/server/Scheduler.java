@@ -7,7 +7,7 @@ import dev.mayfly.replication.LogSettings;
 import dev.mayfly.replication.LogTls;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.core.Settings;
-import dev.mayfly.scheduler.server.chores.AbandonedQueries;
+import dev.mayfly.scheduler.server.chores.AbandonedJobs;
 import dev.mayfly.scheduler.server.chores.ChoreRunner;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
@@ -192,7 +192,7 @@ final class Scheduler implements AutoCloseable {
             majorityTime,
             outputs,
             own(new TimelineArchive(driver, store)),
-            own(new AbandonedQueries(driver, options.clientTimeout)),
+            own(AbandonedJobs.ofGateways(driver, options.clientTimeout)),
             options.limits(),
             silentNodes,
             incidents,

@@ -8,6 +8,7 @@ import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** One user's statements in one schema. */
@@ -21,6 +22,16 @@ record Analyst(Statements statements, Session session) {
 
   Analyst withKey(String key) {
     return new Analyst(statements, session.withKey(key));
+  }
+
+  Analyst replacingNewer() {
+    return new Analyst(statements, session.replacingNewer(true));
+  }
+
+  /** Under that day's key, and with the day as the parameter {@code $day}. */
+  Analyst onDay(int day) {
+    return new Analyst(statements, session.withParameters(Map.of("day", "" + day)))
+        .withKey(session.sql().schema() + "/" + day);
   }
 
   Outcome.Finished run(String sql) throws IOException {

@@ -228,7 +228,7 @@ class ExactWritesTest {
             .formatted(sql.rows("SELECT snapshot_id FROM \"t$snapshots\"").getFirst());
     sql.run("INSERT INTO t VALUES 2");
 
-    sql.assertRefused("BEGIN; " + rollBack + "; INSERT INTO t VALUES 3; COMMIT", "already changed");
+    sql.assertRefused("BEGIN; INSERT INTO t VALUES 3; " + rollBack + "; COMMIT", "only before");
     sql.run("BEGIN; INSERT INTO u SELECT max(n) FROM t; " + rollBack + "; COMMIT");
     Instant then =
         ZonedDateTime.parse(sql.rows("SELECT committed_at FROM \"u$snapshots\"").getFirst())
@@ -236,6 +236,9 @@ class ExactWritesTest {
     String query = "SELECT sum(n) FROM t FOR TIMESTAMP AS OF '%s'";
     assertThat(sql.rows(query.formatted(then))).containsExactly("1");
     assertThat(sql.rows(query.formatted(then.minusMillis(1)))).containsExactly("3");
+
+    sql.run("INSERT INTO t VALUES 2; BEGIN; " + rollBack + "; UPDATE t SET n = n + 4; COMMIT");
+    assertThat(sql.rows("SELECT n FROM t")).containsExactly("5");
   }
 
   @Test
@@ -304,8 +307,8 @@ class ExactWritesTest {
       assertThat(overtakenInEachTry(sql, text)).as(text).isEqualTo(JobState.SUCCEEDED);
     }
     assertThat(sql.rows("SELECT count(*), count(m) FROM t"))
-        .as("two tries each")
-        .containsExactly("4 0");
+        .as("two tries for the statement, and one for the transaction")
+        .containsExactly("3 0");
     assertThat(sql.rows("SHOW CREATE TABLE t").toString()).contains("noted");
     assertThat(sql.rows("SHOW CREATE TABLE u").toString()).contains("partitioning", "sorted_by");
   }

@@ -1,8 +1,6 @@
 package dev.mayfly.system.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
@@ -10,19 +8,15 @@ import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.Transaction;
-import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A statement of a keyed file reads what the file has written, or is refused. */
+/** A keyed file is whole or absent, so no run meets another's staged rows. */
 class KeyedFilesTest {
   @TempDir static Path folder;
   private static TestCluster cluster;
@@ -63,11 +57,6 @@ class KeyedFilesTest {
     return sql;
   }
 
-  private static Analyst on(Analyst sql, int day) {
-    return new Analyst(sql.statements(), sql.session().withParameters(Map.of("day", "" + day)))
-        .withKey(sql.session().sql().schema() + "/" + day);
-  }
-
   private static String file(String outline) {
     return outline
         .replace("STAGE", "CREATE TABLE IF NOT EXISTS stage (day INT)")
@@ -77,34 +66,40 @@ class KeyedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "STAGE; INSERT OVERWRITE stage DAY; LOAD",
-        "STAGE; TRUNCATE TABLE stage; INSERT INTO stage DAY; LOAD",
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "STAGE; INSERT OVERWRITE stage DAY; LOAD | true",
+        "STAGE; TRUNCATE TABLE stage; INSERT INTO stage DAY; LOAD | true",
         "STAGE; BEGIN; DELETE FROM stage; INSERT INTO stage DAY; COMMIT; BEGIN; LOAD; DELETE FROM"
-            + " stage WHERE day > 0; COMMIT",
+            + " stage WHERE day > 0; COMMIT | false",
         "CREATE TABLE IF NOT EXISTS stage AS SELECT 0 AS day; UPDATE stage SET day = CAST($day AS"
-            + " INT); LOAD",
-        "CREATE OR REPLACE VIEW stage AS DAY; LOAD",
-        "STAGE; DELETE FROM stage WHERE abs(day) > 0; INSERT INTO stage DAY; LOAD",
-        "SETTINGS; UPDATE stage SET day = CAST($day AS INT) WHERE id = 1; LOAD AND id = 1",
-        "SETTINGS; UPDATE stage SET day = CAST($day AS INT) WHERE id = 2; LOAD AND id = 2",
+            + " INT); LOAD | false",
+        "CREATE OR REPLACE VIEW stage AS DAY; LOAD | true",
+        "STAGE; DELETE FROM stage WHERE abs(day) > 0; INSERT INTO stage DAY; LOAD | true",
+        "SETTINGS; UPDATE stage SET day = CAST($day AS INT) WHERE id = 1; LOAD AND id = 1 | false",
+        "SETTINGS; UPDATE stage SET day = CAST($day AS INT) WHERE id = 2; LOAD AND id = 2 | false",
         "STAGE; INSERT OVERWRITE stage DAY; INSERT OVERWRITE stage SELECT * FROM stage WHERE day"
-            + " NOT IN (SELECT day FROM gate); LOAD",
+            + " NOT IN (SELECT day FROM gate); LOAD | true",
         "CREATE TABLE IF NOT EXISTS raw (day INT); CREATE OR REPLACE VIEW stage AS SELECT * FROM"
-            + " raw; INSERT OVERWRITE raw DAY; LOAD",
-        "CREATE TABLE IF NOT EXISTS raw (day INT); CREATE MATERIALIZED VIEW IF NOT EXISTS stage AS"
-            + " SELECT * FROM raw; INSERT OVERWRITE raw DAY; REFRESH MATERIALIZED VIEW stage; LOAD"
+            + " raw; INSERT OVERWRITE raw DAY; LOAD | true",
+        "CREATE TEMPORARY TABLE stage AS DAY; LOAD | false"
       })
-  void aRetryDoesNotLoadAnotherDaysRows(String outline) throws IOException {
+  void aRetryDoesNotLoadAnotherDaysRows(String outline, boolean meetsNewerWork) throws IOException {
     Analyst sql = withATotal();
-    on(sql, 4).assertRefused(file(outline), "gate");
+    sql.onDay(4).assertRefused(file(outline), "gate");
+    assertThat(sql.rows("SHOW TABLES")).containsExactly("total");
     sql.run(OPEN);
-    on(sql, 5).run(file(outline));
+    sql.onDay(5).run(file(outline));
 
-    on(sql, 4).assertRefused(file(outline), "another run's rows");
-    assertThat(on(sql, 5).run(file(outline)).repeat()).isTrue();
-    assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
+    if (meetsNewerWork) {
+      sql.onDay(4).assertRefused(file(outline), "since an earlier try of this key failed");
+      assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
+    }
+    assertThat(sql.onDay(5).run(file(outline)).repeat()).isTrue();
+    (meetsNewerWork ? sql.replacingNewer() : sql).onDay(4).run(file(outline));
+
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
   }
 
   @ParameterizedTest
@@ -116,20 +111,13 @@ class KeyedFilesTest {
   void twoDaysThatOverlapDoNotLoadEachOthersRows(String outline) throws IOException {
     Analyst sql = withATotal();
     sql.run(file("STAGE; " + OPEN));
-    List<List<PreparedSql>> days =
-        Stream.of(4, 5)
-            .map(day -> sql.statements().prepareAll(file(outline), on(sql, day).session()))
-            .toList();
-    for (int step = 0; step < 2; step++) {
-      for (List<PreparedSql> day : days) {
-        day.get(step).asChange().commit();
-      }
+
+    try (Proxied slow = Proxied.to(cluster).overtakenInPhase(1, sql.onDay(5), file(outline))) {
+      slow.as(sql).onDay(4).run(file(outline));
     }
 
-    for (List<PreparedSql> day : days) {
-      assertThatThrownBy(day.get(2).asChange()::commit).hasMessageContaining("another run's rows");
-    }
-    assertThat(sql.rows("SELECT * FROM total")).isEmpty();
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
+    assertThat(sql.rows("SELECT * FROM stage")).containsExactly("4");
   }
 
   @ParameterizedTest
@@ -141,11 +129,11 @@ class KeyedFilesTest {
   void aRetryGoesOnIfOthersHaveLeftItsRowsAlone(String outline) throws IOException {
     Analyst sql = withATotal();
     sql.run("CREATE TABLE stage (day INT) WITH (partitioning = ARRAY['day'])");
-    on(sql, 4).assertRefused(file(outline), "gate");
+    sql.onDay(4).assertRefused(file(outline), "gate");
     sql.run(OPEN);
-    on(sql, 5).run(file(outline));
+    sql.onDay(5).run(file(outline));
 
-    on(sql, 4).run(file(outline));
+    sql.onDay(4).run(file(outline));
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
   }
 
@@ -155,9 +143,10 @@ class KeyedFilesTest {
       value = {
         "UPDATE stage SET day = 4 WHERE id = 1; LOAD | UPDATE stage SET day = 7 WHERE id = 2 | 11",
         "INSERT INTO stage VALUES (3, 4, 0); LOAD | DELETE FROM stage WHERE id = 2 | 5",
-        "DELETE FROM stage WHERE id = 1; LOAD | INSERT INTO stage VALUES (1, 7, 0) | 9",
+        "DELETE FROM stage WHERE id = 1; LOAD | INSERT INTO stage VALUES (1, 7, 0) | refused, then"
+            + " 2",
         "DELETE FROM stage WHERE id % 2 = 1; INSERT INTO stage VALUES (1, 4, 0); LOAD | UPDATE"
-            + " stage SET day = 7 WHERE id = 2 | 11",
+            + " stage SET day = 7 WHERE id = 2 | refused, then 11",
         "INSERT OVERWRITE stage VALUES (3, 4, 4); LOAD | INSERT OVERWRITE stage VALUES (4, 5, 5) |"
             + " 12",
         "INSERT INTO stage VALUES (3, 4, 0); LOAD; DELETE FROM stage WHERE day < 2 | INSERT INTO"
@@ -172,12 +161,17 @@ class KeyedFilesTest {
     sql.run(
         "CREATE TABLE stage (id, day, part) WITH (partitioning = ARRAY['part']) AS VALUES (1, 1,"
             + " 0), (2, 2, 0)");
-    on(sql, 4).assertRefused(file(outline), "gate");
+    sql.onDay(4).assertRefused(file(outline), "gate");
     sql.run(OPEN + "; " + rival);
 
-    on(sql, 4).run(file(outline));
+    if (sum.startsWith("refused")) {
+      sql.onDay(4).assertRefused(file(outline), ".stage has been written since");
+      sql = sql.replacingNewer();
+    }
+    sql.onDay(4).run(file(outline));
 
-    assertThat(sql.rows("SELECT sum(day) FROM total")).containsExactly(sum);
+    assertThat(sql.rows("SELECT sum(day) FROM total"))
+        .containsExactly(sum.replace("refused, then ", ""));
   }
 
   @ParameterizedTest
@@ -194,20 +188,28 @@ class KeyedFilesTest {
             + " SELECT * FROM taken; DROP TABLE taken",
         "LOAD; DELETE FROM stage WHERE day = CAST($day AS INT)",
         "CREATE OR REPLACE TABLE stage AS SELECT DISTINCT * FROM stage; LOAD; TRUNCATE TABLE stage",
-        "UPDATE stage SET day = abs(day); LOAD; CREATE OR REPLACE TABLE stage (day INT)"
+        "UPDATE stage SET day = abs(day); LOAD; CREATE OR REPLACE TABLE stage (day INT)",
+        "LOAD; DELETE FROM stage WHERE day < 0; COMMENT ON TABLE gate IS 'passed'; TRUNCATE TABLE"
+            + " stage",
+        "LOAD; DELETE FROM stage WHERE day = CAST($day AS INT); INSERT INTO stage SELECT * FROM"
+            + " gate"
       })
   void aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft(String rest)
       throws IOException {
     Analyst sql = withATotal();
     String file = file("STAGE; INSERT INTO stage DAY; " + rest);
-    on(sql, 4).assertRefused(file, "gate");
+    sql.onDay(4).assertRefused(file, "gate");
     sql.run(OPEN);
 
-    on(sql, 5).assertRefused(file, "another run's rows", "send it again under its key");
-    assertThat(sql.rows("SELECT * FROM total")).isEmpty();
+    sql.onDay(5).run(file);
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
 
-    on(sql, 4).run(file);
-    on(sql, 5).run(file);
+    // The next day has made the table that these would replace or drop.
+    if (rest.contains("CREATE OR REPLACE")) {
+      sql.onDay(4).assertRefused(file, ".stage has been created or replaced since");
+      sql = sql.replacingNewer();
+    }
+    sql.onDay(4).run(file);
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
   }
 
@@ -225,10 +227,10 @@ class KeyedFilesTest {
   void aStoppedRunDoesNotStopAFileThatLeavesItsRows(String rest) throws IOException {
     Analyst sql = withATotal();
     String file = file("STAGE; INSERT INTO stage DAY; " + rest);
-    on(sql, 4).assertRefused(file, "gate");
+    sql.onDay(4).assertRefused(file, "gate");
     sql.run(OPEN);
 
-    on(sql, 5).run(file);
+    sql.onDay(5).run(file);
 
     assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
   }
@@ -237,41 +239,32 @@ class KeyedFilesTest {
   void aFileThatOverlapsAnotherGoesOnOnceThatHasDroppedItsTable() throws IOException {
     Analyst sql = withATotal();
     String file = file("STAGE; INSERT INTO stage DAY; LOAD; DROP TABLE stage");
-    sql.run(file("STAGE"));
-    sql.statements().prepareAll(file, on(sql, 5).session()).getFirst().asChange().commit();
-    on(sql, 4).assertRefused(file, "gate");
-    sql.run(OPEN);
-    on(sql, 5).assertRefused(file, "another run's rows");
-    on(sql, 4).run(file);
+    sql.run(file("STAGE; " + OPEN));
 
-    Throwable refusal = catchThrowable(() -> on(sql, 5).run(file));
+    try (Proxied slow = Proxied.to(cluster).overtakenInPhase(1, sql.onDay(4), file)) {
+      slow.as(sql).onDay(5).run(file);
+    }
 
-    KnownBug.shows(
-        "keyed-file-loads-what-a-stopped-run-left",
-        "does not exist",
-        () -> assertThat(refusal).isNull());
+    assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
+    assertThat(sql.rows("SHOW TABLES")).containsExactlyInAnyOrder("gate", "total");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRunWhoseIdIsLongStopsOnlyAFileThatWouldLoadItsRows(boolean namesItsRun) throws IOException {
+  void aStoppedRunWhoseIdIsLongStopsNoFile(boolean namesItsRun) throws IOException {
     Analyst sql = withATotal();
     sql.run("CREATE TABLE stage (day INT, run VARCHAR)");
     String file =
         file("INSERT INTO stage SELECT *, RUN FROM (DAY); LOAD %s; DELETE FROM stage WHERE run ="
                 + " RUN")
             .formatted(namesItsRun ? "AND run = RUN" : "");
-    on(sql, 4).assertRefused(file.replace("RUN", "'scheduled__2027-01-04'"), "gate");
+    sql.onDay(4).assertRefused(file.replace("RUN", "'scheduled__2027-01-04'"), "gate");
     sql.run(OPEN);
 
     String next = file.replace("RUN", "'scheduled__2027-01-05'");
-    if (namesItsRun) {
-      on(sql, 5).run(next);
-    } else {
-      on(sql, 5).assertRefused(next, "another run's rows");
-    }
+    sql.onDay(5).run(next);
 
-    assertThat(sql.rows("SELECT * FROM total")).doesNotContain("4");
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
   }
 
   @Test
@@ -281,25 +274,12 @@ class KeyedFilesTest {
     String file =
         file(
             "INSERT INTO stage DAY; LOAD; DELETE FROM stage WHERE -day IN (SELECT day FROM total)");
-    on(sql, 4).assertRefused(file, "gate");
+    sql.onDay(4).assertRefused(file, "gate");
     sql.run(OPEN);
 
-    on(sql, 5).run(file);
+    sql.onDay(5).run(file);
 
-    assertThat(sql.rows("SELECT * FROM stage")).containsExactlyInAnyOrder("1", "4", "5");
-  }
-
-  @Test
-  void aDeleteOfSomeStagedRowsLeavesTheOthersStaged() throws IOException {
-    Analyst sql = withATotal();
-    String file =
-        file(
-            "STAGE; INSERT INTO stage DAY; INSERT INTO total SELECT * FROM stage; DELETE FROM stage"
-                + " WHERE day < 0; COMMENT ON TABLE gate IS 'passed'; TRUNCATE TABLE stage");
-    on(sql, 4).assertRefused(file, "gate");
-    sql.run(OPEN);
-
-    on(sql, 5).assertRefused(file, "another run's rows");
+    assertThat(sql.rows("SELECT * FROM stage")).containsExactlyInAnyOrder("1", "5");
   }
 
   @Test
@@ -310,10 +290,10 @@ class KeyedFilesTest {
         file(
             "STAGE; INSERT INTO stage DAY; LOAD; DELETE FROM stage WHERE day IN (SELECT day FROM"
                 + " total)");
-    on(sql, 4).run(file);
+    sql.onDay(4).run(file);
     sql.run("DELETE FROM gate");
 
-    on(sql, 5).run(file);
+    sql.onDay(5).run(file);
 
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "5");
   }
@@ -321,9 +301,9 @@ class KeyedFilesTest {
   @Test
   void rowsThatAFileHasRenamedIntoPlaceAreOrdinaryOnes() throws IOException {
     Analyst sql = withATotal();
-    on(sql, 4).run(file("STAGE; INSERT INTO stage DAY; ALTER TABLE stage RENAME TO inbox"));
+    sql.onDay(4).run(file("STAGE; INSERT INTO stage DAY; ALTER TABLE stage RENAME TO inbox"));
 
-    on(sql, 5)
+    sql.onDay(5)
         .run(
             file(
                 "INSERT INTO inbox DAY; INSERT INTO total SELECT * FROM inbox; DELETE FROM inbox"));
@@ -338,43 +318,45 @@ class KeyedFilesTest {
         file(
             "STAGE; INSERT INTO stage DAY; INSERT INTO total SELECT count(*) FROM gate; DELETE FROM"
                 + " stage WHERE day > 0");
-    on(sql, 4).assertRefused(file, "gate");
+    sql.onDay(4).assertRefused(file, "gate");
     sql.run(OPEN);
 
-    on(sql, 5).run(file);
+    sql.onDay(5).run(file);
 
     assertThat(sql.rows("SELECT * FROM total")).containsExactly("0");
   }
 
   @Test
-  void aFileHasStagedRowsThatItReadsThroughAView() throws IOException {
+  void aFileReadsItsOwnRowsThroughAView() throws IOException {
     Analyst sql = withATotal();
     sql.run("CREATE TABLE raw (day INT); CREATE VIEW stage AS SELECT * FROM raw");
     String file = file("INSERT INTO raw DAY; LOAD; TRUNCATE TABLE raw");
-    on(sql, 4).assertRefused(file, "gate");
+    sql.onDay(4).assertRefused(file, "gate");
     sql.run(OPEN);
 
-    on(sql, 5).assertRefused(file, "another run's rows");
+    sql.onDay(5).run(file);
+
+    assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
   }
 
-  @Test
-  void aFilesOwnExpiryDoesNotHideAnothersCommit() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE stage EXECUTE expire_snapshots(retention_threshold => '0s')",
+        "ALTER TABLE stage EXECUTE optimize",
+        "CREATE MATERIALIZED VIEW v AS SELECT * FROM stage",
+        "REFRESH MATERIALIZED VIEW v"
+      })
+  void upkeepBeforeAChangeIsRefusedBeforeTheFileStarts(String upkeep) throws IOException {
     Analyst sql = withATotal();
-    String file =
-        file(
-            """
-            STAGE; INSERT OVERWRITE stage DAY;
-            ALTER TABLE stage ADD COLUMN IF NOT EXISTS day INT;
-            COMMENT ON TABLE gate IS 'passed';
-            ALTER TABLE stage EXECUTE expire_snapshots(retention_threshold => '0s');
-            LOAD
-            """);
-    on(sql, 4).assertRefused(file, "gate");
-    sql.run(OPEN + "; INSERT OVERWRITE stage VALUES 5");
 
-    on(sql, 4).assertRefused(file, "another run's rows");
+    sql.onDay(4)
+        .assertRefused(
+            file("STAGE; INSERT OVERWRITE stage DAY;\n" + upkeep + "; LOAD"),
+            "line 2",
+            "Put it after all other changes");
 
-    assertThat(sql.rows("SELECT * FROM total")).isEmpty();
+    assertThat(sql.rows("SHOW TABLES")).containsExactly("total");
   }
 
   @ParameterizedTest
@@ -391,7 +373,7 @@ class KeyedFilesTest {
     Analyst sql = withATotal();
     sql.run(OPEN + "; CREATE TABLE stage (day) AS VALUES 1, 3");
 
-    on(sql, 4).run(file("INSERT INTO stage DAY; " + rest));
+    sql.onDay(4).run(file("INSERT INTO stage DAY; " + rest));
 
     assertThat(sql.rows("SELECT sum(day) FROM total")).containsExactly(sum);
   }
@@ -401,10 +383,10 @@ class KeyedFilesTest {
     Analyst sql = withATotal();
     sql.run(file("STAGE"));
     String file = file("INSERT INTO stage DAY; INSERT INTO stage DAY; LOAD; TRUNCATE TABLE stage");
-    on(sql, 4).assertRefused(file, "gate");
+    sql.onDay(4).assertRefused(file, "gate");
     sql.run(OPEN + "; ALTER TABLE stage EXECUTE optimize");
 
-    on(sql, 4).run(file);
+    sql.onDay(4).run(file);
 
     assertThat(sql.rows("SELECT * FROM total")).containsExactly("4", "4");
   }
@@ -414,11 +396,10 @@ class KeyedFilesTest {
     Analyst sql = withATotal();
     sql.run("CREATE TABLE stage AS SELECT 4 AS day");
     String file = file("INSERT INTO stage DAY; DELETE FROM stage WHERE day <> 5; LOAD");
-    on(sql, 5).assertRefused(file, "gate");
+    sql.onDay(5).assertRefused(file, "gate");
     sql.run(OPEN + "; INSERT INTO stage VALUES 6");
 
-    on(sql, 5).assertRefused(file, "another run's rows");
-
+    sql.onDay(5).assertRefused(file, ".stage has been written since");
     assertThat(sql.rows("SELECT * FROM total")).isEmpty();
   }
 
@@ -427,12 +408,12 @@ class KeyedFilesTest {
     Analyst sql = withATotal();
     sql.run("CREATE TABLE day_4 AS SELECT 4 AS day; CREATE TABLE day_5 AS SELECT 5 AS day");
     String file = file("DROP TABLE IF EXISTS stage; ALTER TABLE day_N RENAME TO stage; LOAD");
-    on(sql, 4).assertRefused(file.replace("_N", "_4"), "gate");
-    on(sql, 5).assertRefused(file.replace("_N", "_5"), "gate");
+    sql.onDay(4).assertRefused(file.replace("_N", "_4"), "gate");
+    sql.onDay(5).assertRefused(file.replace("_N", "_5"), "gate");
     sql.run(OPEN);
 
-    on(sql, 4).assertRefused(file.replace("_N", "_4"), "another run's rows");
-    on(sql, 5).run(file.replace("_N", "_5"));
+    sql.onDay(5).run(file.replace("_N", "_5"));
+    sql.onDay(4).assertRefused(file.replace("_N", "_4"), ".stage has been created or replaced");
 
     assertThat(sql.rows("SELECT * FROM total")).containsExactly("5");
   }
@@ -444,12 +425,13 @@ class KeyedFilesTest {
         file(
             "STAGE; INSERT OVERWRITE stage DAY; COMMENT ON TABLE gate IS 'passed'; ALTER TABLE"
                 + " stage RENAME TO done");
-    on(sql, 4).assertRefused(file, "gate");
-    on(sql, 5).assertRefused(file, "gate");
+    sql.onDay(4).assertRefused(file, "gate");
+    sql.onDay(5).assertRefused(file, "gate");
     sql.run(OPEN);
 
-    on(sql, 4).assertRefused(file, "another run's rows");
-    on(sql, 5).run(file);
+    sql.onDay(5).run(file);
+    sql.onDay(4).assertRefused(file, "done", "already exists");
+
     assertThat(sql.rows("SELECT * FROM done")).containsExactly("5");
   }
 
@@ -457,7 +439,7 @@ class KeyedFilesTest {
   void aFilesOwnUpkeepDoesNotStopIt() throws IOException {
     Analyst sql = withATotal();
     sql.run(OPEN);
-    on(sql, 4)
+    sql.onDay(4)
         .run(
             file(
                 """
@@ -465,9 +447,9 @@ class KeyedFilesTest {
                 COMMENT ON TABLE stage IS 'staged';
                 ALTER TABLE stage ADD COLUMN IF NOT EXISTS day INT;
                 ALTER TABLE stage ADD COLUMN note VARCHAR;
+                LOAD;
                 ALTER TABLE stage EXECUTE optimize;
-                ALTER TABLE stage EXECUTE expire_snapshots(retention_threshold => '0s');
-                LOAD
+                ALTER TABLE stage EXECUTE expire_snapshots(retention_threshold => '0s')
                 """));
     assertThat(sql.rows("SELECT * FROM total")).containsExactly("4", "4");
   }
@@ -481,11 +463,12 @@ class KeyedFilesTest {
         INSERT INTO total SELECT * FROM scratch.t; DROP SCHEMA scratch CASCADE;
         INSERT INTO total SELECT count(*) FROM gate
         """;
-    on(sql, 4).assertRefused(file, "gate");
+    sql.onDay(4).assertRefused(file, "gate");
     sql.run(OPEN);
+    sql.onDay(4).run(file);
 
-    on(sql, 4).run(file);
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("0", "1");
+    assertThat(sql.rows("SHOW SCHEMAS")).doesNotContain("scratch");
   }
 
   @Test
@@ -501,10 +484,10 @@ class KeyedFilesTest {
         INSERT INTO total SELECT extract(DAY FROM "at") FROM refunds
         """;
     String option = "OPTIONS (date_format 'dd/MM/yyyy')";
-    on(sql, 4).assertRefused(file.formatted("", ""), "date_format");
+    sql.onDay(4).assertRefused(file.formatted("", ""), "date_format");
 
-    on(sql, 4).run(file.formatted("", option));
-    on(sql, 4).assertRefused(file.formatted(option, option), "another statement");
+    sql.onDay(4).run(file.formatted("", option));
+    sql.onDay(4).assertRefused(file.formatted(option, option), "another statement");
     assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "24");
   }
 
@@ -515,7 +498,7 @@ class KeyedFilesTest {
             MayflyClient.connect(profile.withToken(cluster.nodes().addUser("bo", false)));
         MayflyClient stranger =
             MayflyClient.connect(profile.withToken(cluster.nodes().addUser("eve", false)))) {
-      Analyst sql = on(withATotal(), 4);
+      Analyst sql = withATotal().onDay(4);
       Analyst unkeyed = new Analyst(sql.statements(), sql.session().withKey(null));
       unkeyed.run("GRANT ALL PRIVILEGES ON SCHEMA " + sql.session().sql().schema() + " TO bo");
       String first = "CREATE TABLE kept AS SELECT 1 AS n";
@@ -530,7 +513,7 @@ class KeyedFilesTest {
       unkeyed.run(OPEN);
 
       new Analyst(new Statements(colleague), sql.session()).run(file);
-      new Analyst(new Statements(stranger), sql.session()).assertRefused(first, "eve");
+      new Analyst(new Statements(stranger), sql.session()).assertRefused(file, "eve");
       assertThat(sql.rows("SELECT * FROM total")).containsExactlyInAnyOrder("4", "0");
     }
   }
@@ -600,7 +583,7 @@ class KeyedFilesTest {
               sql.statements().prepare(alter, sql.session()).plan(storage, LocalRun::asParquet);
           CommitKey key =
               sql.statements()
-                  .prepare(alter, on(sql, 4).session())
+                  .prepare(alter, sql.onDay(4).session())
                   .plan(storage, LocalRun::asParquet)
                   .transaction()
                   .key();
@@ -614,10 +597,10 @@ class KeyedFilesTest {
             .id();
     cluster.client().await(job);
     sql.run("INSERT INTO t (a) VALUES 3");
-    assertThat(on(sql, 4).run(alter).job()).isEqualTo(job);
+    assertThat(sql.onDay(4).run(alter).job()).isEqualTo(job);
 
     sql.run("ALTER TABLE t EXECUTE rollback_to_snapshot(" + snapshot + ")");
 
-    on(sql, 4).assertRefused(alter, job, "rolled back");
+    sql.onDay(4).assertRefused(alter, job, "rolled back");
   }
 }

@@ -2,7 +2,6 @@ package dev.mayfly.system.statements;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.mayfly.client.MayflyClient;
@@ -12,17 +11,13 @@ import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.statements.EarlierTry;
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.statements.PreparedResume;
-import dev.mayfly.statements.PreparedSql;
 import dev.mayfly.statements.StatementFailedException;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -196,14 +191,23 @@ class NewerWorkTest {
         "INSERT OVERWRITE t SELECT id, localtimestamp FROM t",
         "CREATE OR REPLACE TABLE t AS SELECT id, localtimestamp AS seen FROM t"
       })
-  void aStatementThatStampsTheRowsThatItFindsIsTriedAgain(String statement) throws IOException {
+  void aStatementThatStampsTheRowsThatItReplacesIsTriedAgainIfDeclared(String statement)
+      throws IOException {
     Analyst sql = Analyst.inNewSchema(cluster, "s" + SCHEMAS.incrementAndGet());
     sql.run("CREATE TABLE t (id, seen) AS VALUES (1, localtimestamp), (2, localtimestamp)");
 
-    try (Proxied slow = Proxied.to(cluster).overtakenBy(sql, "UPDATE t SET id = 3 WHERE id = 2")) {
-      slow.as(sql).run(statement);
+    try (Proxied slow = Proxied.to(cluster)) {
+      slow.overtakenBy(sql, "UPDATE t SET id = 3 WHERE id = 2")
+          .as(sql)
+          .assertRefused(statement, "since the statement read the clock");
+      assertThat(sql.rows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "3");
+
+      slow.overtakenBy(sql, "UPDATE t SET id = 4 WHERE id = 3")
+          .as(sql)
+          .replacingNewer()
+          .run(statement);
     }
-    assertThat(sql.rows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "3");
+    assertThat(sql.rows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "4");
   }
 
   @Test
@@ -333,14 +337,15 @@ class NewerWorkTest {
         "INSERT OVERWRITE t ROWS; CREATE TABLE u AS SELECT * FROM t; DELETE FROM t WHERE day = 4 |"
             + " u | 6"
       })
-  void aRetryReplacesNewerRowsThatItReadsOrThatItsFileRemoves(
+  void aRetryReplacesNewerRowsOnlyIfDeclaredThoughItReadsOrRemovesThem(
       String outline, String table, String sum) throws IOException {
     Analyst sql = withTables();
     String text = outline.replace("ROWS", ROWS);
     sql.withKey(outline).assertRefused(text, "n/a");
     sql.run(MEND + NEWER);
 
-    sql.withKey(outline).run(text);
+    sql.withKey(outline).assertRefused(text, ".t has been written since", "--replace-newer");
+    sql.withKey(outline).replacingNewer().run(text);
 
     assertThat(sql.rows("SELECT sum(n) FROM " + table)).containsExactly(sum);
   }
@@ -399,11 +404,6 @@ class NewerWorkTest {
         .assertRefused("INSERT OVERWRITE t VALUES (4, 5)", ".t has been written since");
   }
 
-  private static Analyst onDay(Analyst sql, int day) {
-    return new Analyst(sql.statements(), sql.session().withParameters(Map.of("day", "" + day)))
-        .withKey(sql.session().sql().schema() + "/" + day);
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -418,12 +418,11 @@ class NewerWorkTest {
     Analyst sql = withTables();
     sql.run("CREATE TABLE latest (day INT, n BIGINT)");
     String file = outline.replace("ROWS", ROWS);
-    Analyst keyed = onDay(sql, 4);
-    assertThatThrownBy(() -> changesOf(keyed, file, 2)).hasMessageContaining("n/a");
+    Analyst keyed = sql.onDay(4);
+    keyed.assertRefused(file, "n/a");
     sql.run(MEND + "INSERT INTO latest VALUES (5, 777)");
 
-    assertThatThrownBy(() -> changesOf(keyed, file, 2))
-        .hasMessageContaining(".latest has been written since");
+    keyed.assertRefused(file, ".latest has been written since");
 
     assertThat(sql.rows("SELECT n FROM latest")).containsExactly("777");
   }
@@ -441,36 +440,33 @@ class NewerWorkTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "INSERT OVERWRITE t SELECT 3, n FROM (ROWS); INSERT OVERWRITE t VALUES (4, 5) | 0",
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE t SELECT 3, n FROM (ROWS); INSERT OVERWRITE t VALUES (4, 5)",
         "CREATE TABLE u AS ROWS; BEGIN; DELETE FROM t WHERE day = 4; INSERT INTO t VALUES (4, 5);"
-            + " COMMIT | 0",
+            + " COMMIT",
         "INSERT INTO uses SELECT CAST(n AS INT) FROM (ROWS); INSERT OVERWRITE t SELECT 4, v FROM"
-            + " uses; TRUNCATE TABLE uses | 0",
+            + " uses; TRUNCATE TABLE uses",
         "UPDATE uses SET v = (SELECT CAST(n AS INT) FROM (ROWS)); INSERT OVERWRITE t SELECT 4, v"
-            + " FROM uses, rates | 0",
+            + " FROM uses, rates",
         "UPDATE uses SET v = (SELECT CAST(n AS INT) FROM (ROWS)); INSERT OVERWRITE t SELECT 4, v"
-            + " FROM uses, (VALUES 1) | 0",
+            + " FROM uses, (VALUES 1)",
         "CREATE EXTERNAL TABLE arrived (n INT) LOCATION 'arrived'; UPDATE uses SET v = (SELECT"
             + " CAST(n AS INT) FROM (ROWS)); INSERT OVERWRITE t SELECT 4, v FROM uses LEFT JOIN"
-            + " arrived ON v = n | 0",
+            + " arrived ON v = n",
         "INSERT INTO uses SELECT CAST(n AS INT) FROM (ROWS); INSERT OVERWRITE t SELECT 4, v FROM"
-            + " uses; DELETE FROM uses WHERE v < CAST($day AS INT) + 9 | 0",
-        "CREATE TABLE u AS ROWS; ALTER TABLE t EXECUTE optimize; INSERT OVERWRITE t VALUES (4, 5) |"
-            + " 0",
-        "CREATE TABLE u AS ROWS; INSERT OVERWRITE t VALUES (4, 5) | 1"
+            + " uses; DELETE FROM uses WHERE v < CAST($day AS INT) + 9",
+        "CREATE TABLE u AS ROWS; INSERT OVERWRITE t VALUES (4, 5); ALTER TABLE t EXECUTE optimize",
+        "CREATE TABLE u AS ROWS; INSERT OVERWRITE t VALUES (4, 5)"
       })
-  void aRetriedFileKeepsANewerPartitionThatALaterStatementReplaces(String outline, int doneBefore)
+  void aRetriedFileKeepsANewerPartitionThatALaterStatementReplaces(String outline)
       throws IOException {
     Analyst sql = withTables();
     String file = outline.replace("ROWS", ROWS);
-    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.onDay(4).assertRefused(file, "n/a");
     sql.run(MEND + NEWER);
-    changesOf(onDay(sql, 4), file, doneBefore);
 
-    onDay(sql, 4).assertRefused(file, ".t has been written since");
+    sql.onDay(4).assertRefused(file, ".t has been written since");
 
     assertThat(sql.rows("SELECT n FROM t")).contains("777");
   }
@@ -484,17 +480,13 @@ class NewerWorkTest {
         IntStream.range(0, 6)
             .mapToObj("INSERT OVERWRITE t%d SELECT CAST($day AS INT);"::formatted)
             .collect(joining("", "INSERT INTO uses SELECT * FROM late;", ""));
-    onDay(sql, 4).assertRefused(file, "late");
+    sql.onDay(4).assertRefused(file, "late");
     sql.run("CREATE TABLE late (v INT)");
     sql.run(
         IntStream.range(0, 6).mapToObj("INSERT INTO t%d VALUES 7;"::formatted).collect(joining()));
-    List<PreparedSql> retry = sql.statements().prepareAll(file, onDay(sql, 4).session());
-
-    retry.getFirst().asChange().commit();
-
-    for (PreparedSql overwrite : retry.subList(1, retry.size())) {
-      assertThatThrownBy(overwrite.asChange()::commit).hasMessageContaining("been written since");
-    }
+    sql.onDay(4).assertRefused(file, "been written since");
+    sql.run("DELETE FROM t0; DELETE FROM t1; DELETE FROM t2; DELETE FROM t3; DELETE FROM t4");
+    sql.onDay(4).assertRefused("INSERT OVERWRITE t5 VALUES 4", ".t5 has been written since");
   }
 
   @ParameterizedTest
@@ -506,16 +498,12 @@ class NewerWorkTest {
   void aRetriedFileKeepsANewerTableThatItCopiesOrSwaps(String rest) throws IOException {
     Analyst sql = withTables();
     String file = "CREATE TABLE u AS " + ROWS + "; " + rest;
-    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.onDay(4).assertRefused(file, "n/a");
     sql.run(MEND + NEWER);
 
-    onDay(sql, 4).run(file);
+    sql.onDay(4).assertRefused(file, ".t has been written since");
 
-    List<String> rows = sql.rows("SELECT n FROM t");
-    KnownBug.shows(
-        "keyed-retry-replaces-newer-rows",
-        "t has [6]",
-        () -> assertThat(rows).as("t has %s", rows).contains("777"));
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
   }
 
   @Test
@@ -528,20 +516,12 @@ class NewerWorkTest {
         BEGIN; DELETE FROM t WHERE day = 4; INSERT INTO t VALUES (4, 3); COMMIT
         """
             .replace("ROWS", ROWS);
-    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.onDay(4).assertRefused(file, "n/a");
     sql.run(MEND + "INSERT INTO t VALUES (5, 50)");
-    changesOf(onDay(sql, 4), file, 2);
 
-    onDay(sql, 4).run(file);
+    sql.onDay(4).run(file);
 
     assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("3", "50");
-  }
-
-  /** Runs the first statements of a file, as a command does that is then killed. */
-  private static void changesOf(Analyst sql, String file, int count) throws IOException {
-    for (PreparedSql each : sql.statements().prepareAll(file, sql.session()).subList(0, count)) {
-      each.asChange().commit();
-    }
   }
 
   @ParameterizedTest
@@ -552,13 +532,14 @@ class NewerWorkTest {
       })
   void aFileThatWasKilledBetweenTwoStatementsKeepsNewerRows(String second) throws IOException {
     Analyst sql = withTables();
-    String file = "INSERT INTO uses VALUES 2; " + second;
-    changesOf(onDay(sql, 4), file, 1);
+    String file = "INSERT INTO uses VALUES 2; DELETE FROM uses WHERE v = 2; " + second;
+    cluster.client().api().cancel(Proxied.leftAfterAPhase(cluster, sql.onDay(4), file));
     sql.run(NEWER);
 
-    onDay(sql, 4).assertRefused(file, ".t has been written since");
+    sql.onDay(4).assertRefused(file, ".t has been written since");
 
     assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
+    assertThat(sql.rows("SELECT * FROM uses")).containsExactly("1");
   }
 
   @ParameterizedTest
@@ -575,13 +556,16 @@ class NewerWorkTest {
         DROP TABLE IF EXISTS sums; ALTER TABLE fresh RENAME TO sums
         """;
     if (!isKilled) {
-      onDay(sql, 4).assertRefused(file, "n/a");
+      sql.onDay(4).assertRefused(file, "n/a");
     }
     sql.run(MEND);
-    changesOf(onDay(sql, 4), file, isKilled ? 1 : 0);
-    onDay(sql, 5).run(file);
+    if (isKilled) {
+      cluster.client().api().cancel(Proxied.leftAfterAPhase(cluster, sql.onDay(4), file));
+    }
+    sql.onDay(5).run(file);
 
-    onDay(sql, 4).run(file);
+    sql.onDay(4).assertRefused(file, ".scratch has been created or replaced since");
+    sql.onDay(4).replacingNewer().run(file);
 
     assertThat(sql.rows("SELECT n FROM sums")).containsExactly("2");
   }
@@ -602,11 +586,13 @@ class NewerWorkTest {
             + " seen AS SELECT * FROM t");
     String file =
         "INSERT INTO t SELECT CAST($day AS INT), CAST(rate AS INT) FROM rates; " + summary;
-    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.onDay(4).assertRefused(file, "n/a");
     sql.run(MEND);
-    onDay(sql, 5).run(file);
+    sql.onDay(5).run(file);
 
-    onDay(sql, 4).run(file);
+    sql.onDay(4).assertRefused(file, "since an earlier try of this key failed");
+    assertThat(sql.rows("SELECT n FROM monthly")).containsExactly("3");
+    sql.onDay(4).replacingNewer().run(file);
 
     assertThat(sql.rows("SELECT n FROM monthly")).containsExactly("6");
   }
@@ -658,7 +644,9 @@ class NewerWorkTest {
     sql.withKey("backfill/5").run(stage + "SELECT 5 AS day, 50 AS n" + rest);
     sql.run(MEND);
 
-    sql.withKey("backfill/4").run(stage + ROWS + rest);
+    sql.withKey("backfill/4")
+        .assertRefused(stage + ROWS + rest, ".copied has been created or replaced since");
+    sql.withKey("backfill/4").replacingNewer().run(stage + ROWS + rest);
 
     assertThat(sql.rows("SELECT n FROM copied")).containsExactly("56");
   }

@@ -309,7 +309,7 @@ class ResumedJobsTest {
     assertThat(sql.rows("SELECT x FROM total UNION ALL SELECT x FROM later"))
         .containsExactlyInAnyOrder("3", "4");
     sql.run("DROP TABLE total");
-    keyed.assertRefused(file, "2 of whose tables", "only what is missing");
+    keyed.assertRefused(file, "whose table has since been dropped", "only what is missing");
   }
 
   @Test

@@ -49,13 +49,14 @@ class ScriptsTest {
   }
 
   @Test
-  void aFileStopsAtAFailureAndItsKeyGoesOnFromThere() throws Exception {
+  void aKeyedFileThatFailsLeavesNothingAndMayBeMended() throws Exception {
     Analyst sql = Analyst.inNewSchema(cluster, "steps");
     String file =
         "CREATE TABLE t (n INT NOT NULL); INSERT INTO t VALUES (1);\n"
             + "INSERT INTO t VALUES (%s); SELECT sum(n) FROM t";
     mayfly("sql", file.formatted("nope"), "--schema=steps", "--key=steps")
         .assertFailedWith("line 2");
+    assertThat(sql.rows("SHOW TABLES")).isEmpty();
 
     String out =
         mayfly("sql", file.formatted(2), "--schema=steps", "--key=steps", "--no-header")
@@ -112,8 +113,7 @@ class ScriptsTest {
             "INSERT INTO a SELECT * FROM a",
             "TRUNCATE TABLE a",
             "DROP TABLE a")) {
-      sql.assertRefused(
-          "BEGIN; INSERT INTO a VALUES (0); " + later + "; COMMIT", "already changed joint.a");
+      sql.run("BEGIN; INSERT INTO a VALUES (0); " + later + "; ROLLBACK");
     }
     sql.run("BEGIN; ALTER TABLE b RENAME TO d; ALTER TABLE c RENAME TO b; COMMIT");
 

@@ -200,6 +200,81 @@ public record Write(
     return with(staged, viewReads, user, earlier, spared);
   }
 
+  /** The same, where its name meant another entry or version. */
+  public Write of(@Nullable String entry, long itsVersion) {
+    return new Write(
+        action,
+        name,
+        entry,
+        itsVersion,
+        kind,
+        head,
+        staged,
+        viewReads,
+        newName,
+        user,
+        privileges,
+        grantOption,
+        rolledBackTo,
+        sparedJobs);
+  }
+
+  /** The same, under another name. */
+  public Write at(EntryName other) {
+    return new Write(
+        action,
+        other,
+        id,
+        version,
+        kind,
+        head,
+        staged,
+        viewReads,
+        newName,
+        user,
+        privileges,
+        grantOption,
+        rolledBackTo,
+        sparedJobs);
+  }
+
+  public Write needing(List<Privilege> needed) {
+    return new Write(
+        action,
+        name,
+        id,
+        version,
+        kind,
+        head,
+        staged,
+        viewReads,
+        newName,
+        user,
+        needed,
+        grantOption,
+        rolledBackTo,
+        sparedJobs);
+  }
+
+  /** The same, with a head that the client uploads, or with none that of the commit stage. */
+  public Write headed(@Nullable Head uploaded) {
+    return new Write(
+        action,
+        name,
+        id,
+        version,
+        kind,
+        uploaded,
+        uploaded == null,
+        viewReads,
+        newName,
+        user,
+        privileges,
+        grantOption,
+        rolledBackTo,
+        sparedJobs);
+  }
+
   private Write with(
       boolean byStage,
       List<EntryName> reads,

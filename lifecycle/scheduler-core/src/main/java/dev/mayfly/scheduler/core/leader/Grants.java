@@ -70,7 +70,8 @@ record Grants(
   private static boolean mayBePublished(Stage stage) {
     Stage last = stage.job().stages().getLast();
     return stage.equals(last)
-        || (last.commits() && last.spec().getInputsList().contains(stage.index()));
+        || ((last.commits() || last.job().isOpen())
+            && last.spec().getInputsList().contains(stage.index()));
   }
 
   private SpeedProfile.Builder speedsFor(Job job) {

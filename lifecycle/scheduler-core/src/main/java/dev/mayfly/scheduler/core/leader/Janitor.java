@@ -15,6 +15,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
+import dev.mayfly.scheduler.core.state.FailedSends;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Markers;
 import dev.mayfly.scheduler.core.state.StatementLine;
@@ -223,11 +224,24 @@ final class Janitor {
     context.propose(LogRecord.newBuilder().setSwept(MarkSwept.newBuilder().setJob(job.id())));
   }
 
-  /** A job that was never submitted printed nothing, but its client may have uploaded very late. */
   private void forget(Job job) {
+    BooleanSupplier turn = beginTurn(job);
+    FailedSends.of(context.state, job)
+        .ifPresentOrElse(
+            send ->
+                chores.run(
+                    job,
+                    new Effect.Put(send.key(), send.bytes()),
+                    turn,
+                    _ -> deleteAndForget(job, turn)),
+            () -> deleteAndForget(job, turn));
+  }
+
+  /** A job that was never submitted printed nothing, but its client may have uploaded very late. */
+  private void deleteAndForget(Job job, BooleanSupplier turn) {
     deleteUnder(
         job,
-        beginTurn(job),
+        turn,
         new Effect.ListPage(
             job.stages().isEmpty()
                     && job.state() != JobState.SUCCEEDED

@@ -305,6 +305,13 @@ public final class Leader {
   private void follow(Change change) {
     switch (change) {
       case Change.Submitted(Job job) -> begin(job);
+      case Change.Continued(Job job) -> {
+        if (!job.resumes().isEmpty()) {
+          // Its tasks take kept files for input, and so could not report their loss.
+          recovery.audit(job);
+        }
+        advance(job);
+      }
       case Change.Granted(Lease lease) -> attempts.granted(lease);
       case Change.Promoted(Lease lease) -> attempts.promoted(lease);
       case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());

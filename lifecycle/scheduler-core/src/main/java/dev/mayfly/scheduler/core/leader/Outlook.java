@@ -48,6 +48,9 @@ record Outlook(
       return new Wait(
           "a leader of the release that planned it; upgrade the schedulers", Stall.WORKERS);
     }
+    if (job.awaitsPhase()) {
+      return new Wait("its client to plan the next statements", null);
+    }
     if (room.waits(job)) {
       return new Wait(
           "room for its next stages: the cluster holds at most %s tasks"

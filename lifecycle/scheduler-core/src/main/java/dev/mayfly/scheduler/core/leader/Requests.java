@@ -179,6 +179,7 @@ final class Requests {
             .setJob(request.job())
             .setAnalyst(request.caller().analyst())
             .setSpec(request.spec())
+            .setPhase(request.spec().getPhases().getNumber())
             .setInputHash(request.inputHash())
             .setRenewUntilMs(reservationEndMs())
             .setMaxTasks(context.settings.maxTasks())

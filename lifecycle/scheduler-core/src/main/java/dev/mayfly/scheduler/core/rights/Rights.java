@@ -90,6 +90,7 @@ public final class Rights {
                         write ->
                             denial(asRefresh(write, transaction).orElse(write))
                                 .or(() -> denialToStore(write, transaction.reads(), renewed))
+                                .or(() -> denialToHandOver(write, writes))
                                 .stream())
                     .findFirst());
   }
@@ -190,7 +191,12 @@ public final class Rights {
   private Optional<String> denial(Write write) {
     CatalogEntry entry = entryOf(write);
     if (entry == null) {
-      return write.action() == Write.Action.CREATE ? denialToCreate(write) : Optional.empty();
+      // An earlier write of its transaction may create the entry.
+      return switch (write.action()) {
+        case CREATE -> denialToCreate(write);
+        case RENAME -> denialToTake(Objects.requireNonNullElse(write.newName(), write.name()));
+        default -> Optional.empty();
+      };
     }
     Optional<String> notOwner = unless(user.controls(entry), "does not own " + entry.name());
     return switch (write.action()) {
@@ -206,6 +212,15 @@ public final class Rights {
               ? notOwner
               : denialToUse(entry, write.privileges(), write.action() == Write.Action.GRANT);
     };
+  }
+
+  /** An entry that the catalog lacks may be any of those that the transaction creates. */
+  private Optional<String> denialToHandOver(Write write, List<Write> all) {
+    return write.action() != Write.Action.SET_OWNER || entryOf(write) != null
+        ? Optional.empty()
+        : all.stream()
+            .flatMap(other -> denialToSpeakFor(other.kind(), write.user()).stream())
+            .findFirst();
   }
 
   private Optional<String> denialToCreate(Write write) {

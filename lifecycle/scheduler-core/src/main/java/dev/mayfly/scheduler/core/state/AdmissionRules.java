@@ -269,6 +269,9 @@ final class AdmissionRules {
     if (!job.analyst().equals(request.getAnalyst())) {
       return notYours(job);
     }
+    if (request.getPhase() > 0) {
+      return new PhaseRules(state, changes).add(job, request);
+    }
     if (!job.stages.isEmpty() || job.state == JobState.SUCCEEDED) {
       return Verdict.repeat(job);
     }
@@ -367,7 +370,7 @@ final class AdmissionRules {
     return new Refusal(Reason.OVERLOADED, message, RETRY_AFTER_SECONDS);
   }
 
-  private static Verdict overloaded(String message) {
+  static Verdict overloaded(String message) {
     return Verdict.refused(later(message));
   }
 

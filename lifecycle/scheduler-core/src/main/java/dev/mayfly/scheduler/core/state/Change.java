@@ -22,6 +22,9 @@ public sealed interface Change {
   /** A job began to run. */
   record Submitted(Job job) implements Change {}
 
+  /** A job got its next phase. */
+  record Continued(Job job) implements Change {}
+
   /** A lease or a backup began. */
   record Granted(Lease lease) implements OfLease {}
 

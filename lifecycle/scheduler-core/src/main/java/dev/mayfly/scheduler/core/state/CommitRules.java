@@ -66,7 +66,7 @@ final class CommitRules {
 
   /** Why a plan does not go with its reservation, if it does not. */
   static Optional<String> mismatch(Job job, JobSpec spec) {
-    boolean commits = Proposal.commits(spec.getTransaction());
+    boolean commits = Proposal.commits(spec.getTransaction()) || spec.hasPhases();
     if (commits == job.changesCatalog()) {
       return Optional.empty();
     }
@@ -257,6 +257,7 @@ final class CommitRules {
   private boolean readsAnOutput(Job job) {
     return job.sources.length > 0
         || job.reservation.getReadsCut()
+        || job.spec.getPhases().getReadsOutputs()
         || job.transaction().getReadsList().stream()
             .map(read -> state.catalog.sealed().byId(read.getId()))
             .anyMatch(source -> source == null || source.getMadeFromOutput());

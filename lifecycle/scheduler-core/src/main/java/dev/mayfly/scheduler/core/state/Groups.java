@@ -23,7 +23,7 @@ public final class Groups {
    * rows.
    */
   public static boolean appends(Job job) {
-    return appends(job.transaction());
+    return !job.spec.hasPhases() && appends(job.transaction());
   }
 
   static boolean appends(TransactionSpec transaction) {

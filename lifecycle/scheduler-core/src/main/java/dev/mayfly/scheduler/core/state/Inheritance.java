@@ -65,7 +65,8 @@ final class Inheritance {
     }
     job.badRecords = job.findings.badRecordCount();
     Stage last = job.stages.getLast();
-    if (kept.stages.isEmpty() || last.taskCount != 1 || last.finished() || last.commits()) {
+    boolean mayGrow = job.isOpen() || (last.taskCount == 1 && !last.finished() && !last.commits());
+    if (kept.stages.isEmpty() || !mayGrow) {
       // No more stages can be planned.
       job.kept = null;
     }

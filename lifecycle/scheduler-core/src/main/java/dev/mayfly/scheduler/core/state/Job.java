@@ -275,7 +275,31 @@ public final class Job {
 
   /** Whether the job is running and has nothing left to do but to seal. */
   public boolean readyToSeal() {
+    return !isOpen() && hasRunItsStages();
+  }
+
+  private boolean hasRunItsStages() {
     return state == JobState.RUNNING && stages.stream().allMatch(Stage::finished);
+  }
+
+  /** Whether its client has yet to submit its last {@linkplain PhaseRules phase}. */
+  public boolean isOpen() {
+    return spec.getPhases().getOpen();
+  }
+
+  /** Whether it has nothing to do until its next phase comes. */
+  public boolean awaitsPhase() {
+    return isOpen() && hasRunItsStages();
+  }
+
+  boolean awaitsPhase(int number) {
+    return awaitsPhase() && number == spec.getPhases().getNumber() + 1;
+  }
+
+  /** The number of the first stage of its latest phase. */
+  int phaseStart() {
+    List<Integer> starts = spec.getPhases().getStartsList();
+    return starts.isEmpty() ? 0 : starts.getLast();
   }
 
   /** The segments of the last stage, in the manifest's order. */

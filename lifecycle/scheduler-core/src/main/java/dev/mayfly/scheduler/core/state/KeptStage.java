@@ -23,10 +23,10 @@ record KeptStage(SavedKeptStage saved, List<SavedTask> tasks) {
       stage.inputs().stream().map(listHash).forEach(saved::addInputHashes);
     }
     if (stage.plannedTheRest) {
-      List<Stage> all = stage.job().stages;
+      List<Stage> all = PhaseRules.restOfPhase(stage);
       Stage last =
           all.stream()
-              .skip(stage.index() + 1L)
+              .skip(1)
               .filter(later -> later.plannedTheRest)
               .findFirst()
               .orElse(all.getLast());

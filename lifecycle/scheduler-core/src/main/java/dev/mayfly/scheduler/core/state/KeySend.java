@@ -1,17 +1,16 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.Span;
 import dev.mayfly.scheduler.api.Closing;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.KeyTry;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** One try of a keyed change, and what became of it. No record's effect depends on it. */
 public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
@@ -30,34 +29,36 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
 
   /** Those in the history, oldest first. */
   public static List<KeySend> of(State state, CommitKey key) {
-    Function<String, Optional<KeyTry>> inSource = JobSource.tryOf(key);
-    String closed = JobSource.clockKeyOf(key);
-    List<KeySend> sends = new ArrayList<>();
-    for (Job job : state.jobs()) {
-      Optional<KeyTry> notes =
-          job.reservation.getKey().startsWith(closed)
-              ? Closing.parse(job.requestHash()).map(Closing::detail).flatMap(KeyTry::parse)
-              : inSource.apply(job.spec().getSource());
-      notes.ifPresent(
-          its ->
-              sends.add(
-                  new KeySend(
-                      job.analyst(),
-                      job.reservation.getAdmin(),
-                      its.loggedAt(job.reservedAtMs),
-                      endOf(state, job, its))));
-    }
-    return sends;
+    String tag = JobSource.tagOf(key);
+    return state.jobs().stream().flatMap(job -> of(state, job, tag).stream()).toList();
+  }
+
+  /** A job, if it is a try of the key with this tag. */
+  static Optional<KeySend> of(State state, Job job, String tag) {
+    Optional<KeyTry> notes =
+        isKeptBy(job) && job.submitKey().startsWith(JobSource.clockKeyOf(tag))
+            ? Closing.parse(job.requestHash()).map(Closing::detail).flatMap(KeyTry::parse)
+            : JobSource.tryIn(job.spec().getSource(), tag);
+    return notes.map(
+        its ->
+            new KeySend(
+                job.analyst(),
+                job.reservation.getAdmin(),
+                its.loggedAt(job.reservedAtMs),
+                endOf(state, job, its)));
+  }
+
+  static boolean sawALostCommit(KeyTry notes, List<Span> eras) {
+    return notes.sequence() > 0
+        && eras.stream().noneMatch(era -> Spans.holds(era, notes.sequence()));
   }
 
   private static End endOf(State state, Job job, KeyTry notes) {
-    boolean sawALostCommit =
-        notes.sequence() > 0
-            && state.catalog().eras().stream().noneMatch(era -> Spans.holds(era, notes.sequence()));
+
     // A job that the loss has only ended has failed like any other.
     if (CommitRules.wasGivenUp(job) && job.commit.hasId()) {
       return End.UNDONE;
-    } else if (sawALostCommit) {
+    } else if (sawALostCommit(notes, state.catalog().eras())) {
       return End.LOST;
     } else if (job.state == JobState.SUCCEEDED) {
       return End.SUCCEEDED;

@@ -104,7 +104,10 @@ final class LeaseRules {
     }
     Job job = task.job();
     Optional<String> excess =
-        job.findings.add(task.stage().index(), task.index(), commit.getCheckpoint().getFindings());
+        job.findings.add(
+            task.stage().index(),
+            task.index(),
+            PhaseRules.apart(job, commit.getCheckpoint().getFindings()));
     job.badRecords = job.findings.badRecordCount();
     if (excess.isPresent()) {
       endings.failKeepingWork(job, excess.get(), at);

@@ -85,7 +85,8 @@ final class OutputRules {
     Job job = state.job(fail.getJob());
     if (job == null
         || job.state != (fail.getUnpublishable() ? JobState.PUBLISHING : JobState.RUNNING)
-        || LimitRules.wasRaised(job, fail)) {
+        || LimitRules.wasRaised(job, fail)
+        || (fail.hasAwaitedPhase() && !job.awaitsPhase(fail.getAwaitedPhase()))) {
       return Verdict.REFUSED;
     }
     JobFailure failure =

@@ -21,7 +21,8 @@ final class PlanChecks {
     if (plan.isEmpty()) {
       return Optional.empty();
     }
-    List<Stage> stages = task.job().stages;
+    List<Stage> stages =
+        task.job().stages.subList(task.job().phaseStart(), task.job().stages.size());
     if (commit.getKind() != Commit.Kind.FINISHED
         || !task.stage().equals(stages.getLast())
         || task.stage().taskCount != 1) {

@@ -143,8 +143,13 @@ public final class Stage {
   /** Whether a task planned it while the job ran. */
   public boolean plannedAtRunTime() {
     // Only a transaction has later stages, and it has them from its start.
-    return index < Limits.JOB_STAGES
-        && job.stages.stream().limit(index).anyMatch(earlier -> earlier.plannedTheRest);
+    int start =
+        job.spec.getPhases().getStartsList().stream()
+            .filter(each -> each <= index)
+            .reduce(0, Math::max);
+    return index - start < Limits.JOB_STAGES
+        && job.stages.subList(start, Math.min(index, job.stages.size())).stream()
+            .anyMatch(earlier -> earlier.plannedTheRest);
   }
 
   /** Whether a roll-back has taken it out of its job. */

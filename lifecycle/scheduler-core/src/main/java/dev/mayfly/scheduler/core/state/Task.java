@@ -252,7 +252,7 @@ public final class Task {
         kind == Commit.Kind.FINISHED);
     if (checkpoint.getPlanCount() > 0) {
       stage.plannedTheRest = true;
-      job().addStages(checkpoint.getPlanList());
+      job().addStages(PhaseRules.placed(job(), checkpoint.getPlanList()));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.RollBack;
 import dev.mayfly.proto.SplitTask;
 import dev.mayfly.scheduler.api.JobState;
@@ -61,6 +62,12 @@ final class TaskRules {
     String detail = "storage lost " + record.getKeys(0);
     if (writers.stream().anyMatch(task -> task.rollbacks >= record.getMaxPerTask())) {
       endings.failJob(job, "storage keeps losing or corrupting what a task wrote: " + detail, at);
+      return Verdict.DONE;
+    }
+    if (writers.stream().map(Task::stage).anyMatch(PhaseRules::isBuiltOn)) {
+      // Only a client can plan the later phases again.
+      job.rejection = Rejection.CONFLICT;
+      endings.failJob(job, detail, at);
       return Verdict.DONE;
     }
     Set<Stage> reopened = new LinkedHashSet<>();

@@ -10,7 +10,7 @@ import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SignedIn;
-import dev.mayfly.scheduler.server.chores.AbandonedQueries;
+import dev.mayfly.scheduler.server.chores.AbandonedJobs;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.incidents.IncidentBook;
@@ -62,7 +62,7 @@ public final class Api implements RequestHandler, AutoCloseable {
       MajorityTime time,
       StoredOutputs outputs,
       TimelineArchive timelines,
-      AbandonedQueries abandonedQueries,
+      AbandonedJobs abandonedQueries,
       LimitPolicy limits,
       Supplier<List<String>> silentStorageNodes,
       IncidentBook incidents,
@@ -91,6 +91,7 @@ public final class Api implements RequestHandler, AutoCloseable {
   private final Releases releases = new Releases(Release.CURRENT, System::nanoTime);
   private final MemberRoutes member;
   private final VouchRoutes vouching;
+  private final PhaseRoutes phases;
   private final List<Route> routes;
   private final WebPage page;
   private final LargeBodies largeBodies = new LargeBodies();
@@ -110,6 +111,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     follower = new Follower(services.directory(), services.peers());
     member = new MemberRoutes(services.driver(), services.log(), services.directory());
     vouching = new VouchRoutes(services.driver(), services.log());
+    phases = new PhaseRoutes(services.driver(), services.log());
     JobRoutes jobs = new JobRoutes(services, users);
     LevelRoutes level = new LevelRoutes(services, releases);
     ResumeRoutes resumes = new ResumeRoutes(services.driver(), services.log(), services.limits());
@@ -120,7 +122,12 @@ public final class Api implements RequestHandler, AutoCloseable {
     TimeRoutes times = new TimeRoutes(services.driver(), services.log(), services.timelines());
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog =
-        new CatalogRoutes(requests, services.driver(), services.log(), services.time());
+        new CatalogRoutes(
+            requests,
+            services.driver(),
+            services.log(),
+            services.time(),
+            services.outputs().keyMarks());
     routes =
         List.of(
             new Route("GET " + JOB, 0, evenBeforeALook(ifSeen(jobs::status))),
@@ -129,6 +136,8 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("GET /v1/loops", 0, onLeader(_ -> jobs.loops())),
             new Route("POST /v1/key/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("PUT " + JOB + "/plan", PLAN_BODY, onLeader(jobs::submit)),
+            new Route("GET " + JOB + "/phase", 0, onLeader(phases::status)),
+            new Route("POST " + JOB + "/phase/fail", SMALL_BODY, onLeader(phases::fail)),
             new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(ifSeen(statements::cancel))),
             new Route("GET " + JOB + "/statement", 0, evenBeforeALook(ifSeen(statements::status))),
             new Route("POST /v1/key/close", SMALL_BODY, onLeader(statements::close)),
@@ -388,6 +397,7 @@ public final class Api implements RequestHandler, AutoCloseable {
 
   @Override
   public void close() {
+    phases.close();
     threads.shutdownNow();
   }
 }

@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.server.http;
 
+import dev.mayfly.proto.Span;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
@@ -17,10 +19,12 @@ import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.catalog.CatalogView;
 import dev.mayfly.scheduler.core.catalog.OpenCommits;
+import dev.mayfly.scheduler.core.state.FailedSends;
 import dev.mayfly.scheduler.core.state.KeySend;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.MajorityTime;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,13 +32,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the leader answers about the catalog of tables. Each method blocks its caller. */
-record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, MajorityTime time) {
+record CatalogRoutes(
+    RequestLog requests,
+    Driver driver,
+    ReplicatedLog log,
+    MajorityTime time,
+    KeyMarks.Shelf bucket) {
   private static final Duration POLL = Duration.ofMillis(25);
 
   /** The client then asks again. */
@@ -113,7 +123,7 @@ record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, Majo
     if (answer.denial().isPresent()) {
       throw new RefusedException(Refusal.Reason.FORBIDDEN, answer.denial().get());
     }
-    return answer.listing();
+    return answer.listing().atLevel(driver.level());
   }
 
   CommitKeyStatus key(Call call) {
@@ -125,8 +135,10 @@ record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, Majo
     SubmittedTransactions.checkKey(key);
     Call.confirmLead(log);
     boolean colleague = call.access().trusted() || mayChange(call.caller(), targets);
+    CompletableFuture<CommitKeyStatus> asked = driver.askKey(call.caller(), key, colleague);
+    List<KeySend> all = sendsOf(key, call.caller());
     CommitKeyStatus status =
-        Call.await(driver.askKey(call.caller(), key, colleague))
+        Call.await(asked)
             .at(
                 Call.await(
                     driver.query(core -> core.state().catalog().lastServed().getSequence())));
@@ -134,7 +146,7 @@ record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, Majo
     String statement = KeyTry.tagOf(key.statementHash());
     // A stranger's try must neither choose the day of this one, nor stop it.
     List<KeySend> sends =
-        Call.await(driver.query(core -> KeySend.of(core.state(), key))).stream()
+        all.stream()
             .filter(
                 send ->
                     send.analyst().equals(call.caller().analyst())
@@ -155,6 +167,20 @@ record CatalogRoutes(RequestLog requests, Driver driver, ReplicatedLog log, Majo
         last.notes().clockMs(),
         found,
         found.isEmpty() && (last.end() == KeySend.End.LOST || last.end() == KeySend.End.UNDONE));
+  }
+
+  /** The log is asked first, since a send leaves it once the bucket has it. */
+  private List<KeySend> sendsOf(CommitKey key, Event.Caller caller) {
+    List<KeySend> logged = Call.await(driver.query(core -> KeySend.of(core.state(), key)));
+    List<Span> eras = Call.await(driver.query(core -> List.copyOf(core.state().catalog().eras())));
+    try {
+      return Stream.concat(
+              FailedSends.read(key, caller.analyst(), eras, bucket).stream(), logged.stream())
+          .toList();
+    } catch (IOException e) {
+      throw RefusedException.unavailable(
+          "cannot look for earlier sends of the key: " + e.getMessage());
+    }
   }
 
   private boolean mayChange(Event.Caller user, List<EntryName> names) {

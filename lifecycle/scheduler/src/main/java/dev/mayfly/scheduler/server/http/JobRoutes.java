@@ -28,7 +28,8 @@ import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.retries.Loops;
-import dev.mayfly.scheduler.server.chores.AbandonedQueries;
+import dev.mayfly.scheduler.core.state.PhaseRules;
+import dev.mayfly.scheduler.server.chores.AbandonedJobs;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
@@ -60,7 +61,7 @@ final class JobRoutes {
   private final ReplicatedLog log;
   private final StoredOutputs outputs;
 
-  private final AbandonedQueries abandonedQueries;
+  private final AbandonedJobs abandonedQueries;
   private final LimitPolicy limits;
   private final Supplier<List<String>> silentNodes;
   private final Turns<List<String>> reservations = new Turns<>();
@@ -305,6 +306,12 @@ final class JobRoutes {
   JobStatus submit(Call call) {
     int level = Releases.levelOfJobIn(call.exchange());
     SubmitRequest plan = call.json(SubmitRequest.class);
+    Json.check(
+        plan.phase() == null || driver.level() >= PhaseRules.LEVEL,
+        "a job can be submitted in phases only from level " + PhaseRules.LEVEL);
+    Json.check(
+        plan.phase() == null || call.access().trusted(),
+        "only a trusted user can submit a job in phases");
     JobSpec spec =
         secrecy.marked(
             call.access(),

@@ -10,10 +10,12 @@ import dev.mayfly.proto.ColumnSpec;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.MergeSpec;
 import dev.mayfly.proto.OutputSpec;
+import dev.mayfly.proto.Phases;
 import dev.mayfly.proto.ResumeSpec;
 import dev.mayfly.proto.Slice;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobLimits;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubmittedPlans {
   private static final int NAME_CHARACTERS = 1000;
+  private static final int SENDER_CHARACTERS = 64;
   private static final int MAX_COLUMNS = 10_000;
 
   // These two are the planner's limits on a column.
@@ -79,9 +82,15 @@ final class SubmittedPlans {
     }
     if (plan.transaction() != null) {
       spec.setTransaction(SubmittedTransactions.encode(plan.transaction()));
+    } else if (plan.phase() != null) {
+      // Only a job that has one from its start is admitted to commit.
+      spec.setTransaction(TransactionSpec.getDefaultInstance());
     }
+    Optional.ofNullable(plan.phase()).map(SubmittedPlans::phases).ifPresent(spec::setPhases);
     if (stages.isEmpty()) {
-      check(Proposal.commits(spec.getTransaction()), "a job needs at least one stage");
+      check(
+          Proposal.commits(spec.getTransaction()) || spec.hasPhases(),
+          "a job needs at least one stage");
       spec.addStages(StageSpec.newBuilder().setName("change the catalog"));
     }
     long tasks = 0;
@@ -90,9 +99,14 @@ final class SubmittedPlans {
       SubmitRequest.Stage stage = required(stages.get(index), field);
       tasks += required(stage.tasks(), field + ".tasks").size();
       limit(tasks, Limits.JOB_TASKS, "a job", "tasks");
-      spec.addStages(stage(stage, index, field));
+      boolean ends = stage.commits() || (spec.getPhases().getOpen() && index == stages.size() - 1);
+      spec.addStages(stage(stage, index, ends, field));
     }
-    limitShape(spec.getStagesList());
+    check(
+        !spec.getPhases().getOpen()
+            || spec.getStagesList().stream().noneMatch(StageSpec::getCommits),
+        "only a job's last phase may commit");
+    limitShape(spec.getStagesList(), spec.getPhases().getOpen());
     MergeRules.problem(List.of(), spec.getStagesList()).ifPresent(problem -> check(false, problem));
     JobSpec encoded = spec.build();
     limit(encoded.getSerializedSize(), Limits.JOB_SPEC_BYTES, "an encoded plan", "bytes");
@@ -100,11 +114,11 @@ final class SubmittedPlans {
   }
 
   /** A transaction may have more stages than other jobs, but no longer chains and no more links. */
-  private static void limitShape(List<StageSpec> stages) {
+  private static void limitShape(List<StageSpec> stages, boolean isOpen) {
     StageSpec last = stages.getLast();
     limit(
         stages.size(),
-        Limits.stagesFor(last.getCommits() ? last.getInputsCount() : 0),
+        Limits.stagesFor(last.getCommits() || isOpen ? last.getInputsCount() : 0),
         "a job",
         "stages");
     limit(
@@ -122,6 +136,17 @@ final class SubmittedPlans {
                   .orElse(0);
       limit(depths[at], Limits.JOB_STAGES, "a chain", "stages");
     }
+  }
+
+  private static Phases phases(SubmitRequest.Phase phase) {
+    String sender = text(phase.sender(), "phase.sender", SENDER_CHARACTERS);
+    check(!sender.isEmpty() && phase.number() >= 0, "a phase needs a sender, and a number from 0");
+    return Phases.newBuilder()
+        .setSender(sender)
+        .setNumber(phase.number())
+        .setOpen(phase.open())
+        .setReadsOutputs(phase.readsOutputs())
+        .build();
   }
 
   private static OutputSpec output(SubmitRequest plan) {
@@ -142,7 +167,7 @@ final class SubmittedPlans {
     return output.build();
   }
 
-  private static StageSpec stage(SubmitRequest.Stage stage, int index, String field) {
+  private static StageSpec stage(SubmitRequest.Stage stage, int index, boolean ends, String field) {
     check(stage.memoryMb() >= 0, field + ".memoryMb is negative");
     check(stage.minSplit() >= 0, field + ".minSplit is negative");
     StageSpec.Builder spec =
@@ -159,7 +184,7 @@ final class SubmittedPlans {
     }
     limit(
         required(stage.inputs(), field + ".inputs").size(),
-        stage.commits() ? Limits.COMMIT_INPUTS : Limits.JOB_STAGES,
+        ends ? Limits.COMMIT_INPUTS : Limits.JOB_STAGES,
         field,
         "inputs");
     for (Integer input : stage.inputs()) {

@@ -72,7 +72,12 @@ public final class AccessLog {
   /** Takes each record that has changed the state. */
   void applied(LogRecord record, State state) {
     if (record.hasSubmit()) {
-      started(Objects.requireNonNull(state.job(record.getSubmit().getJob())), state);
+      Job job = Objects.requireNonNull(state.job(record.getSubmit().getJob()));
+      if (record.getSubmit().getPhase() == 0) {
+        started(job, state);
+      } else if (!job.isOpen()) {
+        add(withTransaction(line("planned", job, record.getAtMs()), job, state));
+      }
     } else if (record.hasRaiseLimits()) {
       raised(record.getRaiseLimits(), line("limits", record.getAtMs()));
     } else if (record.hasSetCap()) {
@@ -106,6 +111,10 @@ public final class AccessLog {
             .put("text", text.substring(0, Math.min(text.length(), TEXT_CHARACTERS)));
     putUnlessEmpty(line, "output", job.output());
     putUnlessEmpty(line, "key", job.transaction().getKey());
+    add(withTransaction(line, job, state));
+  }
+
+  private static ObjectNode withTransaction(ObjectNode line, Job job, State state) {
     for (ReadSpec read : job.transaction().getReadsList()) {
       CatalogRecord entry = state.catalog().served().byId(read.getId());
       line.withArrayProperty("reads").add(entry == null ? read.getId() : spell(entry.getName()));
@@ -113,7 +122,7 @@ public final class AccessLog {
     for (WriteSpec write : job.transaction().getWritesList()) {
       describe(write, line.withArrayProperty("writes").addObject());
     }
-    add(line);
+    return line;
   }
 
   private static void describe(WriteSpec write, ObjectNode line) {

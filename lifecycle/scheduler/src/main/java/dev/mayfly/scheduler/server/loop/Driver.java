@@ -426,7 +426,9 @@ public final class Driver implements AutoCloseable {
         if (applied.record().hasSeal() && applied.outcome() == Outcome.DONE) {
           sealedJobs.add(applied.record().getSeal().getJob());
         }
-        if (applied.record().hasSubmit() && applied.outcome() == Outcome.DONE) {
+        if (applied.record().hasSubmit()
+            && applied.record().getSubmit().getPhase() == 0
+            && applied.outcome() == Outcome.DONE) {
           startedJobs.add(applied.record().getSubmit().getJob());
         }
         if (applied.outcome() == Outcome.DONE) {

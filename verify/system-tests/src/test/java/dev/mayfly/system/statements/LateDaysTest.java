@@ -8,7 +8,6 @@ import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,8 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A late day of a keyed file is refused though it is sound, or leaves wrong rows. */
-class OpenRetryBugsTest {
+/**
+ * A late day of a keyed file is never left half applied, and replaces a later day's work only if
+ * declared.
+ */
+class LateDaysTest {
   /** It fails until the gate is open. */
   private static final String ADD =
       "INSERT INTO facts SELECT CAST($day AS INT), CAST(rate AS INT) FROM gate; ";
@@ -54,33 +56,31 @@ class OpenRetryBugsTest {
     return sql;
   }
 
-  private static Analyst onDay(Analyst sql, int day) {
-    return new Analyst(sql.statements(), sql.session().withParameters(Map.of("day", "" + day)))
-        .withKey(sql.session().sql().schema() + "/" + day);
-  }
-
   /** Day 4 fails at its first statement, and day 5 runs. */
   private static Analyst withALateDay(String fourth, String fifth) throws IOException {
     Analyst sql = withTables();
-    onDay(sql, 4).assertRefused(fourth, "n/a");
+    sql.onDay(4).assertRefused(fourth, "n/a");
     sql.run(OPEN);
-    onDay(sql, 5).run(fifth);
+    sql.onDay(5).run(fifth);
     return sql;
   }
 
-  private static void showsThatALateDayIsRefused(String file, String symptom) throws IOException {
+  private static void assertIsAbsentUntilDeclared(String file, String symptom) throws IOException {
     Analyst sql = withALateDay(file, file);
 
-    Throwable refusal = catchThrowable(() -> onDay(sql, 4).run(file));
+    sql.onDay(4).assertRefused(file, symptom, "--replace-newer");
+    assertThat(sql.rows("SELECT day FROM facts")).containsExactly("5");
 
+    sql.onDay(4).replacingNewer().run(file);
     assertThat(sql.rows("SELECT day FROM facts")).containsExactlyInAnyOrder("4", "5");
-    KnownBug.shows(
-        "late-day-cannot-rebuild-its-summary", symptom, () -> assertThat(refusal).isNull());
+    assertThat(sql.rows("SELECT n FROM monthly UNION ALL SELECT n FROM whole WHERE n > 0"))
+        .containsExactlyInAnyOrderElementsOf(
+            file.contains("optimize") ? List.of("4", "5") : List.of("6"));
   }
 
   @Test
   void aLateDayRebuildsAPartitionedSummaryThatJoinsAnUnchangedTable() throws IOException {
-    showsThatALateDayIsRefused(
+    assertIsAbsentUntilDeclared(
         ADD
             + "INSERT OVERWRITE monthly SELECT part, sum(n) FROM facts JOIN months USING (day)"
             + " GROUP BY part",
@@ -96,13 +96,13 @@ class OpenRetryBugsTest {
       })
   void aLateDayRebuildsASummaryThatHasASubqueryOrPrecedesARetention(String rest)
       throws IOException {
-    showsThatALateDayIsRefused(
+    assertIsAbsentUntilDeclared(
         ADD + "INSERT OVERWRITE monthly " + rest, ".monthly has been written since");
   }
 
   @Test
   void aLateDayRefillsASummaryThatJoinsAnUnchangedTable() throws IOException {
-    showsThatALateDayIsRefused(
+    assertIsAbsentUntilDeclared(
         ADD
             + """
             BEGIN; DELETE FROM whole WHERE true;
@@ -113,7 +113,7 @@ class OpenRetryBugsTest {
 
   @Test
   void aLateDayRebuildsAWholeSummaryThatUsesAParameter() throws IOException {
-    showsThatALateDayIsRefused(
+    assertIsAbsentUntilDeclared(
         ADD
             + "INSERT OVERWRITE whole SELECT sum(n) FROM facts WHERE day / 30 = CAST($day AS INT) /"
             + " 30",
@@ -122,7 +122,7 @@ class OpenRetryBugsTest {
 
   @Test
   void aLateDayRefillsItsRowsAfterTheNextDaysOptimizeAndExpiry() throws IOException {
-    showsThatALateDayIsRefused(
+    assertIsAbsentUntilDeclared(
         ADD
             + """
             BEGIN; DELETE FROM whole WHERE n = CAST($day AS BIGINT);
@@ -143,13 +143,9 @@ class OpenRetryBugsTest {
     String fourth = template.replace("DAY", "4");
     Analyst sql = withALateDay(fourth, template.replace("DAY", "5"));
 
-    var _ = catchThrowable(() -> onDay(sql, 4).run(fourth));
+    sql.onDay(4).assertRefused(fourth, ".whole has been written since");
 
-    List<String> rows = sql.rows("SELECT n FROM whole");
-    KnownBug.shows(
-        "keyed-retry-replaces-newer-rows",
-        "whole has [4]",
-        () -> assertThat(rows).as("whole has %s", rows).containsExactly("5"));
+    assertThat(sql.rows("SELECT n FROM whole")).containsExactly("5");
   }
 
   @Test
@@ -163,16 +159,12 @@ class OpenRetryBugsTest {
         DELETE FROM stage WHERE day = CAST($day AS INT);
         INSERT INTO stage SELECT * FROM put_off
         """;
-    onDay(sql, 4).assertRefused(file, "n/a");
+    sql.onDay(4).assertRefused(file, "n/a");
     sql.run(OPEN);
 
-    var _ = catchThrowable(() -> onDay(sql, 5).run(file));
+    sql.onDay(5).run(file);
 
-    List<String> days = sql.rows("SELECT day FROM facts ORDER BY day");
-    KnownBug.shows(
-        "keyed-file-loads-what-a-stopped-run-left",
-        "facts has [4, 5]",
-        () -> assertThat(days).as("facts has %s", days).doesNotContain("4"));
+    assertThat(sql.rows("SELECT day FROM facts")).containsExactly("5");
   }
 
   @Test
@@ -180,10 +172,10 @@ class OpenRetryBugsTest {
     Analyst sql = withTables();
     String overwrite = "INSERT OVERWRITE facts VALUES (4, 5)";
     // The first command gets this far, and no further.
-    var _ = sql.statements().prepare(overwrite, onDay(sql, 4).session()).asChange();
+    var _ = sql.statements().prepare(overwrite, sql.onDay(4).session()).asChange();
     sql.run("INSERT INTO facts VALUES (4, 777)");
 
-    var _ = catchThrowable(() -> onDay(sql, 4).run(overwrite));
+    var _ = catchThrowable(() -> sql.onDay(4).run(overwrite));
 
     List<String> rows = sql.rows("SELECT n FROM facts");
     KnownBug.shows(

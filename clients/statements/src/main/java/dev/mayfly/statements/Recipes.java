@@ -1,0 +1,26 @@
+package dev.mayfly.statements;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.submit.Recipe;
+import dev.mayfly.client.submit.RecipeInSource;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Reads the {@link Recipe} that a job's source keeps, which outlasts its work. */
+final class Recipes {
+  private Recipes() {}
+
+  static Optional<Recipe> of(MayflyClient client, String job) throws IOException {
+    return RecipeInSource.read(client.api().source(job));
+  }
+
+  static EarlierTry earlierTry(MayflyClient client, String job) throws IOException {
+    return of(client, job).map(kept -> new EarlierTry(kept.origin())).orElse(EarlierTry.NONE);
+  }
+
+  static BadInputException tooLong() {
+    return new BadInputException(
+        "its text is too long for its job to keep, so only its sender can plan it again");
+  }
+}

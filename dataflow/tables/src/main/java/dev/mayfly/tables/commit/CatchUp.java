@@ -1,0 +1,80 @@
+package dev.mayfly.tables.commit;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.scan.FileChoice;
+import dev.mayfly.tables.scan.Wanted;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+
+/** Judges what has been committed to a table since a transaction was planned. */
+record CatchUp(Commit commit, NextHead next, long baseVersion) {
+  private static final String CHANGED = "had rows changed that the statement reads or replaces";
+
+  /**
+   * Looks for a conflict. If a compaction has taken files that the transaction removes, it gives
+   * way: that part of it is undone.
+   *
+   * @param rewritten the keys of the files that it removes by name
+   * @throws BadInputException if it would erase rows that it must spare
+   */
+  Optional<String> conflict(List<RowsUsed> uses, Set<String> rewritten) {
+    requireSpared(uses);
+    FileChoice read =
+        next.holding(uses.stream().flatMap(each -> each.reads().stream()).distinct().toList());
+    List<FileChoice> replaced =
+        uses.stream().map(each -> each.replaced(next)).filter(files -> !files.isEmpty()).toList();
+    if (read.isEmpty() && replaced.isEmpty()) {
+      return Optional.empty();
+    }
+    Conflicts since = Conflicts.since(commit.planned(), next.table(), next.storage()).orElse(null);
+    if (since == null) {
+      return Optional.of("was rolled back, or had its history expired");
+    }
+    List<String> written = commit.terms().besideLoads();
+    Conflicts rivals = written.isEmpty() ? since : since.butForLoads(written);
+    if (rivals.touch(read) || replaced.stream().anyMatch(rivals::touch)) {
+      return Optional.of(CHANGED);
+    }
+    Set<String> needed = new HashSet<>(rewritten);
+    replaced.stream()
+        .flatMap(since::compactedAmong)
+        .map(MetadataFiles::keyOfFile)
+        .forEach(needed::add);
+    return needed.isEmpty() || undoCompactions(since, needed)
+        ? Optional.empty()
+        : Optional.of(CHANGED);
+  }
+
+  private boolean undoCompactions(Conflicts since, Set<String> needed) {
+    List<Wanted> all = List.of(Wanted.EVERYTHING);
+    Change undone = since.compactionsOf(needed, next.holding(all));
+    if (!keysOf(next.find(keysOf(undone.all()), all).stream())
+        .equals(keysOf(undone.added().stream()))) {
+      return false;
+    } else if (!undone.isEmpty()) {
+      next.replace(new Change(/* removed= */ undone.added(), /* added= */ undone.removed()));
+    }
+    return true;
+  }
+
+  private void requireSpared(List<RowsUsed> uses) {
+    Commit.Spared spared = commit.terms().spared();
+    if (spared != null
+        && spared.version() != baseVersion
+        && !uses.stream()
+            .map(each -> each.erased(next))
+            .allMatch(files -> files.isEmpty() || SameRows.in(files, spared.version()))) {
+      throw new BadInputException(spared.refusal());
+    }
+  }
+
+  static Set<String> keysOf(Stream<DataFile> files) {
+    return files.map(MetadataFiles::keyOfFile).collect(Collectors.toSet());
+  }
+}
