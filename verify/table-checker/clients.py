@@ -68,15 +68,12 @@ class Clients(Recorder):
 
     def keyer(self, r: random.Random) -> Fields | None:
         if self.keyed and r.random() < 0.3:
-            s, file = r.choice(self.keyed)
-            if r.random() < 0.2 and not file:
+            s = r.choice(self.keyed)
+            if r.random() < 0.2:
                 s = dict(change(r, "e", "insert"), key=s["key"])
-            return self.write(r, s, file=file)
-        s, file, choice = (
-            change(r, "e", "insert") if r.random() < 0.5 else change(r, r.choice("abc")),
-            [],
-            r.random(),
-        )
+            return self.write(r, s)
+        s = change(r, "e", "insert") if r.random() < 0.5 else change(r, r.choice("abc"))
+        choice = r.random()
         if choice < 0.06:
             s = transaction(r)
         elif choice < 0.16:
@@ -87,18 +84,15 @@ class Clients(Recorder):
                     right(r),
                 ]
             )
-        elif choice < 0.21:
-            file = [
-                dict(change(r, "e", "insert"), key=f"key/{s['n']}"),
-                dict(change(r, "a"), key=f"key/{s['n']}#2"),
-            ]
-        s["key"] = f"key/{s['n']}" + "#3" * bool(file)
-        self.keyed.append((s, file))
+        elif choice < 0.3:
+            s = dict(transaction(r), bare=True)
+        s["key"] = f"key/{s['n']}"
+        self.keyed.append(s)
 
         def one() -> None:
-            via = "command" if file or s["op"] == "txn" or r.random() < 0.05 else "gateway"
+            via = "command" if s["op"] == "txn" or r.random() < 0.05 else "gateway"
             time.sleep(r.random() * 0.5)
-            self.write(r, s, r.choice(["ana"] + TEAM), via, file, **mishap(r, via))
+            self.write(r, s, r.choice(["ana"] + TEAM), via, **mishap(r, via))
 
         self.race(one, r.randint(1, 3))
 
@@ -110,7 +104,7 @@ class Clients(Recorder):
             s, user = change(r, t, "insert"), r.choice(TEAM + ["eve"] * (t == "e"))
             if user != "eve" and r.random() < 0.3:
                 s["key"] = f"key/{s['n']}"
-                self.keyed.append((s, []))
+                self.keyed.append(s)
             self.write(r, s, user, **(mishap(r) or mishap(r)))
 
         self.race(one, 7)

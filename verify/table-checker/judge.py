@@ -94,8 +94,8 @@ class Judge:
                 self.broke("RI17", "a commit has no start line", line)
             if line.get("outcome") != "COMMITTED" or job not in self.tag_of:
                 continue
-            first, key = self.writes[self.tag_of[job]], self.starts[job].get("key")
-            s = next((each for each in first["file"] if each["key"] == key), first["s"])
+            first = self.writes[self.tag_of[job]]
+            s = first["s"]
             commit = dict(
                 job=job,
                 s=s,
@@ -357,19 +357,17 @@ class Judge:
                 yield later["at"], "to" not in later or later["to"][-1] < commit["at"]
 
     def check_success(self, event: Fields) -> None:
-        first = self.writes[event["tag"]]
-        for s in [*first["file"], first["s"]]:
-            commit = (
-                self.of_key.get(s["key"])
-                if "key" in s
-                else self.by_job.get(event.get("by"))
-                or next(iter(self.of_send[event["tag"]]), None)
-            )
-            if commit is None:
-                if s["op"] != "optimize" or event.get("by"):
-                    self.broke("TB3", "a confirmed write has no commit", self.show(event))
-                return
-            self.shown.append((event["end"], commit["at"]))
+        s = self.writes[event["tag"]]["s"]
+        commit = (
+            self.of_key.get(s["key"])
+            if "key" in s
+            else self.by_job.get(event.get("by")) or next(iter(self.of_send[event["tag"]]), None)
+        )
+        if commit is None:
+            if s["op"] != "optimize" or event.get("by"):
+                self.broke("TB3", "a confirmed write has no commit", self.show(event))
+            return
+        self.shown.append((event["end"], commit["at"]))
         if commit["s"]["n"] != s["n"]:
             self.broke("KY4", "another statement succeeded under a spent key", self.show(event))
         elif event.get("by") not in (None, commit["job"]) or (
@@ -438,11 +436,9 @@ class Judge:
         elif "was spent by job" in why:
             promise, fair = (
                 "KY2",
-                any(
-                    at <= bisect.bisect(self.born, event["end"])
-                    for each in [*first["file"], s]
-                    if each["key"] in self.of_key
-                    for at, _ in self.undoings(self.of_key[each["key"]])
+                spent
+                and any(
+                    at <= bisect.bisect(self.born, event["end"]) for at, _ in self.undoings(spent)
                 ),
             )
         elif "since an earlier try of this key failed" in why:
@@ -486,6 +482,8 @@ class Judge:
                 or any("cancel" in other["options"] for other in rivals)
                 or faults("planners", "kill"),
             )
+        elif "planned its statements has gone" in why:
+            promise, fair = "DJ6", any("interrupt" in other["options"] for other in rivals)
         elif "deadline" in why:
             promise, fair = "DJ6", any("deadline" in other["options"] for other in rivals)
         elif "planner stopped" in why:
@@ -566,7 +564,7 @@ class Judge:
             )
 
     def would_undo(self, event: Fields, first: Fields, rivals: list[Fields]) -> bool:
-        """Whether a retry replaces, unread, a partition whose rows have changed since another try failed."""
+        """Whether a retry deletes or overwrites a partition whose rows have changed since another try failed."""
         ended = {
             tag
             for job, tag in self.tag_of.items()
@@ -580,17 +578,13 @@ class Judge:
             and (other["tag"] in ended or other["outcome"] == "failed")
         ]
         window = self.window(event)
-        unspent = [
-            s
-            for s in [*first["file"], first["s"]]
-            if s["key"] not in self.of_key or self.of_key[s["key"]]["at"] > window[0]
-        ]
-        return any(
-            model.replaces_unread(s, t, self.states[at][t]["by"], row)
+        s = first["s"]
+        unspent = s["key"] not in self.of_key or self.of_key[s["key"]]["at"] > window[0]
+        return unspent and any(
+            model.erases(s, t, self.states[at][t]["by"], row)
             for other in failed
             for t in model.LAYOUT
             for row in self.rows_changed(t, other, window[-1])
-            for s in unspent
             for at in window
         )
 
@@ -643,7 +637,7 @@ class Judge:
                 )
         for job, tag in self.tag_of.items():
             s = self.writes[tag]["s"]
-            if self.ends.get(job, {}).get("outcome") == "CONFLICT" and not self.writes[tag]["file"]:
+            if self.ends.get(job, {}).get("outcome") == "CONFLICT":
                 since = [
                     c
                     for c in self.commits[self.floor(self.writes[tag]["start"]) :]

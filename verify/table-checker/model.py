@@ -96,6 +96,8 @@ def sql(s: Fields) -> str:
     op, t, n = s["op"], s.get("t"), s["n"]
     w, mixed = where(s["w"], t) if "w" in s else "", f"(v * 31 + {n}) % {M}"
     match op:
+        case "txn" if s.get("bare"):
+            return "; ".join(map(sql, s["steps"]))
         case "txn":
             return "BEGIN; " + "".join(sql(step) + "; " for step in s["steps"]) + "COMMIT"
         case "insert":
@@ -163,35 +165,34 @@ def steps(s: Fields) -> list[Fields]:
     return s.get("steps", [s])
 
 
-def replaces_unread(s: Fields, t: str, by: Sequence[str], row: Row) -> bool:
-    """Whether a statement fills a row's partition anew, whatever that holds. Every other change here works on the rows that it finds."""
+def erases(s: Fields, t: str, by: Sequence[str], row: Row) -> bool:
+    """Whether a statement may delete or overwrite a row's partition. Every other change here works on the rows that it finds."""
 
     def part(r: Row) -> Row:
         return tuple(r[" pk".index(name)] for name in by)
 
-    own = [step for step in steps(s) if step.get("t") == t]
-    for at, step in enumerate(own):
+    for step in (step for step in steps(s) if step.get("t") == t):
         match step["op"]:
-            case "truncate":
+            case "truncate" | "replace":
                 return True
             case "overwrite" if part(row) in map(part, step["rows"]):
                 return True
-            case "delete" if any(later["op"] == "insert" for later in own[at:]):
+            case "partition" if row[1] == step["p"]:
+                return True
+            case "delete" | "rewrite":
                 kind, *operands = step["w"]
                 if "p" not in by or kind not in ("p", "pk", "rare") or row[1] == operands[0]:
                     return True
     return False
 
 
-def apply(
-    s: Fields, state: Fields, before: Fields | None = None, snapshot: Fields | None = None
-) -> tuple[Fields, int | None]:
-    """The next state and the count of rows, which is None where the model does not know it. A transaction reads the state before it."""
+def apply(s: Fields, state: Fields, snapshot: Fields | None = None) -> tuple[Fields, int | None]:
+    """The next state and the count of rows, which is None where the model does not know it."""
     op, t, n = s["op"], s.get("t"), s["n"]
     if op == "txn":
-        before, total = state, 0
+        total = 0
         for step in s["steps"]:
-            state, count = apply(step, state, before)
+            state, count = apply(step, state)
             total += count or 0
         return state, total
     if op == "refresh":
@@ -231,7 +232,7 @@ def apply(
             elif op == "absent":
                 given = [(n * 10, s["p"], s["k"], n, None)] * all(r[2] != s["k"] for r in rows)
             elif op == "copy":
-                source = before[s["from"]]["rows"]
+                source = state[s["from"]]["rows"]
                 given = [(*r[:4], None) for r in filter(test(s["of"], source), source)]
             rows, count = rows + given, len(given)
         case "update":

@@ -9,7 +9,7 @@ import signal
 import threading
 import time
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 import model
@@ -190,29 +190,27 @@ class Recorder:
         s: Fields,
         user: str | None = None,
         via: str = "gateway",
-        file: Sequence[Fields] = (),
         detach: bool = False,
         **options: Any,
     ) -> Fields:
-        """One send of a statement, or of a file that ends with it. Its number is in a comment, so that the access log shows whose each job is."""
+        """One send of a statement, a transaction or a keyed file. Its number is in a comment, so that the access log shows whose each job is."""
         user, tag = "ana" if s["op"] == "refresh" else user or r.choice(TEAM), next(numbers)
         user = "admin" if any(step.get("right") == "guests" for step in model.steps(s)) else user
-        if s["op"] == "txn" or file or detach:
+        if s["op"] == "txn" or detach:
             via, user = "command", user if user != "cy" else "bo"
-        text = f"/* send {tag} */ " + "; ".join(model.sql(each) for each in (*file, s))
+        text = f"/* send {tag} */ " + model.sql(s)
         event = self.note(
             "write",
             now(),
             tag=tag,
             s=s,
-            file=list(file),
             user=user,
             via=via,
             options=options,
             outcome="unknown",
             why="still open",
         )
-        event["end"], key = 1e18, (file[0] if file else s).get("key")
+        event["end"], key = 1e18, s.get("key")
         if via == "gateway":
             result = self.by_gateway(
                 r, user, text + " " * 3000 * (r.random() < 0.1), key, **options

@@ -25,9 +25,7 @@ class Run(Clients):
             if self.read_tables(r, [*model.LAYOUT, *model.VIEWS], last=label)["outcome"] == "ok":
                 break
         keys = r.sample(self.keyed, min(9, len(self.keyed)))
-        for thread in [
-            self.thread(lambda s=s, file=file: self.write(r, s, file=file)) for s, file in keys
-        ]:
+        for thread in [self.thread(lambda s=s: self.write(r, s)) for s in keys]:
             thread.join()
         self.read_tables(r, [*model.LAYOUT, *model.VIEWS], user="ana", via="command", last=label)
         self.sequences.update(c.sequences())

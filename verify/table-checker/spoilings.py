@@ -13,7 +13,7 @@ Spoiler = Callable[[Fields], object]
 
 def refused_retry(s: Fields, time: float) -> list[Fields]:
     """A try that failed before the first commit, and a retry that is refused for newer work."""
-    send = dict(kind="write", user="ana", via="gateway", outcome="failed", file=[])
+    send = dict(kind="write", user="ana", via="gateway", outcome="failed")
     send.update(s=dict(s, n=0, key="key/0"), options={"deadline": "1ms"})
     return [
         dict(send, tag=10**9, start=0, end=1, why="deadline"),
@@ -44,9 +44,7 @@ def spoilings(judge: Judge) -> Iterator[tuple[str, str, Spoiler]]:
     sure = [
         c
         for c in commits
-        if c["send"]["outcome"] == "ok"
-        and len(judge.tries[c["send"]["tag"]]) == 1
-        and not c["send"]["file"]
+        if c["send"]["outcome"] == "ok" and len(judge.tries[c["send"]["tag"]]) == 1
     ]
     last = max(event["end"] for event in record["events"] if event["end"] < 1e18) + 1
 
@@ -230,7 +228,7 @@ def spoilings(judge: Judge) -> Iterator[tuple[str, str, Spoiler]]:
         yield "a repeat of undone rows", "KY5", later(c["send"], repeat=True)
     for name, s in {
         "another partition": dict(op="overwrite", t="a", rows=[[1, 99, 0, 0]]),
-        "rows that it reads": dict(op="rewrite", t="a", w=["all"]),
+        "rows that it reads": dict(op="update", t="a", w=["all"], also=""),
     }.items():
         yield f"a retry refused for {name}", "KY3", add(*refused_retry(s, last))
     yield "a wrong view", "MV1", add(read(last, last + 1, ma=[(1, 0, 0, -1)]))

@@ -63,15 +63,25 @@ def plain(op: str, **more: Any) -> Fields:
 def transaction(r: random.Random) -> Fields:
     t, u = r.sample("abc", 2)
     gone = change(r, t, "delete")
+
+    def any_but(table: str, *ops: str) -> Fields:
+        """A transaction that reads a table and only appends to it may precede an insert that has committed first, and the judge knows only the order of commits."""
+        while (s := change(r, table))["op"] in ("total", "absent", *ops):
+            pass
+        return s
+
+    copy = plain("copy", t=u, of=gone["w"], **{"from": t})
     return plain(
         "txn",
         steps=r.choice(
             [
                 [plain("copy", t=r.choice([u, "e"]), of=gone["w"], **{"from": t}), gone],
-                [change(r, t), change(r, u)],
-                [change(r, t), change(r, t, "insert"), change(r, "e", "insert")],
+                [any_but(t), any_but(u)],
+                [any_but(t, "insert"), change(r, t), any_but(u)],
+                [change(r, t), any_but(t, "insert"), copy, gone],
+                [any_but(t), change(r, t, "insert"), change(r, "e", "insert")],
                 [change(r, "e", "insert"), change(r, "e", "insert")],
-                [change(r, "a"), right(r)],
+                [any_but("a"), right(r)],
             ]
         ),
     )
