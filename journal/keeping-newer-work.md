@@ -1,5 +1,7 @@
 # Keeping newer work
 
+This describes 0.6.0. Since 0.7.0, [a keyed file is one transaction](a-file-is-one-transaction.md).
+
 ## The problem
 
 The leader refused a resume that would undo newer work, by comparing the failed plan's writes with the catalog. That missed writes which

@@ -1,5 +1,7 @@
 # Scripts and transactions
 
+This describes 0.6.0. Since 0.7.0, [a keyed file is one transaction](a-file-is-one-transaction.md).
+
 Deleting one user from a fact table and its dimension took 18 commands on 0.4.0, and a reader could see one changed without the other. The seal
 could already swap several heads. The planner could make only one result.
 

@@ -1,5 +1,7 @@
 # What a keyed file may read
 
+This describes 0.6.0. Since 0.7.0, [a keyed file is one transaction](a-file-is-one-transaction.md).
+
 ## The problem
 
 Each statement of a keyed file commits by itself. One that read a staging table could get another day's rows, after a retry or when two

@@ -33,8 +33,7 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A task could not resume inside a file that is not UTF-8](l89-a-task-cannot-resume-inside-some-files.md) | `EncodedFilesTest` |
 | [A sound snapshot without totals was refused as cut off](sound-snapshot-without-totals-is-refused.md) | `OddOutsideTablesTest` |
 | [A restore gave back rights on a table that was moved, or a view that was given away, and then replaced](restore-gives-back-a-moved-and-replaced-table.md) | `RestoredLinesTest` |
-| [A keyed retry, or a `DELETE` and `INSERT` by the clock, replaced newer rows](keyed-retry-replaces-newer-rows.md) | `NewerWorkTest.aRetriedFileKeepsANewerTableThatItCopiesOrSwaps` |
-| [A keyed file loaded a stopped run's rows, or another day's renamed table](keyed-file-loads-what-a-stopped-run-left.md) | `KeyedFilesTest.aFileThatOverlapsAnotherGoesOnOnceThatHasDroppedItsTable` |
+| [A keyed retry replaces newer rows if its first send was killed before it submitted](keyed-retry-replaces-newer-rows.md) | `LateDaysTest.aRetryKeepsNewerRowsIfTheFirstSendWasKilledBeforeItSubmitted` |
 | [A client's read counted although an old disk came and went during it](l22-old-disk-comes-and-goes-during-a-read.md) | `OpenMinioBugsTest` |
 | [A hand-off allowed no time for a step that waits for a slow link](hand-off-allows-for-no-long-step.md) | `OutOfTimeTest.aLifeThatBarelyFetchesThePagesOfAScanStillSavesAStep` |
 | [A new JDBC statement fails while its only gateway restarts](jdbc-insert-meets-a-stopped-gateway.md) | `GatewayFaultsTest.aNewStatementOfJdbcWaitsForAGatewayThatRestarts` |
@@ -45,7 +44,6 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [A worker whose heap thrashes counts as lost](thrashing-worker-counts-as-lost.md) | `WorkerIT.reportsAHeapThatIsSoFullThatItOnlyCollects` |
 | [One follower's wrong note locked a user out of the whole cluster](one-followers-copy-locks-a-user-out.md) | `LeaversTest` |
 | [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `LeaversTest` |
-| [A late day's keyed file was refused at its summary by month](late-day-cannot-rebuild-its-summary.md) | `OpenRetryBugsTest` |
 | [A paused store used up a statement's time for planning](paused-store-uses-up-planning-time.md) | `PlanningTimeTest.norDoesAPlannerThatIsPaused` |
 | [An expiry after a roll-back dropped work whose snapshot stayed](expiry-after-a-roll-back-drops-kept-work.md) | None, for the part that is left |
 | [A half-made copy of the bucket is trusted if its last marker was copied within a second](copy-within-a-second-of-the-last-marker.md) | `ChangedDiskTest.aCopyThatIsMadeWithinASecondOfTheLastMarkerIsRefused` |
@@ -716,6 +714,7 @@ An entry may name more tests than this one.
 | [A keyed file loaded a stopped run's rows, or another day's renamed table](keyed-file-loads-what-a-stopped-run-left.md) | `KeyedFilesTest.aFileThatEmptiesItsTableAfterwardsDoesNotLoadWhatAStoppedRunLeft` |
 | [After an accepted loss, a keyed file ran out of memory](keyed-file-runs-out-of-memory-after-a-loss.md) | None |
 | [A keyed retry, or a `DELETE` and `INSERT` by the clock, replaced newer rows](keyed-retry-replaces-newer-rows.md) | `NewerWorkTest.aRetryUnderAKeyKeepsNewerRows` |
+| [A late day's keyed file was refused at its summary by month](late-day-cannot-rebuild-its-summary.md) | `LateDaysTest` |
 | [A job that was cancelled just after an outage was billed for it](l127-cancel-after-an-outage-bills-it.md) | `JobLimitsTest.aJobThatIsCancelledJustAfterAnOutageIsNotBilledForIt` |
 | [On Ceph, an abort destroyed a manifest that was acknowledged (L18)](l18-ceph-abort-destroys-a-manifest.md) | `OtherStoresTest.writersOfOneManifestAbortNoUploadOfItUnlessTheStoreIsMinio` |
 | [After a power cut, a lone scheduler could take damage for a torn write](l21-lone-scheduler-forgets-what-it-acknowledged.md) | `DiskTest.aLoneMemberSyncsItsNoteOfTheLastAcknowledgedEntry` |

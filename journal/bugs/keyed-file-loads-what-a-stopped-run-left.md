@@ -30,3 +30,5 @@ No fix was tried. `OpenRetryBugsTest.aFileThatFillsItsStageAgainDoesNotLoadWhatA
 **Cost.** Of four days that were sent at once into an empty table, and that each read all of it and cleaned it by a subquery, three were refused, and went on when sent again. Before the mark, three were refused for good.
 All four committed if the table had rows, or if each read only its day. After a rename, a file goes on only for a user who can still read that job. Days that stage in the same rows wait for a stopped one. The mark needs level 6, and is lost if
 someone compacts or rewrites those rows, or expires their snapshot.
+
+**In 0.7.0.** [A keyed file is one transaction](../a-file-is-one-transaction.md), so a stopped run leaves no rows, and every case above is fixed. The marks on snapshots have gone.

@@ -50,3 +50,5 @@ A later statement that swaps the table by two renames is not checked either, and
 
 **Cost.** Such a retry needs a new key, even if it rebuilds its table from current rows. So does that of a file which leaves its staging table
 filled, once another day has run, and one whose later statement replaces a whole summary that uses a parameter. The check lasts for as long as the failed try is in the history.
+
+**In 0.7.0.** [A keyed file is one transaction](../a-file-is-one-transaction.md) with one guard, which outlasts the history. Only the send that was killed before it submitted is left, and its test is in `LateDaysTest`.

@@ -21,3 +21,5 @@
 | A `DELETE` and `INSERT`, once the next day has run `optimize` and an expiry | `aLateDayRefillsItsRowsAfterTheNextDaysOptimizeAndExpiry` |
 
 **Cost.** A summary that also joins another table is still refused. Letting it through lost newer rows, since a load that joins a dimension which the file has filled is the same request. A correction by hand of such a partition is rebuilt too.
+
+**In 0.7.0.** [A keyed file is one transaction](../a-file-is-one-transaction.md), so such a day is absent and not half applied, and `--replace-newer` runs it. Its tests are now in `LateDaysTest`, with no marks.
