@@ -11,6 +11,7 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.PhaseStatus;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -164,13 +165,13 @@ public final class PreparedSql {
 
   private PlannedTransaction firstPhase(
       Planning planning, Phase first, int level, Consumer<Follower> rest) throws IOException {
-    if (file.isJoined() && level < Phase.LEVEL) {
+    if (file.isJoined() && level < PhaseStatus.LEVEL) {
       throw script
           .place()
           .error(
               SqlException.Code.NOT_SUPPORTED,
               "A file with a key is one transaction, which needs the cluster to be at level %d. Until it is, send each statement under a key of its own"
-                  .formatted(Phase.LEVEL));
+                  .formatted(PhaseStatus.LEVEL));
     }
     PlannedTransaction planned = first.plan();
     var sender = new PhaseSender(client, (storage, phase) -> planning.run(storage, phase::with));

@@ -36,17 +36,19 @@ public final class CatalogContents {
     }
   }
 
-  private final CatalogReader reader;
+  private final CatalogSource reader;
   private final boolean withComments;
   private final Limit limit;
   private final Map<String, Long> textBySchema = new HashMap<>();
   private long text;
   private final NameFilter filter;
+  private final List<Description> builtIn;
   private @Nullable List<CatalogEntry> entries;
 
   /** Lists the catalog, unless the entries are already known. */
   CatalogContents(
-      CatalogReader reader,
+      CatalogSource reader,
+      List<Description> builtIn,
       NameFilter filter,
       @Nullable List<CatalogEntry> entries,
       boolean withComments,
@@ -55,6 +57,7 @@ public final class CatalogContents {
     this.withComments = withComments;
     this.reader = reader;
     this.filter = filter;
+    this.builtIn = builtIn;
     this.entries = entries;
   }
 
@@ -81,16 +84,12 @@ public final class CatalogContents {
     }
     return entries.stream()
         .filter(entry -> entry.kind() != EntryKind.SCHEMA && entry.kind() != EntryKind.ROLE)
-        .filter(entry -> filter.admits(CatalogReader.nameOf(entry)));
+        .filter(entry -> filter.admits(CatalogSource.nameOf(entry)));
   }
 
   /** The tables of {@code information_schema} itself. */
   public Stream<Description> builtIn() {
-    return InformationSchema.TABLES.stream()
-        .filter(table -> filter.admits(table.name()))
-        .map(
-            table ->
-                new Description(table.name(), Description.Column.of(table.columns()), null, null));
+    return builtIn.stream().filter(table -> filter.admits(table.name()));
   }
 
   /** Reads one object for each entry, as the stream is used. */

@@ -1,5 +1,7 @@
 package dev.mayfly.statements.catalog;
 
+import static dev.mayfly.statements.catalog.CatalogSource.nameOf;
+
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
@@ -38,7 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog and its heads, for one planning of one statement. Thread-safe. */
-public final class CatalogReader {
+public final class CatalogReader implements CatalogSource {
   /** The scheduler's side. */
   @FunctionalInterface
   public interface Entries {
@@ -53,9 +55,6 @@ public final class CatalogReader {
     /** Null unless the transaction has made it. */
     byte @Nullable [] head(CatalogEntry entry);
   }
-
-  /** The grantee that stands for all users. */
-  public static final String EVERYONE = "public";
 
   private final Entries entries;
   private final StoreCatalog storage;
@@ -101,10 +100,7 @@ public final class CatalogReader {
     this.outsideTables = outsideTables;
   }
 
-  public static TableName nameOf(CatalogEntry entry) {
-    return TableName.of(entry.name().schema(), entry.name().name());
-  }
-
+  @Override
   public StoreCatalog storage() {
     return storage;
   }
@@ -138,7 +134,7 @@ public final class CatalogReader {
     return system;
   }
 
-  /** The entries of one request are all from one place in the log. */
+  @Override
   public synchronized List<CatalogEntry> list(CatalogRequest request) throws IOException {
     List<CatalogEntry> known = listings.get(request);
     if (known == null) {
@@ -250,6 +246,7 @@ public final class CatalogReader {
     return StoredDefinition.read(json.getBytes(StandardCharsets.UTF_8), nameOf(entry));
   }
 
+  @Override
   public Description describe(CatalogEntry entry) throws IOException {
     if (!entry.kind().hasRows()) {
       return withCurrentColumns(definition(entry)).describe(nameOf(entry));

@@ -60,7 +60,7 @@ final class InformationSchema {
             .map(
                 entry ->
                     row(
-                        CatalogReader.nameOf(entry),
+                        CatalogSource.nameOf(entry),
                         entry.kind() == EntryKind.VIEW ? "VIEW" : "BASE TABLE")));
   }
 
@@ -95,7 +95,7 @@ final class InformationSchema {
 
   private static Stream<Row> privileges(CatalogContents catalog) throws IOException {
     Set<String> roles =
-        Stream.concat(Stream.of(CatalogReader.EVERYONE), catalog.roles()).collect(toSet());
+        Stream.concat(Stream.of(CatalogSource.EVERYONE), catalog.roles()).collect(toSet());
     return catalog.relations().flatMap(entry -> privileges(entry, roles));
   }
 
@@ -114,5 +114,13 @@ final class InformationSchema {
                     grant.privilege().name(),
                     grant.grantOption() ? "YES" : "NO",
                     null));
+  }
+
+  static List<Description> descriptions() {
+    return TABLES.stream()
+        .map(
+            table ->
+                new Description(table.name(), Description.Column.of(table.columns()), null, null))
+        .toList();
   }
 }

@@ -20,10 +20,10 @@ final class NameFilter {
   private final List<Expr> conditions;
   private final Evaluator test;
 
-  NameFilter(SystemTable table, Expr condition) {
-    columns = table.columns();
-    schemaColumn = columns.find(table.schemaColumn());
-    tableColumn = columns.find(table.tableColumn());
+  NameFilter(Schema columns, String ofSchema, String ofTable, Expr condition) {
+    this.columns = columns;
+    schemaColumn = columns.find(ofSchema);
+    tableColumn = columns.find(ofTable);
     conditions =
         Exprs.conjuncts(condition).stream()
             .filter(

@@ -89,7 +89,7 @@ public final class SystemTables {
    *
    * @param entries all that the plan can want, or null if the catalog must be listed
    */
-  public Plan fill(Plan plan, CatalogReader reader, @Nullable List<CatalogEntry> entries) {
+  public Plan fill(Plan plan, CatalogSource reader, @Nullable List<CatalogEntry> entries) {
     if (Plans.steps(plan).stream().noneMatch(SystemTables::isScan)) {
       return plan;
     }
@@ -123,14 +123,20 @@ public final class SystemTables {
   private Plan rows(
       Plan.Scan scan,
       Expr condition,
-      CatalogReader reader,
+      CatalogSource reader,
       @Nullable List<CatalogEntry> entries,
       boolean withComments) {
     SystemTable table = Objects.requireNonNull(tables.get(scan.location()));
     Function<Limit, CatalogContents> holding =
         most ->
             new CatalogContents(
-                reader, new NameFilter(table, condition), entries, withComments, most);
+                reader,
+                InformationSchema.descriptions(),
+                new NameFilter(
+                    table.columns(), table.schemaColumn(), table.tableColumn(), condition),
+                entries,
+                withComments,
+                most);
     try {
       return rows(table, List.of(table.name(), condition, withComments) + "", holding, reader);
     } catch (IOException e) {
@@ -142,7 +148,7 @@ public final class SystemTables {
       SystemTable table,
       String question,
       Function<Limit, CatalogContents> holding,
-      CatalogReader reader)
+      CatalogSource reader)
       throws IOException {
     try {
       List<Row> rows = table.source().rows(holding.apply(limit)).toList();

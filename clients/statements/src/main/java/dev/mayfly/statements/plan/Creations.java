@@ -16,6 +16,7 @@ import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.catalog.CatalogSource;
 import dev.mayfly.statements.catalog.StoredDefinition;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableColumn;
@@ -75,7 +76,7 @@ final class Creations {
   }
 
   Draft role(Target role) throws IOException {
-    if (role.name().table().equals(CatalogReader.EVERYONE)) {
+    if (role.name().table().equals(CatalogSource.EVERYONE)) {
       throw ResolvedNames.taken(role);
     }
     return Draft.of(

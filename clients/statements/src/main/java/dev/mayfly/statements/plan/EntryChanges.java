@@ -11,6 +11,7 @@ import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.catalog.CatalogSource;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -108,7 +109,7 @@ final class EntryChanges {
     if (!possible.containsAll(privileges)) {
       throw target.place().error(Code.NOT_SUPPORTED, "CREATE is a right on a schema");
     }
-    String grantee = Objects.requireNonNullElse(rights.grantee(), CatalogReader.EVERYONE);
+    String grantee = Objects.requireNonNullElse(rights.grantee(), CatalogSource.EVERYONE);
     return Draft.of(
         rights.revokes()
             ? Write.revoke(entry, grantee, privileges, rights.grantOption())

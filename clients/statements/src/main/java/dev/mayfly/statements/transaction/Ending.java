@@ -2,6 +2,7 @@ package dev.mayfly.statements.transaction;
 
 import dev.mayfly.client.submit.HeadUpload;
 import dev.mayfly.client.submit.PlannedTransaction;
+import dev.mayfly.scheduler.api.PhaseStatus;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.Read;
@@ -113,7 +114,7 @@ final class Ending {
                       : outline.guard().sparedIn(stored, entry.inserts(), clockReadings, cluster),
                   CommitTerms.usedBeside(
                       stored.id(), transaction.reads(), transaction.writes(), outline.level()),
-                  entry.onlyAppends() && outline.level() >= Phase.LEVEL ? all : List.of());
+                  entry.onlyAppends() && outline.level() >= PhaseStatus.LEVEL ? all : List.of());
       tables.add(new TableWrites.Committed(Objects.requireNonNull(entry.table()), terms));
     }
     return new PlannedTransaction(

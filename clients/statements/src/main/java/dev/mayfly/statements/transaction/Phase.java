@@ -2,6 +2,7 @@ package dev.mayfly.statements.transaction;
 
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
+import dev.mayfly.scheduler.api.PhaseStatus;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
@@ -40,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * transactions that read nothing of their own have one phase.
  */
 public final class Phase {
-  /** The first level at which a job may have several. */
-  public static final int LEVEL = 7;
 
   private final Outline outline;
   private final CatalogReader cluster;
@@ -142,12 +141,12 @@ public final class Phase {
         new Ending(outline, catalog, cluster, written, reads.values(), List.copyOf(clockReadings));
     boolean isLast =
         place == outline.moves().size() && written.stream().allMatch(this::canCommitAtOnce);
-    if (!isLast && outline.level() < LEVEL) {
+    if (!isLast && outline.level() < PhaseStatus.LEVEL) {
       throw placeOfNext()
           .error(
               SqlException.Code.NOT_SUPPORTED,
               "A transaction can use what it has written only once the cluster is at level %d. Put this statement after COMMIT"
-                  .formatted(LEVEL));
+                  .formatted(PhaseStatus.LEVEL));
     }
     PlannedTransaction planned =
         (isLast

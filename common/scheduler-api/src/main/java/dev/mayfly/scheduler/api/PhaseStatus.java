@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param result the last segment of its last stage, once it waits for that phase
  */
 public record PhaseStatus(boolean isOpen, @Nullable Head result) {
+  /** The first level at which a job may have several phases. */
+  public static final int LEVEL = 7;
+
   /**
    * Says that a client can't plan the phase with this number. The job fails, and keeps its work.
    */

@@ -282,7 +282,7 @@ public final class Job {
     return state == JobState.RUNNING && stages.stream().allMatch(Stage::finished);
   }
 
-  /** Whether its client has yet to submit its last {@linkplain PhaseRules phase}. */
+  /** Whether its client has yet to submit its last phase. */
   public boolean isOpen() {
     return spec.getPhases().getOpen();
   }

@@ -23,9 +23,7 @@ import java.util.function.Consumer;
  * <p>All that a transaction writes before its seal is so a segment of one job, which checks, keeps
  * and sweeps it like any other. The first phase has pinned all that the later ones read.
  */
-public record PhaseRules(State state, Consumer<Change> changes) {
-  /** The first level whose members know phases. */
-  public static final int LEVEL = 7;
+record PhaseRules(State state, Consumer<Change> changes) {
 
   private static final int MOST_STAGES = Limits.stagesFor(Limits.COMMIT_INPUTS);
 

@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.Loop;
 import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.scheduler.api.PhaseStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReleaseRequest;
@@ -28,7 +29,6 @@ import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.retries.Loops;
-import dev.mayfly.scheduler.core.state.PhaseRules;
 import dev.mayfly.scheduler.server.chores.AbandonedJobs;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -307,8 +307,8 @@ final class JobRoutes {
     int level = Releases.levelOfJobIn(call.exchange());
     SubmitRequest plan = call.json(SubmitRequest.class);
     Json.check(
-        plan.phase() == null || driver.level() >= PhaseRules.LEVEL,
-        "a job can be submitted in phases only from level " + PhaseRules.LEVEL);
+        plan.phase() == null || driver.level() >= PhaseStatus.LEVEL,
+        "a job can be submitted in phases only from level " + PhaseStatus.LEVEL);
     Json.check(
         plan.phase() == null || call.access().trusted(),
         "only a trusted user can submit a job in phases");

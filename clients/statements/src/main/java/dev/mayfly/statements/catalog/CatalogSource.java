@@ -1,0 +1,25 @@
+package dev.mayfly.statements.catalog;
+
+import dev.mayfly.client.input.StoreCatalog;
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
+import dev.mayfly.sql.script.TableName;
+import java.io.IOException;
+import java.util.List;
+
+/** What the tables that describe the catalog are made from. */
+public interface CatalogSource {
+  /** The grantee that stands for all users. */
+  String EVERYONE = "public";
+
+  static TableName nameOf(CatalogEntry entry) {
+    return TableName.of(entry.name().schema(), entry.name().name());
+  }
+
+  /** The entries of one request are all from one place in the log. */
+  List<CatalogEntry> list(CatalogRequest request) throws IOException;
+
+  Description describe(CatalogEntry entry) throws IOException;
+
+  StoreCatalog storage();
+}
