@@ -158,14 +158,16 @@ public final class TimeTable {
     addTable(rows);
     double linkBytes = times.limit().linkBytesPerSecond() * whole / 1e6;
     lines.add("");
-    lines.add(
-        format(
-            ROOT,
-            "Meanwhile they received %s and sent %s of what their links can carry, and used %.2f"
-                + " more cores each.",
-            percent((double) account.bytesIn() / linkBytes),
-            percent((double) account.bytesOut() / linkBytes),
-            (double) account.otherCoresMicros() / whole));
+    if (account.bytesIn() + account.bytesOut() > 0) {
+      lines.add(
+          format(
+              ROOT,
+              "Meanwhile they received %s and sent %s of what their links can carry, and used %.2f"
+                  + " more cores each.",
+              percent((double) account.bytesIn() / linkBytes),
+              percent((double) account.bytesOut() / linkBytes),
+              (double) account.otherCoresMicros() / whole));
+    }
     if (reached && times.ended()) {
       lines.add(
           "From that 90% to the job's end took "

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param ending how it ended, as {@code Ending} in log.proto
  * @param checkpoints when its checkpoints were committed
  * @param fencedAt when its holder was first refused after it had ended, or zero
+ * @param origin the planned task that its task is, or was split from. It is null for a merge, and
+ *     in what was stored below level 7
+ * @param stalledOn "read" or "write", if by its last heartbeat storage had left one unanswered
  * @param account null unless it was asked for and its worker gave one
- * @param stalledOn with an account: "read" or "write", if by its last heartbeat storage had left
- *     one unanswered for long
  */
 public record Attempt(
     int stage,
@@ -28,11 +29,12 @@ public record Attempt(
     @Nullable String detail,
     List<Long> checkpoints,
     long fencedAt,
-    @Nullable Account account,
-    @Nullable String stalledOn) {
+    @Nullable Integer origin,
+    @Nullable String stalledOn,
+    @Nullable Account account) {
 
-  /** The same in about half the space. */
-  public Attempt withoutAccount() {
+  /** The same with an account, or with null in half the space. */
+  public Attempt with(@Nullable Account other) {
     return new Attempt(
         stage,
         task,
@@ -46,7 +48,8 @@ public record Attempt(
         detail,
         checkpoints,
         fencedAt,
-        null,
-        null);
+        origin,
+        stalledOn,
+        other);
   }
 }

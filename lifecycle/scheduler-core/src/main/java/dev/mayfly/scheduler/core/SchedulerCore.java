@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -284,6 +285,11 @@ public final class SchedulerCore {
 
   /** How a job ran, as far as this member remembers. */
   public Optional<JobRecord> recordOf(String id) {
+    return copyOf(id).map(Supplier::get);
+  }
+
+  /** The same, with most of the work left to whichever thread calls the supplier. */
+  public Optional<Supplier<JobRecord>> copyOf(String id) {
     return job(id).map(job -> timeline.recordOf(job, settings.slots(), settings.speeds()));
   }
 

@@ -107,7 +107,7 @@ class AccountsTest {
       timeline.decided(stage, 1, Words.SPLIT, Words.SLOTS_ARE_EMPTY, at);
     }
 
-    assertThat(timeline.recordOf(rig.status(job), 2, rig.settings.speeds()).decisions())
+    assertThat(timeline.recordOf(rig.status(job), 2, rig.settings.speeds()).get().decisions())
         .hasSize(100_000)
         .startsWith(new Decision(10, 0, 1, "split", "slots are empty"));
   }

@@ -89,7 +89,8 @@ public record JobTimes(
   /**
    * A task that ended late.
    *
-   * @param lostMs what its main cause cost it, against the stage's typical task
+   * @param endedMs when its work ended, with any that was split off it
+   * @param lostMs by how much its main cause made it late
    * @param why in plain words
    */
   public record Late(int task, long endedMs, Cause cause, long lostMs, String why) {}

@@ -20,20 +20,26 @@ import dev.mayfly.proto.Ending;
 import dev.mayfly.scheduler.api.times.Decision;
 import dev.mayfly.scheduler.api.times.JobTimes.Cause;
 import dev.mayfly.scheduler.api.times.JobTimes.Late;
+import dev.mayfly.scheduler.api.times.JobTimes.Marks;
 import dev.mayfly.scheduler.api.times.Part;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says why a stage's last tasks were last. Each possible cause is priced against the stage's
- * typical task, with that task's times scaled to the late one's work, and the dearest is named.
+ * typical task, with that task's times scaled to the late one's work, and the dearest is named. A
+ * task that was split off late is not to blame for that, so the one that it came from is judged.
  */
 final class LateTasks {
   private static final int NAMED = 3;
+  private static final int LONGEST_DESCENT = 20;
   private static final int NAMED_DECISIONS = 3;
   private static final int HOST_CHARACTERS = 60;
 
@@ -52,7 +58,11 @@ final class LateTasks {
   private final List<Decision> decisions;
   private final long submittedAtMs;
 
-  LateTasks(List<Span> ofTheStage, List<Decision> decisions, long submittedAtMs) {
+  /** A task is late by the time from here to its end. */
+  private final long halfDoneMs;
+
+  LateTasks(
+      List<Span> ofTheStage, @Nullable Marks done, List<Decision> decisions, long submittedAtMs) {
     this.decisions = decisions;
     this.submittedAtMs = submittedAtMs;
     stories =
@@ -70,66 +80,91 @@ final class LateTasks {
     List<TaskStory> early =
         stories.stream().filter(story -> story.finished() && story.fromMs() <= halfway).toList();
     peers = early.isEmpty() ? stories : early;
+    halfDoneMs = done == null ? typical(TaskStory::toMs) : done.halfMs();
   }
 
   /** Those of the last few tasks that lost at least so much to one cause, the last first. */
   List<Late> lastThatLost(long leastMs) {
-    long usualEndMs = typical(TaskStory::toMs);
-    return stories.stream()
+    List<Late> named = new ArrayList<>();
+    stories.stream()
         .sorted(Comparator.comparingLong(TaskStory::toMs).reversed())
         .limit(NAMED)
-        .filter(story -> story.toMs() - usualEndMs >= leastMs || story.wastedMs() >= leastMs)
         .map(this::explain)
         .filter(late -> late.lostMs() >= leastMs)
-        .toList();
+        .filter(late -> named.stream().noneMatch(earlier -> earlier.task() == late.task()))
+        .forEachOrdered(named::add);
+    return List.copyOf(named);
   }
 
-  private Late explain(TaskStory story) {
+  private Late explain(TaskStory last) {
+    TaskStory blamed = last;
+    Reason main = mainReason(last);
+    long lostMs = Math.min(main.lostMs(), Math.max(last.toMs() - halfDoneMs, last.wastedMs()));
+    TaskStory parent = main.equals(lateStart(last)) ? parentOf(last).orElse(null) : null;
+    for (int step = 0; parent != null && step < LONGEST_DESCENT; step++) {
+      Reason own = mainReason(parent);
+      if (!own.equals(lateStart(parent))) {
+        // Unless it was held up too, the split only evened out the stage's end.
+        if (2 * own.lostMs() >= lostMs) {
+          blamed = parent;
+          main = own;
+        }
+        break;
+      }
+      parent = parentOf(parent).orElse(null);
+    }
+    String split =
+        blamed.equals(last)
+            ? ""
+            : " The last of its work was split off only at " + seconds(last.fromMs()) + ".";
+    return new Late(
+        blamed.task(), last.toMs(), main.cause(), lostMs, main.words() + split + remedies(blamed));
+  }
+
+  /**
+   * Of the parts of its planned task that began before it, the one whose range precedes its own.
+   */
+  private Optional<TaskStory> parentOf(TaskStory child) {
+    return stories.stream()
+        .filter(each -> each.origin() == child.origin() && each.origin() >= 0)
+        .filter(each -> each.fromMs() < child.fromMs())
+        .filter(each -> each.startPosition() < child.startPosition())
+        .max(Comparator.comparingLong(TaskStory::startPosition));
+  }
+
+  private Reason mainReason(TaskStory story) {
     double work = workOf(story);
     String host = hostOf(story.longest());
-    Reason main =
-        Stream.of(
-                moreWork(story, work),
-                setback(story),
-                lateStart(story),
-                excess(story, work, Cause.STORE, "It waited %s for reads", READING),
-                excess(story, work, Cause.STORE, "It waited %s for its writes", WRITING),
-                excess(
-                    story,
-                    1,
-                    Cause.STORE,
-                    "It waited %s for its code, state and tables",
-                    STARTING,
-                    RESTORING),
-                excess(story, work, Cause.STORE, "It waited %s for a turn to write", TURN),
-                excess(story, 1, Cause.OTHERS, "It waited %s for the scheduler's log", LOG),
-                excess(
-                    story,
-                    work,
-                    Cause.SLOW_HOST,
-                    "On " + host + " it waited %s for a core",
-                    STARVED),
-                excess(
-                    story,
-                    work,
-                    Cause.SLOW_HOST,
-                    "Its host, "
-                        + host
-                        + ", was slower or its rows were dearer: it computed for %s",
-                    COMPUTING,
-                    COLLECTING),
-                excess(
-                    story,
-                    1,
-                    Cause.SLOW_HOST,
-                    "Its worker was cold, and compiled for %s",
-                    COMPILING),
-                excess(story, work, Cause.OWN_CODE, "The job's code waited for %s", BLOCKED),
-                excess(story, 1, Cause.UNKNOWN, "Its workers gave no account of %s", UNREPORTED))
-            .max(Comparator.comparingLong(Reason::lostMs))
-            .orElseThrow();
-    return new Late(
-        story.task(), story.toMs(), main.cause(), main.lostMs(), main.words() + remedies(story));
+    return Stream.of(
+            moreWork(story, work),
+            setback(story),
+            lateStart(story),
+            excess(story, work, Cause.STORE, "It waited %s for reads", READING),
+            excess(story, work, Cause.STORE, "It waited %s for its writes", WRITING),
+            excess(
+                story,
+                1,
+                Cause.STORE,
+                "It waited %s for its code, state and tables",
+                STARTING,
+                RESTORING),
+            excess(story, work, Cause.STORE, "It waited %s for a turn to write", TURN),
+            excess(story, 1, Cause.OTHERS, "It waited %s for the scheduler's log", LOG),
+            excess(
+                story, work, Cause.SLOW_HOST, "On " + host + " it waited %s for a core", STARVED),
+            excess(
+                story,
+                work,
+                Cause.SLOW_HOST,
+                "Its host, " + host + ", was slower or its rows were dearer: it computed for %s",
+                COMPUTING,
+                COLLECTING),
+            excess(
+                story, 1, Cause.SLOW_HOST, "Its worker was cold, and compiled for %s", COMPILING),
+            excess(story, work, Cause.OWN_CODE, "The job's code waited for %s", BLOCKED),
+            excess(story, 1, Cause.UNKNOWN, "Its workers gave no account of %s", UNREPORTED))
+        .max(Comparator.comparingLong(Reason::lostMs))
+        .orElseThrow();
   }
 
   /** Its work as a multiple of the typical task's, by bytes or by rows, whichever is more. */
@@ -146,7 +181,11 @@ final class LateTasks {
   private Reason moreWork(TaskStory story, double work) {
     long usualMs = typical(peer -> peer.useful().wholeMicros()) / 1000;
     long ownMs = story.useful().wholeMicros() / 1000;
-    boolean hot = work >= HOT && story.useful().fileBytes() == 0 && story.useful().rowsIn() > 0;
+    boolean hot =
+        work >= HOT
+            && story.origin() >= 0
+            && story.useful().fileBytes() == 0
+            && story.useful().rowsIn() > 0;
     return new Reason(
         hot ? Cause.HOT_KEY : Cause.MORE_WORK,
         Math.min(ownMs - usualMs, (long) ((work - 1) * (double) usualMs)),
@@ -193,15 +232,13 @@ final class LateTasks {
   }
 
   private Reason lateStart(TaskStory story) {
-    long lostMs = story.fromMs() - typical(TaskStory::fromMs);
-    // A task of a later wave, or the child of a split, has less to do.
-    long behindMs = Math.min(lostMs, story.toMs() - typical(TaskStory::toMs));
+    long inTimeMs = halfDoneMs - typical(peer -> peer.toMs() - peer.fromMs());
+    // The child of a split has less to do.
     return new Reason(
         Cause.OTHERS,
-        behindMs,
-        "It began only at %s, %s after the typical task, and then took %s."
-            .formatted(
-                seconds(story.fromMs()), seconds(lostMs), seconds(story.toMs() - story.fromMs())));
+        Math.min(story.fromMs() - inTimeMs, story.toMs() - halfDoneMs),
+        "It began only at %s, and then took %s."
+            .formatted(seconds(story.fromMs()), seconds(story.toMs() - story.fromMs())));
   }
 
   private Reason excess(TaskStory story, double work, Cause cause, String words, Part... parts) {

@@ -4,6 +4,7 @@ import dev.mayfly.proto.Ending;
 import dev.mayfly.scheduler.api.times.Account;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -54,6 +55,15 @@ record TaskStory(
     return spans.stream()
         .max(Comparator.comparingLong(span -> span.savedUntilMs() - span.fromMs()))
         .orElseThrow();
+  }
+
+  /** The planned task that it is, or was split from, or -1 for a merge. */
+  int origin() {
+    return Objects.requireNonNullElse(spans.getFirst().attempt().origin(), -1);
+  }
+
+  long startPosition() {
+    return spans.getFirst().attempt().startPosition();
   }
 
   long bytes() {

@@ -89,13 +89,14 @@ public final class TimeReport {
         byWorker(own.stream().filter(span -> span.endedAs(Ending.FINISHED, Ending.YIELDED)), false);
     // A merging stage is over without the tasks that were dropped.
     boolean over = status.finished() == status.tasks() || succeeded();
+    Marks done = over ? marks(ends.subList(Math.max(0, ends.size() - width), ends.size())) : null;
     return new JobTimes.Stage(
         number,
         status.name(),
         status.tasks(),
         own.size(),
         own.stream().mapToLong(Span::fromMs).min().orElseThrow(),
-        over ? marks(ends.subList(Math.max(0, ends.size() - width), ends.size())) : null,
+        done,
         own.stream().map(Span::account).reduce(Account.NONE, Account::plus),
         decisions.stream()
             .collect(
@@ -103,7 +104,7 @@ public final class TimeReport {
                     Decision::action,
                     TreeMap::new,
                     groupingBy(Decision::reason, TreeMap::new, summingInt(_ -> 1)))),
-        new LateTasks(own, decisions, record.job().submittedAt())
+        new LateTasks(own, done, decisions, record.job().submittedAt())
             .lastThatLost(Math.max(LEAST_NOTABLE_MS, wholeMs / NOTABLE_SHARE)));
   }
 

@@ -10,7 +10,6 @@ import dev.mayfly.protocol.RequestTimes;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.scheduler.api.times.Account;
 import dev.mayfly.scheduler.api.times.Decision;
 import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.scheduler.api.times.Part;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +44,7 @@ public final class Timeline {
     final LeaseRef lease;
     final String worker;
     final String host;
+    final int origin;
     final long startPosition;
     final long startedAtMs;
     final List<Long> checkpoints = new ArrayList<>(0);
@@ -61,6 +62,7 @@ public final class Timeline {
       this.lease = lease.ref();
       worker = lease.worker();
       host = lease.host();
+      origin = lease.task().stage().spec().hasMerges() ? -1 : lease.task().origin();
       startPosition = lease.startPosition();
       startedAtMs = lease.grantedAtMs();
     }
@@ -79,17 +81,22 @@ public final class Timeline {
           detail.isEmpty() ? null : detail,
           List.copyOf(checkpoints),
           fencedAtMs,
-          account(),
-          stalledOn);
+          origin < 0 ? null : Integer.valueOf(origin),
+          stalledOn,
+          null);
     }
+  }
 
+  /** An entry at one moment. */
+  private record Copy(Attempt attempt, @Nullable ReportedAccount reported, boolean closed) {
     /** A worker that gave its last word did not see the time that its grant spent in the log. */
-    private @Nullable Account account() {
+    Attempt withAccount() {
       if (reported == null) {
-        return null;
+        return attempt;
       }
-      long wholeMicros = endedAtMs == 0 ? 0 : 1000 * (endedAtMs - startedAtMs);
-      return reported.account().filledTo(wholeMicros, closed ? Part.LOG : Part.UNREPORTED);
+      long wholeMs = attempt.endedAt() == 0 ? 0 : attempt.endedAt() - attempt.startedAt();
+      return attempt.with(
+          reported.account().filledTo(1000 * wholeMs, closed ? Part.LOG : Part.UNREPORTED));
     }
   }
 
@@ -101,7 +108,15 @@ public final class Timeline {
   }
 
   private record Decided(
-      String job, long atMs, int stage, int task, Enum<?> action, Enum<?> reason) {}
+      String job, long atMs, int stage, int task, Enum<?> action, Enum<?> reason) {
+    Decision inWords() {
+      return new Decision(atMs, stage, task, words(action), words(reason));
+    }
+
+    private static String words(Enum<?> constant) {
+      return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+  }
 
   private final SequencedMap<Long, Entry> byToken = new LinkedHashMap<>();
   private final Map<String, OfJob> byJob = new HashMap<>();
@@ -189,31 +204,33 @@ public final class Timeline {
     }
   }
 
-  /** A job's attempts, in the order of their grants. */
+  /** A job's attempts without their accounts, in the order of their grants. */
   public List<Attempt> attempts(String job) {
     return byJob.getOrDefault(job, new OfJob()).entries.stream().map(Entry::attempt).toList();
   }
 
-  /** All that is remembered of a job. */
-  public JobRecord recordOf(JobStatus job, int slots, ClusterSpeeds speeds) {
+  /**
+   * Copies what is remembered of a job. The dearer work of making a record of that is left to the
+   * supplier, which any thread may call.
+   */
+  public Supplier<JobRecord> recordOf(JobStatus job, int slots, ClusterSpeeds speeds) {
     OfJob own = byJob.getOrDefault(job.id(), new OfJob());
-    List<Decision> decided =
-        decisionsByJob.getOrDefault(job.id(), new ArrayDeque<>(0)).stream()
-            .map(
-                each ->
-                    new Decision(
-                        each.atMs(),
-                        each.stage(),
-                        each.task(),
-                        words(each.action()),
-                        words(each.reason())))
+    List<Copy> copies =
+        own.entries.stream()
+            .map(each -> new Copy(each.attempt(), each.reported, each.closed))
             .toList();
-    return new JobRecord(
-        job, attempts(job.id()), decided, requests(own.reads), requests(own.writes), slots, speeds);
-  }
-
-  private static String words(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    List<Decided> decided = List.copyOf(decisionsByJob.getOrDefault(job.id(), new ArrayDeque<>(0)));
+    JobTimes.Requests reads = requests(own.reads);
+    JobTimes.Requests writes = requests(own.writes);
+    return () ->
+        new JobRecord(
+            job,
+            copies.stream().map(Copy::withAccount).toList(),
+            decided.stream().map(Decided::inWords).toList(),
+            reads,
+            writes,
+            slots,
+            speeds);
   }
 
   private static JobTimes.Requests requests(RequestTimes times) {

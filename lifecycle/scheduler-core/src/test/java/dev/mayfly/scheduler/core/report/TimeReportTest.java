@@ -45,6 +45,8 @@ class TimeReportTest {
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<Decision> decisions = new ArrayList<>();
 
+  private boolean merging;
+
   TimeReportTest() {
     for (int task = 0; task < LATE; task++) {
       add(task, 1, 11, "FINISHED", USUAL, null);
@@ -61,15 +63,16 @@ class TimeReportTest {
             token,
             "w" + token,
             "h%s" + token,
-            0,
+            task < 20 ? 0 : 100 * task,
             at(from),
             to == 0 ? 0 : at(to),
             ending,
             null,
             List.of(saves),
             0,
-            account,
-            stalledOn));
+            merging ? null : Integer.valueOf(Math.min(task, LATE)),
+            stalledOn,
+            account));
   }
 
   private static long at(int second) {
@@ -213,6 +216,31 @@ class TimeReportTest {
 
     assertThat(late().cause()).isEqualTo(Cause.OTHERS);
     assertThat(late().lostMs()).isEqualTo(10_000);
+  }
+
+  @Test
+  void aLargeMergeIsMoreWorkAndNoHotKey() {
+    merging = true;
+    add(
+        LATE,
+        1,
+        31,
+        "FINISHED",
+        new Account(Map.of(READING, 30_000_000L), 0, 2_100_000_000, 0, 0, 15_000_000, 0),
+        null);
+    assertThat(late().cause()).isEqualTo(Cause.MORE_WORK);
+  }
+
+  @Test
+  void theChildrenOfALateSplitAreBlamedOnTheirParentOnce() {
+    add(LATE, 1, 31, "FINISHED", USUAL.times(3), null);
+    for (int child = 20; child < 24; child++) {
+      add(child, child + 10, child + 12, "FINISHED", USUAL.times(0.2), null);
+    }
+
+    assertThat(late().cause()).isEqualTo(Cause.MORE_WORK);
+    assertThat(late().endedMs()).isEqualTo(35_000);
+    assertThat(late().why()).endsWith("The last of its work was split off only at 33.0 s.");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +90,8 @@ public final class TimelineArchive implements AutoCloseable {
       written.retainAll(new HashSet<>(ended));
       for (Ended each : ended) {
         if (!written.contains(each)) {
-          Optional<JobRecord> record = driver.query(core -> core.recordOf(each.job())).get();
+          Optional<JobRecord> record =
+              driver.query(core -> core.copyOf(each.job())).get().map(Supplier::get);
           if (record.isPresent()) {
             write(record.get());
           }

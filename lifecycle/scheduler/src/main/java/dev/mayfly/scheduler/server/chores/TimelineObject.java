@@ -32,7 +32,7 @@ final class TimelineObject {
   private static final JsonMapper WITHOUT_ACCOUNTS =
       JsonMapper.builder().addMixIn(Attempt.class, WithoutAccount.class).build();
 
-  @JsonIgnoreProperties({"account", "stalledOn"})
+  @JsonIgnoreProperties({"origin", "stalledOn", "account"})
   private interface WithoutAccount {}
 
   /** The summary comes first, so that it can be read without the rest. */

@@ -32,7 +32,7 @@ record TimeRoutes(Driver driver, ReplicatedLog log, TimelineArchive archive) {
     JobRecord record = remembered(call);
     if (call.number("accounts", 0) == 0) {
       boolean whole = record.attempts().size() >= record.job().counts().grants();
-      return attempts(record, whole).stream().map(Attempt::withoutAccount).toList();
+      return attempts(record, whole).stream().map(attempt -> attempt.with(null)).toList();
     }
     return attempts(record, TimelineArchive.isFirstHand(record));
   }
@@ -69,8 +69,9 @@ record TimeRoutes(Driver driver, ReplicatedLog log, TimelineArchive archive) {
 
   private JobRecord remembered(Call call) {
     Call.confirmLead(log);
-    return await(driver.query(core -> core.recordOf(call.job())))
-        .orElseThrow(() -> JobRoutes.unknown(call.job()));
+    return await(driver.query(core -> core.copyOf(call.job())))
+        .orElseThrow(() -> JobRoutes.unknown(call.job()))
+        .get();
   }
 
   /** Storage is tried for minutes, and a caller would take that silence for the scheduler's. */

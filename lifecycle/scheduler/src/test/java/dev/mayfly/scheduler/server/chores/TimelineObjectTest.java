@@ -38,8 +38,9 @@ class TimelineObjectTest {
           null,
           List.of(),
           0,
-          new Account(Map.of(Part.COMPUTING, 10_000L), 0, 1, 1, 2, 3, 4),
-          null);
+          0,
+          "write",
+          new Account(Map.of(Part.COMPUTING, 10_000L), 0, 1, 1, 2, 3, 4));
   private static final Decision DECISION = new Decision(25, 0, 0, "backup", "silent");
   private static final JobStatus JOB =
       JsonMapper.builder()
@@ -86,7 +87,9 @@ class TimelineObjectTest {
             """);
     assertThat(TimelineObject.read(object, "times", JobTimes.class)).isEmpty();
     assertThat(TimelineObject.read(object, "attempts", Attempt[].class).orElseThrow())
-        .containsExactly(ATTEMPT.withoutAccount());
+        .containsExactly(
+            new Attempt(
+                0, 0, 1, "w", "h", 0, 20, 30, "FINISHED", null, List.of(), 0, null, null, null));
   }
 
   @Test
