@@ -75,6 +75,7 @@ class AccountsTest {
 
   @Test
   void absurdFiguresAreCutToSize() {
+    rig.passSeconds(1);
     for (ScriptedWorker each : workers) {
       Account.Builder absurd =
           Account.newBuilder()
@@ -89,7 +90,8 @@ class AccountsTest {
     }
 
     var whole = TimeReport.of(record(), 0).stages().getFirst().account();
-    assertThat(whole.micros()).containsOnlyKeys(Part.COMPUTING);
+    assertThat(whole.wholeMicros()).isEqualTo(2_000_000);
+    assertThat(whole.micros()).doesNotContainKey(Part.READING);
     assertThat(whole.bytesIn()).isPositive();
     assertThat(record().writes().p99Ms()).isLessThan(200_000);
   }

@@ -35,10 +35,8 @@ class TimesTest {
           .isNotEmpty()
           .allSatisfy(
               attempt ->
-                  assertThat(attempt.account().wholeMicros() / 1000)
-                      .isBetween(
-                          attempt.endedAt() - attempt.startedAt(),
-                          attempt.endedAt() - attempt.startedAt() + 2));
+                  assertThat(attempt.account().wholeMicros())
+                      .isEqualTo(1000 * (attempt.endedAt() - attempt.startedAt())));
       Account all =
           times.stages().stream().map(JobTimes.Stage::account).reduce(Account::plus).orElseThrow();
       assertThat(all.fileBytes()).isGreaterThanOrEqualTo(job.counts().inputBytes()).isPositive();
@@ -46,8 +44,8 @@ class TimesTest {
       assertThat(times.stages().getLast().account().rowsOut())
           .isGreaterThanOrEqualTo(nightly.expected().size() - 1);
       assertThat(all.micros())
-          .as("the job sleeps, and its workers are cold")
-          .containsKeys(Part.COMPUTING, Part.COMPILING, Part.BLOCKED);
+          .as("its workers are cold")
+          .containsKeys(Part.COMPUTING, Part.COMPILING, Part.LOG);
       assertThat(times.reads().count()).isPositive();
       assertThat(times.writes().count()).isPositive();
       String table = Command.run(cluster.folder(), "status", job.id(), "--times").assertSucceeded();

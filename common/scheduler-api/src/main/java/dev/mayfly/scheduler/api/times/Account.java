@@ -75,9 +75,20 @@ public record Account(
     return Math.round((double) figure * factor);
   }
 
-  /** The same, with whatever it lacks of a whole time given to one part. */
-  public Account filledTo(long wholeMicros, Part rest) {
-    long lacking = wholeMicros - wholeMicros();
-    return lacking <= 0 ? this : plus(new Account(Map.of(rest, lacking), 0, 0, 0, 0, 0, 0));
+  /**
+   * The same over a whole time. What it lacks goes to one part. If it has too much, as by another
+   * clock it may, its parts shrink alike.
+   */
+  public Account fittedTo(long wholeMicros, Part rest) {
+    long own = wholeMicros();
+    if (own == wholeMicros) {
+      return this;
+    }
+    Map<Part, Long> fitted = new EnumMap<>(Part.class);
+    double factor = Math.min(1, (double) wholeMicros / (double) Math.max(1, own));
+    micros.forEach((part, time) -> fitted.put(part, (long) ((double) time * factor)));
+    long lacking = wholeMicros - fitted.values().stream().mapToLong(Long::longValue).sum();
+    fitted.merge(rest, Math.max(0, lacking), Long::sum);
+    return new Account(fitted, otherCoresMicros, bytesIn, fileBytes, bytesOut, rowsIn, rowsOut);
   }
 }

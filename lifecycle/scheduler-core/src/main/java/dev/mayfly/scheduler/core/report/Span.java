@@ -19,7 +19,7 @@ record Span(Attempt attempt, long fromMs, long toMs, Account account) {
         Math.max(fromMs, (attempt.endedAt() == 0 ? nowMs : attempt.endedAt()) - submittedAtMs);
     Account account = Objects.requireNonNullElse(attempt.account(), Account.NONE);
     return new Span(
-        attempt, fromMs, toMs, account.filledTo(1000 * (toMs - fromMs), Part.UNREPORTED));
+        attempt, fromMs, toMs, account.fittedTo(1000 * (toMs - fromMs), Part.UNREPORTED));
   }
 
   long lengthMs() {

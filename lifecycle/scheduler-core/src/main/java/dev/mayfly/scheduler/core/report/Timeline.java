@@ -10,6 +10,7 @@ import dev.mayfly.protocol.RequestTimes;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.times.Account;
 import dev.mayfly.scheduler.api.times.Decision;
 import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.scheduler.api.times.Part;
@@ -94,9 +95,10 @@ public final class Timeline {
       if (reported == null) {
         return attempt;
       }
-      long wholeMs = attempt.endedAt() == 0 ? 0 : attempt.endedAt() - attempt.startedAt();
-      return attempt.with(
-          reported.account().filledTo(1000 * wholeMs, closed ? Part.LOG : Part.UNREPORTED));
+      Account told = reported.account();
+      long wholeMicros = 1000 * Math.max(0, attempt.endedAt() - attempt.startedAt());
+      Part unseen = closed ? Part.LOG : Part.UNREPORTED;
+      return attempt.with(attempt.endedAt() == 0 ? told : told.fittedTo(wholeMicros, unseen));
     }
   }
 

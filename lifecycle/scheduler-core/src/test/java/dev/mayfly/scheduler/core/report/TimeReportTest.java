@@ -151,7 +151,7 @@ class TimeReportTest {
     "UNREPORTED, UNKNOWN"
   })
   void timeBeyondTheUsualForTheSameWorkNamesItsCause(Part part, Cause cause) {
-    add(LATE, 1, 19, "FINISHED", USUAL.filledTo(18_000_000, part), null);
+    add(LATE, 1, 19, "FINISHED", USUAL.fittedTo(18_000_000, part), null);
 
     assertThat(late().cause()).isEqualTo(cause);
     assertThat(late().lostMs()).isEqualTo(8000);
@@ -191,7 +191,7 @@ class TimeReportTest {
 
   @Test
   void aHolderThatABackupOvertookWhileItsWriteHungIsTheStoresFault() {
-    add(LATE, 1, 24, "OVERTAKEN", USUAL.filledTo(23_000_000, WRITING), "write");
+    add(LATE, 1, 24, "OVERTAKEN", USUAL.fittedTo(23_000_000, WRITING), "write");
     add(LATE, 14, 24, "FINISHED", USUAL, null);
     decisions.add(new Decision(at(14), 0, LATE, "backup", "holder stood still"));
 
@@ -204,7 +204,7 @@ class TimeReportTest {
 
   @Test
   void aWithdrawnBackupIsNeitherWorkNorAFault() {
-    add(LATE, 1, 19, "FINISHED", USUAL.filledTo(18_000_000, TURN), null);
+    add(LATE, 1, 19, "FINISHED", USUAL.fittedTo(18_000_000, TURN), null);
     add(LATE, 9, 19, "WITHDRAWN", USUAL, null);
 
     assertThat(late().why()).startsWith("It waited 8.0 s for a turn to write");
@@ -245,7 +245,7 @@ class TimeReportTest {
 
   @Test
   void aRunningJobShowsWhatHoldsItUpNow() {
-    add(LATE, 1, 0, null, USUAL.filledTo(28_500_000, STARVED), null);
+    add(LATE, 1, 0, null, USUAL.fittedTo(28_500_000, STARVED), null);
     JobTimes times = times(JobState.RUNNING, 30);
 
     assertThat(times.stages().getFirst().done()).isNull();
