@@ -14,7 +14,6 @@ Many of these are fixed in part, and the table names the part that is left. Each
 |---|---|---|
 | [A MinIO node that Mayfly does not start believes an old disk](minio-node-on-an-old-disk-gives-a-wrong-count.md) | Mayfly marks the disks of its own nodes, and can't see others' | None |
 | [A folder can still change its kind in one rare way](empty-export-turns-a-glob-into-an-output.md) | Marks, and a refusal of folders that have both kinds | None |
-| [Another user's retry of a forgotten append applies it again](another-users-retry-appends-again.md) | It is refused while the log has that result | None |
 | [Gaps in tables and rights](gaps-in-tables-and-rights.md) | See each | None |
 
 ### Other open bugs
@@ -42,8 +41,6 @@ Some of the fixed entries below also name a part that is left. The known issues 
 | [An archived object fails its task and not the planning, and SnapStart's credentials are not read (L97)](l97-archived-objects-and-snapstart.md) | `OpenAwsBugsTest` |
 | [Three cases in which an upgrade needs an operator (L83, L93)](upgrades-that-need-an-operator.md) | `EarlierLogTest.aHistoryOfAnySizeIsUpgraded`, `LevelTest` |
 | [A worker whose heap thrashes counts as lost](thrashing-worker-counts-as-lost.md) | `WorkerIT.reportsAHeapThatIsSoFullThatItOnlyCollects` |
-| [One follower's wrong note locked a user out of the whole cluster](one-followers-copy-locks-a-user-out.md) | `LeaversTest` |
-| [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `LeaversTest` |
 | [A paused store used up a statement's time for planning](paused-store-uses-up-planning-time.md) | `PlanningTimeTest.norDoesAPlannerThatIsPaused` |
 | [An expiry after a roll-back dropped work whose snapshot stayed](expiry-after-a-roll-back-drops-kept-work.md) | None, for the part that is left |
 | [A half-made copy of the bucket is trusted if its last marker was copied within a second](copy-within-a-second-of-the-last-marker.md) | `ChangedDiskTest.aCopyThatIsMadeWithinASecondOfTheLastMarkerIsRefused` |
@@ -132,6 +129,8 @@ An entry may name more tests than this one.
 
 | Bug | Test |
 |---|---|
+| [One follower's wrong note locked a user out of the whole cluster](one-followers-copy-locks-a-user-out.md) | `UsersTest` |
+| [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `UsersTest` |
 | [A filter missed rows whose bounds were of another type or unit](bounds-of-another-type-or-unit.md) | `ReworkedOutsideTablesTest` |
 | [Four kinds of sound Iceberg table were refused](sound-iceberg-tables-were-called-damaged.md) | `ReworkedOutsideTablesTest` |
 | [The page repeated a write after a reload](page-repeats-a-write-after-a-reload.md) | `AnalystsPageTest.aReloadForgetsNeitherTheLastWriteNorItsKey` |
@@ -161,7 +160,7 @@ An entry may name more tests than this one.
 | [A user who was taken out of dbt's `grants` could still read](dbt-replace-never-revokes-a-grant.md) | `check_failed_runs` |
 | [A failed dbt model with a contract lost all its rows](dbt-replace-with-a-contract-empties-the-table.md) | `DbtStatementsTest.aTableWithAContractIsReplacedWholeOrNotAtAll` |
 | [An unchanged dbt model failed under `on_schema_change`](dbt-sees-a-schema-change-where-there-is-none.md) | `check_failed_runs` |
-| [A job kept the rights of an administrator who had been demoted or removed](demoted-administrators-job-keeps-its-rights.md) | `UsersFileTest` |
+| [A job kept the rights of an administrator who had been demoted or removed](demoted-administrators-job-keeps-its-rights.md) | `UsersTest` |
 | [A Parquet DOUBLE overflowed a declared SMALLINT or TINYINT](double-overflows-a-declared-smallint.md) | `ParquetValuesTest` |
 | [`drain` reported an empty host while a grant to it was on its way](drain-misses-a-grant-under-way.md) | `TwoReleasesTest.aDrainCountsAGrantThatIsOnItsWay` |
 | [DROP TABLE of a file's own external table dropped the stored table of that name](drop-of-a-declared-table-drops-the-stored-one.md) | `StatementsTest` |
@@ -752,7 +751,7 @@ An entry may name more tests than this one.
 | [A better backup lost a grant after two accepted losses](better-backup-loses-a-grant-after-two-restores.md) | `RestoredLinesTest.aBetterBackupKeepsAGrantThatTwoAcceptancesGaveUp` |
 | [A busy leader ended lost leases at a fifth of the allowed rate](busy-leader-ends-lost-leases-slowly.md) | `ExpiryRateTest` |
 | [A `CASE` on a long array crashed its task](case-on-a-long-array-crashes-its-task.md) | `LongValuesTest.longArraysCostAboutAsMuchAsShortOnes` |
-| [Copying the `users` file failed other users' writes, which then committed](copying-the-users-file-fails-writes-that-commit.md) | `LeaversTest.aFileThatIsCutAnywhereWhileItIsCopiedRemovesAndPromotesNobody` |
+| [Copying the `users` file failed other users' writes, which then committed](copying-the-users-file-fails-writes-that-commit.md) | `UsersFileTest.aFileThatIsCutAnywhereWhileItIsCopiedRefusesAndPromotesNobody` |
 | [A dbt snapshot with `hard_deletes` failed if its `updated_at` was a date](dbt-snapshot-of-dates-cannot-delete.md) | `verify/examples/run` |
 | [A dropped role's grants and tables went to whoever had or took its name](dropped-roles-rights-go-to-its-names-next-holder.md) | `RoleNamesTest` |
 | [A test of a hung disk failed if an election came first](election-before-a-hung-disk-is-noticed.md) | `GivingWayTest.oneWhoseDiskHangs` |
@@ -789,7 +788,7 @@ An entry may name more tests than this one.
 | [After an upgrade from 0.5.0, a plain `up` still dropped the cluster's options](upgraded-cluster-forgets-its-options.md) | `UpAgainTest` |
 | [`accept-loss` called a lost statement only "query"](accept-loss-calls-a-statement-query.md) | `BusyRestoresTest` |
 | [An expiry went by its worker's clock](expiry-goes-by-its-workers-clock.md) | `UpkeepTest` |
-| [A failover, a restart or a typo let a removed user's jobs go on](failover-skips-the-cancel-of-a-removed-users-jobs.md) | `UsersCopiesTest` |
+| [A failover, a restart or a typo let a removed user's jobs go on](failover-skips-the-cancel-of-a-removed-users-jobs.md) | `UsersTest` |
 | [A manifest that stores an int as a long failed every scan](ints-stored-as-longs-fail-a-scan.md) | `IntegerWidthsTest` |
 | [`accept-loss` did not say that a lost log resets a capped day's spending](lost-log-resets-a-capped-days-spending.md) | `RestoresTest` |
 | [After a restore, a keyed file could not publish its lost output again](lost-output-of-a-file-cannot-be-replayed.md) | `CatalogTest` |
@@ -798,8 +797,8 @@ An entry may name more tests than this one.
 | [A query was refused just after a MinIO node had come back](query-is-refused-as-a-minio-node-returns.md) | `MinioDisksTest` |
 | [After a restore, the replay of a second night that reads the clock was refused](replay-of-a-second-night-is-refused.md) | `CatalogTest` |
 | [A restore took the rights on a dropped table away if another had been made under its name](restore-judges-a-dropped-table-by-its-namesake.md) | `RestoresTest` |
-| [A scheduler that was down gave a leaver's rights to a new user of that name](scheduler-that-was-down-notes-no-leaver.md) | `UsersCopiesTest` |
-| [An upgrade locked out a user who was added after going back](second-upgrade-locks-out-a-user.md) | `LeaversTest` |
+| [A scheduler that was down gave a leaver's rights to a new user of that name](scheduler-that-was-down-notes-no-leaver.md) | `UsersTest` |
+| [An upgrade locked out a user who was added after going back](second-upgrade-locks-out-a-user.md) | `UsersTest` |
 | [The simulator's commits reported no rows](simulated-commits-report-no-rows.md) | None |
 | [The simulator blamed a hand-off for a step that was longer than it](simulated-step-outlasts-a-hand-off.md) | None |
 | [An untrusted user's next try was not checked against the one before](untrusted-users-next-try-is-unchecked.md) | `GatewayOutcomeTest` |

@@ -15,5 +15,5 @@
 **Test.** `RetriedAppendTest.anotherUsersRetryDoesNotAppendAgain`.
 
 **Beyond the log's results** only the key's mark is left, which is found by its user's name. Since 0.6.0 the leader also looks for the marks of the path's owner and of each administrator, who alone may write there.
-A new mark by path would not have covered stored keys. That costs a listing for each of them when a new key replaces a path, and misses a user who is no longer an administrator.
-The test is `RetryOptionsTest.anotherUsersKeyOfWhichOnlyTheMarkIsLeftDoesNotRunAgain`.
+A new mark by path would not have covered stored keys. That costs a listing for each of them when a new key replaces a path. It missed a user who was no longer an administrator, until 0.7.0 kept [every user that there has been](../users-in-the-log.md), with whether they ever were one.
+The test is `RetryOptionsTest.anotherUsersKeyOfWhichOnlyTheMarkIsLeftDoesNotRunAgain`, and the one after it. An administrator who was demoted or removed before level 7 is still missed.

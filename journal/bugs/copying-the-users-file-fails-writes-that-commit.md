@@ -1,5 +1,7 @@
 # Copying the `users` file failed other users' writes, which then committed
 
+**Since 0.7.0 [users are in the log](../users-in-the-log.md),** and the code and the tests that this entry names are gone.
+
 **Found by** the tester of the operator's tools, a model that wrote none of the code. By reading, 0.5.0 has it too.
 
 **How it showed.** During a plain `cp` over `users`, drivers got 401 for users who were never removed. In each of two runs, five of the inserts that were reported as failed committed.

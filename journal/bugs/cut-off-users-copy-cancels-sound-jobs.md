@@ -1,5 +1,7 @@
 # A copy of `users` that stalled inside a line cancelled sound jobs
 
+**Since 0.7.0 [users are in the log](../users-in-the-log.md),** and the code and the tests that this entry names are gone.
+
 **Found by** the tester of the fixes to rights, a model that wrote none of the code. [The fix for typos](failover-skips-the-cancel-of-a-removed-users-jobs.md) caused it, and it was never released.
 
 **How it showed.** An unchanged file was copied in place, and stood still for 6 s in the middle of a line. The job of a user further down was cancelled.

@@ -1,5 +1,7 @@
 # A job kept the rights of an administrator who had been demoted or removed
 
+**Since 0.7.0 [users are in the log](../users-in-the-log.md),** and the code and the tests that this entry names are gone.
+
 **Found by** the tester of the operator's tools, a model that wrote none of the code.
 
 **How it showed.** Two administrators' updates waited for a worker. One was made untrusted and the other removed, and both updates then

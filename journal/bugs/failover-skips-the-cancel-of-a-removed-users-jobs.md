@@ -1,5 +1,7 @@
 # A failover, a restart or a typo let a removed user's jobs go on
 
+**Since 0.7.0 [users are in the log](../users-in-the-log.md),** and the code and the tests that this entry names are gone.
+
 **Found by** a tester, a model that wrote none of the code, as a lead. Another such tester showed the typo on real processes.
 
 **How it showed.** With a copy of `users` for each scheduler, the followers got theirs and the leader stopped before it got its own. The next leader left the removed user's job running.

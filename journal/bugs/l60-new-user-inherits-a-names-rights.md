@@ -1,5 +1,7 @@
 # A new user got the tables of a role, or of someone who had left
 
+**Since 0.7.0 [users are in the log](../users-in-the-log.md),** and the code and the tests that this entry names are gone.
+
 **Found by** the tester of recorded bugs, a model that wrote none of the code.
 
 **How it showed.** After `user add Finance`, or `user add sam` once an earlier sam was removed, the new user read that name's tables.

@@ -1,5 +1,7 @@
 # A scheduler that was down gave a leaver's rights to a new user of that name
 
+**Since 0.7.0 [users are in the log](../users-in-the-log.md),** and the code and the tests that this entry names are gone.
+
 **Found by** a tester, a model that wrote none of the code, as a lead.
 
 **How it showed.** One of three schedulers, each with its own copy of `users`, was down while a user was removed and another was added by hand under that name. It accepted the new token.

@@ -1,5 +1,7 @@
 # An upgrade locked out a user who was added after going back
 
+**Since 0.7.0 [users are in the log](../users-in-the-log.md),** and the code and the tests that this entry names are gone.
+
 **Found by** a tester, a model that wrote none of the code, as a lead.
 
 **How it showed.** Under 0.5.0 a name was granted a table before it was a user. The cluster was upgraded and taken back, and the user was added. After the next upgrade her token got 401, "was an earlier user's". This was shown with both real releases.

@@ -339,6 +339,20 @@ class CommandLineIT {
   }
 
   @Test
+  void aUserIsTrustedGivenANewTokenAndRemoved() throws Exception {
+    mayfly.ok("user", "add", "flo", "--profile-dir", "flo");
+    mayfly.ok("user", "trust", "flo", "admin");
+    assertThat(mayfly.ok("user", "list", "--cluster", "flo")).containsPattern("admin +flo");
+
+    assertThat(mayfly.ok("user", "token", "flo").strip()).matches("\\S{16,}");
+    assertThat(inBash("\"$0\" jobs --cluster flo").err()).contains("not a known user's");
+
+    mayfly.ok("user", "remove", "flo");
+    assertThat(mayfly.ok("user", "list")).containsPattern("removed +flo");
+    assertThat(inBash("\"$0\" user add flo").err()).contains("an earlier user's");
+  }
+
+  @Test
   void sqlNeedsOnlyAToken() throws Exception {
     mayfly.ok("user", "add", "eve", "--profile-dir", "eve");
     mayfly.ok("sql", "CREATE SCHEMA eve AUTHORIZATION eve");

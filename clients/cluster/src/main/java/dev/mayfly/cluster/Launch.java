@@ -119,6 +119,8 @@ record Launch(Path folder, ClusterSpec spec) {
                     Profile.FILE,
                     Users.FILE,
                     Users.NAMES_FILE,
+                    Users.KNOWN_FILE,
+                    Users.IMPORTED_FILE,
                     Nodes.PID_FOLDER,
                     Certificates.FOLDER,
                     Topology.FILE),

@@ -7,6 +7,7 @@ import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.cluster.Topology.Node;
 import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.scheduler.api.UserList.Trust;
 import dev.mayfly.scheduler.api.WholeReplies;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
@@ -142,7 +143,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Adds a trusted user, and returns the token. */
   public String addUser(String name, boolean admin) throws IOException {
-    return Users.add(folder, name, admin ? Users.Trust.ADMIN : Users.Trust.TRUSTED);
+    return addUser(name, admin ? Trust.ADMIN : Trust.TRUSTED);
+  }
+
+  /** Adds a user, who gets whatever the name already has, and returns the token. */
+  public String addUser(String name, Trust trust) throws IOException {
+    return new UserAdmin(folder, WaitLimits.DEFAULT, _ -> {}).add(name, trust, true);
   }
 
   /** A node's data. */

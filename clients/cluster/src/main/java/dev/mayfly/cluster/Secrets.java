@@ -4,6 +4,7 @@ import dev.mayfly.client.PrivateFiles;
 import dev.mayfly.client.Profile;
 import dev.mayfly.protocol.Tickets;
 import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.scheduler.api.UserList.Trust;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
@@ -57,10 +58,11 @@ public final class Secrets {
     secrets.put(CLUSTER_SECRET, random());
     secrets.put("MAYFLY_PLATFORM_ACCESS_KEY", "mayfly");
     secrets.put("MAYFLY_PLATFORM_SECRET_KEY", random());
-    for (String ofUsers : List.of(Users.FILE, Users.NAMES_FILE, Users.SEEN_FILE)) {
+    for (String ofUsers :
+        List.of(Users.FILE, Users.NAMES_FILE, Users.SEEN_FILE, Users.KNOWN_FILE)) {
       Files.deleteIfExists(folder.resolve(ofUsers));
     }
-    new Profile(schedulers, Users.add(folder, "admin", Users.Trust.ADMIN), client).write(folder);
+    new Profile(schedulers, Users.add(folder, "admin", Trust.ADMIN), client).write(folder);
     // Last, because its presence says that the rest is there.
     PrivateFiles.writeSettings(folder.resolve(FILE), secrets);
   }
@@ -112,6 +114,13 @@ public final class Secrets {
       secrets.put(SignedIn.GATEWAY_VARIABLE, new Tickets(cluster).gatewaySecret());
     }
     return secrets;
+  }
+
+  /** The folder's profile, with the token that its secret gives if it has one. */
+  public static Profile operatorOf(Path folder) throws IOException {
+    String secret = existIn(folder) ? read(folder).getOrDefault(CLUSTER_SECRET, "") : "";
+    Profile own = Profile.read(folder);
+    return secret.isEmpty() ? own : own.withToken(new Tickets(secret).operatorSecret());
   }
 
   /** 160 random bits, which is as long as MinIO lets a secret key be. */

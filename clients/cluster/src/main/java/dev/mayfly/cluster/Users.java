@@ -7,16 +7,21 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.mayfly.client.PrivateFiles;
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.scheduler.api.UserList.Change;
+import dev.mayfly.scheduler.api.UserList.Trust;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** The file in a cluster folder that tells schedulers who may use them. It holds no token. */
+/**
+ * The file that names a new cluster's first users, and all users below level 7. It holds no token.
+ */
 public final class Users {
   /** Its name in a cluster folder. */
   public static final String FILE = "users";
@@ -26,35 +31,27 @@ public final class Users {
    */
   static final String NAMES_FILE = "user-names";
 
-  /** The schedulers' own record of who has left. */
+  /** Where the schedulers of 0.6.0 noted who has left. */
   static final String SEEN_FILE = FILE + "-seen";
 
-  /** How far a user is trusted. */
-  public enum Trust {
-    /** Runs SQL through a gateway, within their grants. */
-    UNTRUSTED(" untrusted"),
-    /** Also runs code, names locations and holds the bucket's keys. */
-    TRUSTED(""),
-    /** Also overrides owners, and repairs the cluster. */
-    ADMIN(" admin");
+  /**
+   * From level 7, the schedulers' copy of the log's users, and the name that they then give the
+   * file.
+   */
+  public static final String KNOWN_FILE = FILE + "-known";
 
-    private final String suffix;
-
-    Trust(String suffix) {
-      this.suffix = suffix;
-    }
-  }
+  static final String IMPORTED_FILE = FILE + "-imported";
 
   private Users() {}
 
   /** Whether a user of this name has been removed. */
-  public static boolean hasLeft(Path folder, String name) throws IOException {
+  static boolean hasLeft(Path folder, String name) throws IOException {
     return (namesIn(folder.resolve(NAMES_FILE)).contains(name)
             || namesIn(folder.resolve(SEEN_FILE)).contains(name))
         && !has(folder, name);
   }
 
-  public static boolean has(Path folder, String name) throws IOException {
+  static boolean has(Path folder, String name) throws IOException {
     return namesIn(folder.resolve(FILE)).contains(name);
   }
 
@@ -69,21 +66,17 @@ public final class Users {
     return names;
   }
 
-  /** Adds a user, and returns the token, which is not kept. */
-  public static String add(Path folder, String name, Trust trust) throws IOException {
+  /** Adds a line, and returns the token, which is not kept. */
+  static String add(Path folder, String name, Trust trust) throws IOException {
     return add(folder, name, trust, false);
   }
 
   /** The same. Unless it inherits, schedulers refuse a user with the name of one who has left. */
-  public static synchronized String add(Path folder, String name, Trust trust, boolean inherits)
+  static synchronized String add(Path folder, String name, Trust trust, boolean inherits)
       throws IOException {
-    if (!name.matches("\\w[\\w.@-]{0,63}")) {
-      throw new IllegalArgumentException(
-          "a user's name has up to 64 ASCII letters, digits and . _ @ -, unlike '" + name + "'");
-    }
-    if (name.equalsIgnoreCase("public")) {
-      throw new IllegalArgumentException(
-          "'public' stands for everyone in a GRANT, so it can't name a user");
+    String problem = Change.problemWith(name);
+    if (problem != null) {
+      throw new IllegalArgumentException(problem);
     }
     Path file = folder.resolve(FILE);
     try (FileChannel lock = FileChannel.open(folder.resolve(FILE + ".lock"), CREATE, WRITE);
@@ -102,10 +95,14 @@ public final class Users {
       PrivateFiles.write(
           folder.resolve(NAMES_FILE), (String.join("\n", names) + "\n").getBytes(ISO_8859_1));
       String token = Secrets.random();
-      String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
-      String line = name + " " + hash + trust.suffix + (inherits ? " # inherits" : "");
+      String standing = trust == Trust.TRUSTED ? "" : " " + trust.name().toLowerCase(Locale.ROOT);
+      String line = name + " " + hashOf(token) + standing + (inherits ? " # inherits" : "");
       PrivateFiles.write(file, (users + "\n" + line + "\n").getBytes(ISO_8859_1));
       return token;
     }
+  }
+
+  static String hashOf(String token) {
+    return HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.mayfly.scheduler.api.UserList.Trust;
 import dev.mayfly.storage.StoreKind;
 import java.io.IOException;
 import java.net.NetworkInterface;
@@ -75,7 +76,7 @@ class FolderTest {
   @Test
   void aUserIsAddedBesideACommentInAnotherEncoding() throws IOException {
     Path file = Files.writeString(root.resolve(Users.FILE), "# Zoë left\n", ISO_8859_1);
-    Users.add(root, "ana", Users.Trust.TRUSTED);
+    Users.add(root, "ana", Trust.TRUSTED);
     assertThat(Files.readString(file, ISO_8859_1)).startsWith("# Zoë left\nana ");
   }
 
@@ -83,7 +84,7 @@ class FolderTest {
   void aClusterThatHasLostItsSecretsIsNotMadeAnew() throws IOException {
     ClusterSpec spec = ClusterSpec.builder().build();
     Topology.of(new Ports(10_240), spec).write(root);
-    Users.add(root, "ana", Users.Trust.TRUSTED);
+    Users.add(root, "ana", Trust.TRUSTED);
     Files.createDirectories(root.resolve("scheduler-1"));
 
     assertThatThrownBy(() -> LocalCluster.up(root, spec).close())

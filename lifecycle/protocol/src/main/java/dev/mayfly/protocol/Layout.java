@@ -35,6 +35,9 @@ public final class Layout {
   /** The last object in here holds the spending caps, for a log that has lost them. */
   public static final String CAPS = ROOT + "caps/";
 
+  /** Each version of each user, by cluster, for a log that has lost them. */
+  public static final String USERS = ROOT + "users/";
+
   /** Under here, a folder's own name marks it as a table of files, whatever outputs it holds. */
   public static final String FILE_FOLDERS = ROOT + "file-folders/";
 

@@ -50,6 +50,18 @@ public final class Tickets {
     return signature("gateway");
   }
 
+  /** The token with which whoever holds the cluster's secret changes users and accepts a loss. */
+  public String operatorSecret() {
+    return signature("operator");
+  }
+
+  /** Shows that a scheduler of this cluster stored these bytes of a user. */
+  public String signUser(byte[] user) {
+    return HexFormat.of()
+        .formatHex(
+            Base64.getUrlDecoder().decode(signature("user " + HexFormat.of().formatHex(user))));
+  }
+
   private String signature(String claims) {
     try {
       Mac mac = Mac.getInstance(key.getAlgorithm());

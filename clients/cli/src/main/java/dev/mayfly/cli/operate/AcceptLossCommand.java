@@ -3,6 +3,8 @@ package dev.mayfly.cli.operate;
 import dev.mayfly.cli.Subcommand;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.cluster.Secrets;
 import dev.mayfly.scheduler.api.AcceptedLoss;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.catalog.EntryName;
@@ -31,7 +33,7 @@ public final class AcceptLossCommand extends Subcommand {
 
   @Override
   protected boolean run() throws IOException {
-    try (MayflyClient client = connect()) {
+    try (MayflyClient client = connectToRepair()) {
       boolean isLost = hasLostHistory(client);
       // An earlier run may have ended before it had printed the costs, or renewed the deletions.
       AcceptedLoss accepted = client.api().acceptLoss(giveUpCommits);
@@ -52,6 +54,20 @@ public final class AcceptLossCommand extends Subcommand {
                       .note("the next refresh that changes " + view + " deletes its old rows"));
       return true;
     }
+  }
+
+  /** The cluster's secret will do if the loss has taken the profile's user with it. */
+  private MayflyClient connectToRepair() throws IOException {
+    try {
+      if (api().me().admin()) {
+        return connect();
+      }
+    } catch (RefusedException e) {
+      if (e.refusal().reason() != Refusal.Reason.UNAUTHENTICATED) {
+        throw e;
+      }
+    }
+    return MayflyClient.connect(Secrets.operatorOf(folder()), WaitLimits.DEFAULT, terminal()::note);
   }
 
   private static boolean hasLostHistory(MayflyClient client) throws IOException {

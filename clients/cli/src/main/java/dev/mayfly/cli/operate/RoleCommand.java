@@ -43,7 +43,9 @@ public final class RoleCommand extends Subcommand {
         installation.command(
             role, javaOptions.isEmpty() ? List.of() : List.of(javaOptions.split("\\s+")));
     Path users = folder().resolve(Users.FILE);
-    if (role == Role.SCHEDULER && !given("--users") && Files.exists(users)) {
+    if (role == Role.SCHEDULER
+        && !given("--users")
+        && (Files.exists(users) || Files.exists(folder().resolve(Users.KNOWN_FILE)))) {
       command.add("--users=" + users);
     }
     if (role == Role.GATEWAY

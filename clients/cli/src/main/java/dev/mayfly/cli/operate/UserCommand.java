@@ -2,31 +2,129 @@ package dev.mayfly.cli.operate;
 
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.client.Profile;
+import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.cluster.Role;
-import dev.mayfly.cluster.Users;
-import dev.mayfly.scheduler.api.catalog.CatalogEntry;
-import dev.mayfly.scheduler.api.catalog.CatalogRequest;
-import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.cluster.UserAdmin;
+import dev.mayfly.scheduler.api.UserList;
+import dev.mayfly.scheduler.api.UserList.Trust;
 import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code mayfly user}. */
-@Command(description = "Manage who may use the cluster.", subcommands = UserCommand.Add.class)
+@Command(
+    description = "Manage who may use the cluster.",
+    subcommands = {
+      UserCommand.Add.class,
+      UserCommand.Remove.class,
+      UserCommand.SetTrust.class,
+      UserCommand.Token.class,
+      UserCommand.Listing.class
+    })
 public final class UserCommand {
+  abstract static class OfUsers extends ReportingCommand {
+    final UserAdmin users() {
+      return new UserAdmin(folder(), WaitLimits.DEFAULT, terminal()::note);
+    }
+  }
+
+  @Command(name = "remove", description = "Remove a user for good, and cancel their jobs.")
+  static final class Remove extends OfUsers {
+    @Parameters(paramLabel = "NAME", description = "The user.")
+    private String name;
+
+    @Override
+    protected boolean run() throws IOException {
+      users().remove(name);
+      report(Map.of("name", name, "removed", true), List.of("removed " + name));
+      return true;
+    }
+  }
+
+  @Command(name = "trust", description = "Trust a user more or less. Less cancels their jobs.")
+  static final class SetTrust extends OfUsers {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The user.")
+    private String name;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "TRUST",
+        description = "untrusted, trusted or admin.",
+        converter = TrustWord.class)
+    private Trust trust;
+
+    @Override
+    protected boolean run() throws IOException {
+      users().setTrust(name, trust);
+      report(Map.of("name", name, "trust", trust), List.of(name + " is now " + spell(trust)));
+      return true;
+    }
+  }
+
+  @Command(name = "token", description = "Give a user a new token, and print it. It is not kept.")
+  static final class Token extends OfUsers {
+    @Parameters(paramLabel = "NAME", description = "The user.")
+    private String name;
+
+    @Option(names = "--keep-old", description = "Let their other tokens go on working.")
+    private boolean keepsOthers;
+
+    @Override
+    protected boolean run() throws IOException {
+      String token = users().renewToken(name, keepsOthers);
+      report(Map.of("name", name, "token", token), List.of(token));
+      return true;
+    }
+  }
+
+  @Command(name = "list", description = "List the users, with those who were removed.")
+  static final class Listing extends OfUsers {
+    @Override
+    protected boolean run() throws IOException {
+      List<UserList.User> all = users().list().users();
+      report(
+          all,
+          all.stream()
+              .map(
+                  user ->
+                      "%-9s  %s"
+                          .formatted(user.removed() ? "removed" : spell(user.trust()), user.name()))
+              .toList());
+      return true;
+    }
+  }
+
+  static final class TrustWord implements ITypeConverter<Trust> {
+    @Override
+    public Trust convert(String word) {
+      return Stream.of(Trust.values())
+          .filter(trust -> spell(trust).equalsIgnoreCase(word))
+          .findAny()
+          .orElseThrow(() -> new TypeConversionException("it must be untrusted, trusted or admin"));
+    }
+  }
+
+  private static String spell(Trust trust) {
+    return trust.name().toLowerCase(Locale.ROOT);
+  }
+
   @Command(name = "add", description = "Add a user, and print the token, which is not kept.")
-  static final class Add extends ReportingCommand {
+  static final class Add extends OfUsers {
     @Parameters(paramLabel = "NAME", description = "What jobs and fair shares are counted under.")
     private String name;
 
@@ -64,42 +162,6 @@ public final class UserCommand {
             "Write a trusted user's profile even if its key can read MinIO's other buckets.")
     private boolean allBuckets;
 
-    /** Rights go by name. While the cluster is down, only its folder can tell of earlier users. */
-    private void requireUnusedName() throws IOException {
-      List<CatalogEntry> entries = catalog();
-      if (entries.stream()
-          .anyMatch(
-              entry ->
-                  entry.kind() == EntryKind.ROLE && entry.name().name().equalsIgnoreCase(name))) {
-        throw new IOException("'" + name + "' is a role, so no user can have that name");
-      }
-      Optional<String> use =
-          entries.stream()
-              .filter(
-                  entry ->
-                      entry.owner().equalsIgnoreCase(name)
-                          || entry.grants().stream()
-                              .anyMatch(grant -> grant.grantee().equalsIgnoreCase(name)))
-              .map(entry -> "already has rights on " + entry.name())
-              .findFirst();
-      if (!inherits && (use.isPresent() || Users.hasLeft(folder(), name))) {
-        throw new IOException(
-            "the name '%s' %s; choose another, or add --inherit if this user is to have all that it has"
-                .formatted(name, use.orElse("was an earlier user's")));
-      }
-    }
-
-    private List<CatalogEntry> catalog() throws IOException {
-      try {
-        return LocalCluster.isShutDown(folder())
-            ? List.of()
-            : api().catalog().read(CatalogRequest.EVERYTHING).entries();
-      } catch (IOException e) {
-        terminal().note("could not ask whether this name has rights already: " + e.getMessage());
-        return List.of();
-      }
-    }
-
     private List<String> gateways() throws IOException {
       Optional<LocalCluster> local = LocalCluster.find(folder());
       return !gateways.isEmpty() || local.isEmpty()
@@ -113,14 +175,8 @@ public final class UserCommand {
     @Override
     protected boolean run() throws IOException {
       Profile own = Profile.read(folder());
-      if (!Files.exists(folder().resolve(Users.FILE))) {
-        throw new IOException(folder() + " has no users file; add users in the schedulers' folder");
-      }
       if (profileFolder != null && Files.exists(profileFolder.resolve(Profile.FILE))) {
         throw new IOException(profileFolder + " already holds a profile");
-      }
-      if (!Users.has(folder(), name)) {
-        requireUnusedName();
       }
       if ((admin || trusted) && profileFolder != null && own.hasStorage() && !allBuckets) {
         KeyReach.requireOneBucket(
@@ -130,13 +186,12 @@ public final class UserCommand {
                 .filter(local -> local.spec().externalStore() == null)
                 .isPresent());
       }
-      Users.Trust trust =
-          admin ? Users.Trust.ADMIN : trusted ? Users.Trust.TRUSTED : Users.Trust.UNTRUSTED;
-      String token = Users.add(folder(), name, trust, inherits);
+      Trust trust = admin ? Trust.ADMIN : trusted ? Trust.TRUSTED : Trust.UNTRUSTED;
+      String token = users().add(name, trust, inherits);
       // Nothing can show the token again, so it is printed before anything else can fail.
       report(Map.of("name", name, "token", token), List.of(token));
       if (profileFolder != null) {
-        (trust == Users.Trust.UNTRUSTED ? own.through(gateways()) : own)
+        (trust == Trust.UNTRUSTED ? own.through(gateways()) : own)
             .withToken(token)
             .export(profileFolder);
       }

@@ -30,6 +30,7 @@ import dev.mayfly.scheduler.api.SealedResult;
 import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.SpendingStatus;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.UserList;
 import dev.mayfly.scheduler.api.Vouched;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.api.times.Decision;
@@ -355,6 +356,16 @@ public final class SchedulerApi implements LeaderChecks {
     return leader
         .call(Request.write("POST", "/v1/spending", new SpendingStatus.Cap(analyst, dollars)))
         .as(SpendingStatus.class);
+  }
+
+  /** Lists the users, with the removed ones. For administrators, from level 7. */
+  public UserList users() throws IOException {
+    return get("/v1/users", UserList.class);
+  }
+
+  /** Changes one, and returns once the bucket has a copy of that. */
+  public UserList changeUser(UserList.Change change) throws IOException {
+    return leader.call(Request.write("POST", "/v1/users", change)).as(UserList.class);
   }
 
   /** Describes the level of the cluster's formats. */

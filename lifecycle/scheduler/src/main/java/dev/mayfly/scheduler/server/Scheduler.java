@@ -12,9 +12,8 @@ import dev.mayfly.scheduler.server.chores.ChoreRunner;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
-import dev.mayfly.scheduler.server.http.DemotedUsers;
-import dev.mayfly.scheduler.server.http.LeaverWatch;
 import dev.mayfly.scheduler.server.http.RequestLog;
+import dev.mayfly.scheduler.server.http.UserKeeper;
 import dev.mayfly.scheduler.server.http.Users;
 import dev.mayfly.scheduler.server.incidents.IncidentBook;
 import dev.mayfly.scheduler.server.incidents.OutageWatch;
@@ -141,7 +140,7 @@ final class Scheduler implements AutoCloseable {
   private void startParts(
       ObjectStore store, Supplier<List<String>> silentNodes, Consumer<Throwable> fatal)
       throws IOException {
-    Users users = new Users(options.users, tickets.gatewaySecret());
+    Users users = new Users(options.users, tickets);
     Files.createDirectories(options.dir);
     Upgrade.check(options.dir, logSettings());
     LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));
@@ -160,14 +159,12 @@ final class Scheduler implements AutoCloseable {
                 audit,
                 new AccessLog(options.dir.resolve("access.jsonl")),
                 fatal));
-    driver.tellOfEarlierUsers(users::noteLeaversAmong);
     running.complete(driver);
     driver.dateCommitsBy(majorityTime);
     Peers peers = own(new Peers(tls));
     var time = new LeadersTime(clock, peers, options.dir.resolve("clock-offset"));
     List<String> others = directory.configuredUrlsOfOthers();
     if (!others.isEmpty()) {
-      own(new LeaverWatch(users, peers, others, tickets.gatewaySecret()));
       time.recall(others);
       driver.beforeLeading(() -> time.settle(others));
     }
@@ -183,6 +180,7 @@ final class Scheduler implements AutoCloseable {
     }
     var incidents = new IncidentBook(options.dir.resolve("incidents.json"));
     own(new OutageWatch(driver, log, directory, incidents, options.dir.resolve("last-led")));
+    UserKeeper keeper = own(new UserKeeper(users, driver, log, store, tickets));
     Api.Services services =
         new Api.Services(
             driver,
@@ -202,9 +200,14 @@ final class Scheduler implements AutoCloseable {
         HttpServer.start(
             HttpServer.Options.of("api", options.bind, options.self().httpPort())
                 .withTls(tls.serverContext()),
-            own(new Api(services, users, time::isOwn, new RequestLog(options.dir, driver::now)))));
+            own(
+                new Api(
+                    services,
+                    users,
+                    keeper,
+                    time::isOwn,
+                    new RequestLog(options.dir, driver::now)))));
     driver.start(log);
-    own(new DemotedUsers(driver, users));
   }
 
   Driver driver() {

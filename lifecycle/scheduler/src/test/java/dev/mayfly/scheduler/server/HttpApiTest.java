@@ -11,7 +11,6 @@ import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -60,17 +59,6 @@ class HttpApiTest {
     ApiClient admin = api.as(Rig.ADMIN);
     String job = admin.submit(ApiClient.reservation("dear" + option, false), plan);
     assertThat(admin.send("POST", "/v1/jobs/" + job + "/cancel", "").statusCode()).isEqualTo(200);
-  }
-
-  @Test
-  void theUsersFileIsReadAgainWhenItChanges() throws Exception {
-    String original = Files.readString(rig.users);
-    Files.writeString(rig.users, original + Rig.user("cleo", "token-of-cleo") + "\r\n");
-    assertThat(api.as("token-of-cleo").send("GET", "/v1/jobs", "").statusCode()).isEqualTo(200);
-
-    Files.writeString(rig.users, original + "a typo\n");
-    assertThat(api.as("token-of-cleo").statusOnceAvailable("/v1/jobs")).isEqualTo(401);
-    assertThat(api.send("GET", "/v1/jobs", "").statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -1,14 +1,13 @@
 package dev.mayfly.scheduler.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.protocol.Tickets;
 import dev.mayfly.scheduler.api.Incidents;
 import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.scheduler.api.UserList.Trust;
 import dev.mayfly.scheduler.browser.InBrowser;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -58,7 +57,7 @@ class PageIncidentsTest extends InBrowser {
   @Test
   void anUntrustedUserSeesOnlyTheirOwnRefusalsAndNoCause() throws Exception {
     start(1);
-    Files.write(rig.users, List.of(Rig.user("uma", "token-of-uma") + " untrusted"), APPEND);
+    rig.addUser("uma", "token-of-uma", Trust.UNTRUSTED);
     ApiClient uma = ana.as("token-of-uma");
     report(ana, "of-ana");
     report(uma, "of-uma", SignedIn.GATEWAY_HEADER, new Tickets(Rig.SECRET).gatewaySecret());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Tickets;
 import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.scheduler.api.UserList;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.members.MajorityTime;
 import dev.mayfly.scheduler.server.members.MemberAddress;
@@ -92,7 +93,22 @@ final class Rig implements AutoCloseable {
   }
 
   static String user(String name, String token) {
-    return name + " " + HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
+    return name + " " + hashOf(token);
+  }
+
+  static String hashOf(String token) {
+    return HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
+  }
+
+  void addUser(String name, String token, UserList.Trust trust) throws Exception {
+    change(new UserList.Change(UserList.Action.ADD, name, trust, hashOf(token)));
+  }
+
+  /** With the cluster's secret. */
+  UserList change(UserList.Change change) throws Exception {
+    ApiClient operator = api(leader()).as(new Tickets(SECRET).operatorSecret());
+    operator.statusOnceAvailable("/v1/users");
+    return ApiClient.parse(operator.send("POST", "/v1/users", change), UserList.class);
   }
 
   Rig startAll() throws Exception {

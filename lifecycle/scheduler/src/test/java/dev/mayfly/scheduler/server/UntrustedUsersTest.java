@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.server;
 
-import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.protocol.Tickets;
@@ -10,10 +9,9 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.Totals;
+import dev.mayfly.scheduler.api.UserList.Trust;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,7 +35,7 @@ class UntrustedUsersTest {
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     rig = Rig.started(dir, 1);
-    Files.write(rig.users, List.of(Rig.user("uma", "token-of-uma") + " untrusted"), APPEND);
+    rig.addUser("uma", "token-of-uma", Trust.UNTRUSTED);
     ana = rig.api(0);
     uma = ana.as("token-of-uma");
     anasJob = ana.submit("out/salaries", 1);

@@ -2,7 +2,7 @@ package dev.mayfly.system.gateway;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mayfly.cluster.Users;
+import dev.mayfly.scheduler.api.UserList.Trust;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -20,7 +20,7 @@ record Analyst(TestCluster cluster, String name, String token) {
   private static final int PERMISSION_DENIED = 4;
 
   static Analyst untrusted(TestCluster cluster, String name) throws IOException {
-    return new Analyst(cluster, name, Users.add(cluster.folder(), name, Users.Trust.UNTRUSTED));
+    return new Analyst(cluster, name, cluster.nodes().addUser(name, Trust.UNTRUSTED));
   }
 
   Connection connect(String... namesAndValues) throws SQLException {

@@ -1,8 +1,8 @@
 package dev.mayfly.system.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mayfly.cluster.Users;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.Session;
 import dev.mayfly.statements.Statements;
@@ -11,9 +11,7 @@ import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.testports.KnownBug;
 import java.net.http.HttpRequest;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -408,10 +406,9 @@ class HiddenValuesTest {
   @Test
   void aUserAndARoleShareNoName() throws Exception {
     admin.run("CREATE ROLE finance", "GRANT SELECT ON bank.may_select TO ROLE finance");
-    Analyst namesake = Analyst.untrusted(cluster, "Finance");
 
-    assertThat(namesake.failureOf("SELECT * FROM bank.may_select").getMessage())
-        .contains("Finance has the name of a role");
+    assertThatThrownBy(() -> Analyst.untrusted(cluster, "Finance"))
+        .hasMessageContaining("is a role");
     assertThat(admin.failureOf("CREATE ROLE Eve").getMessage()).contains("eve is a user");
   }
 
@@ -419,10 +416,7 @@ class HiddenValuesTest {
   void aNewUserTakesOverANameOnlyIfTheOperatorSaysSo() throws Exception {
     var _ = Analyst.untrusted(cluster, "sam");
     admin.run("CREATE ROLE sales", "CREATE SCHEMA notes AUTHORIZATION tom");
-    Path users = cluster.folder().resolve(Users.FILE);
-    Path edited = cluster.folder().resolve("edited");
-    Files.writeString(edited, Files.readString(users).replaceAll("(?m)^sam .*\n", ""));
-    Files.move(edited, users, StandardCopyOption.ATOMIC_MOVE);
+    Command.run(cluster.folder(), "user", "remove", "sam").assertSucceeded();
 
     Command.run(cluster.folder(), "user", "add", "Sam").assertFailedWith("an earlier user's");
     Command.run(cluster.folder(), "user", "add", "Tom").assertFailedWith("has rights on notes");

@@ -37,9 +37,15 @@ class AccessLogTest {
               "the end is logged",
               () -> Files.exists(file) ? Files.readString(file) : "",
               all -> all.contains("CANCELLED") && all.endsWith("\n"));
-      assertThat(text.replace(job, "J").replace("\"", "").lines().skip(1))
-          .map(line -> line.substring(line.indexOf("event:"), line.length() - 1))
+      assertThat(text.replace(job, "J").replace("\"", "").lines())
+          .map(
+              line ->
+                  line.substring(line.indexOf("event:"), line.length() - 1)
+                      .replaceAll(",id:\\w+", ""))
           .containsExactly(
+              "event:user,user:the cluster's secret,name:ana,standing:TRUSTED",
+              "event:user,user:the cluster's secret,name:bo,standing:TRUSTED",
+              "event:start,job:J,user:ana,text:,output:held",
               "event:limits,job:J,user:admin,maxDollars:300.0",
               "event:cap,user:admin,analyst:bo,dollars:2.5",
               "event:cap,user:admin,analyst:bo,dollars:null",

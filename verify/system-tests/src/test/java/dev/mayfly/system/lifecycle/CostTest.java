@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.mayfly.client.MayflyClient;
-import dev.mayfly.cluster.Users;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.UserList.Trust;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
@@ -75,7 +75,7 @@ class CostTest {
       assertThat(other.failure()).isNull();
       assertThat(Command.run(cluster.folder(), "spending", "ana").assertSucceeded())
           .contains("ana: $0.00", "a cap of $0.0001");
-      String token = Users.add(cluster.folder(), "bo", Users.Trust.UNTRUSTED);
+      String token = cluster.nodes().addUser("bo", Trust.UNTRUSTED);
       try (MayflyClient untrusted =
           MayflyClient.connect(cluster.nodes().profile().withToken(token))) {
         assertThat(untrusted.api().spending().analysts()).isEmpty();

@@ -118,10 +118,10 @@ class LostHistoryTest {
       mayfly(cluster, "sql", query, "--output=second").assertSucceeded();
       assertThat(cluster.lines("second")).containsExactly("total", "1014");
 
+      String token = cluster.nodes().addUser("ana", false);
       whileStopped(cluster, List.of(STORAGE), (disk, _) -> Folders.delete(disk));
       mayfly(cluster, "get", "first", folder.resolve("got")).assertFailedWith("was emptied");
       Profile admin = cluster.nodes().profile();
-      String token = cluster.nodes().addUser("ana", false);
       try (MayflyClient ana =
           MayflyClient.connect(new Profile(admin.schedulers(), token, admin.environment()))) {
         assertThatThrownBy(ana.api()::acceptLoss).hasMessageContaining("administrator");

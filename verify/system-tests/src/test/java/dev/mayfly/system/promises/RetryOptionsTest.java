@@ -226,32 +226,51 @@ class RetryOptionsTest {
       throws Exception {
     String owner = "owner_" + ownerRetries;
     Profile profile = cluster.nodes().profile().withToken(cluster.nodes().addUser(owner, false));
-    Submission query =
-        Submission.transacting(
-                "day",
-                List.of("day"),
-                storage ->
-                    PlannedTransaction.ofQuery(
-                        Planner.plan(new Output(Sql.compile("SELECT 1"), "csv"), storage),
-                        List.of()),
-                owner)
-            .replacing(true);
+    Submission query = oneRowAt(owner);
     try (MayflyClient its = MayflyClient.connect(profile)) {
       String job = its.await(its.submit(query).id()).id();
       String first = (ownerRetries ? cluster.client() : its).api().me().name();
-      SpentKey mark =
-          SpentKey.newBuilder()
-              .setAnalyst(first)
-              .setKey(owner)
-              .setJob(job)
-              .setPath(owner)
-              .setVersion(1)
-              .build();
-      cluster.store().put(KeyMarks.nameOf(mark), mark.toByteArray());
+      leaveAMark(first, owner, job);
 
       MayflyClient other = ownerRetries ? its : cluster.client();
       assertThatThrownBy(() -> other.submit(query.withKey(owner).retrying(true)))
           .hasMessageContaining("only " + first + " can repeat");
     }
+  }
+
+  @Test
+  void norDoesThatOfAnAdministratorWhoHasSinceBeenRemoved() throws Exception {
+    var _ = cluster.nodes().addUser("former", true);
+    Submission query = oneRowAt("of_former");
+    String job = cluster.client().await(cluster.client().submit(query).id()).id();
+    leaveAMark("former", "of_former", job);
+    Command.run(cluster.folder(), "user", "remove", "former").assertSucceeded();
+
+    assertThatThrownBy(() -> cluster.client().submit(query.withKey("of_former").retrying(true)))
+        .hasMessageContaining("only former can repeat");
+  }
+
+  private static Submission oneRowAt(String path) {
+    return Submission.transacting(
+            "day",
+            List.of("day"),
+            storage ->
+                PlannedTransaction.ofQuery(
+                    Planner.plan(new Output(Sql.compile("SELECT 1"), "csv"), storage), List.of()),
+            path)
+        .replacing(true);
+  }
+
+  /** The key is named after the path. */
+  private static void leaveAMark(String user, String path, String job) throws Exception {
+    SpentKey mark =
+        SpentKey.newBuilder()
+            .setAnalyst(user)
+            .setKey(path)
+            .setJob(job)
+            .setPath(path)
+            .setVersion(1)
+            .build();
+    cluster.store().put(KeyMarks.nameOf(mark), mark.toByteArray());
   }
 }

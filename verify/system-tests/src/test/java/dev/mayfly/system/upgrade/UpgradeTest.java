@@ -320,10 +320,14 @@ class UpgradeTest {
     try {
       Command.run(cluster, "user", "add", "cy").assertFailedWith("--inherit");
 
+      raise(cluster);
+      assertThat(Command.run(cluster, "user", "list").assertSucceeded())
+          .containsPattern("removed +cy");
       Files.write(users, before);
 
-      Command.run(folder.resolve("cy"), "jobs").assertFailedWith("was an earlier user's");
-      Command.run(folder.resolve("cy"), "sql", "VALUES 1").assertFailedWith("an earlier user's");
+      Command.run(cluster, "user", "add", "cy").assertFailedWith("--inherit");
+      Command.run(folder.resolve("cy"), "jobs").assertFailedWith("not a known user's");
+      Command.run(folder.resolve("cy"), "sql", "VALUES 1").assertFailedWith("not a known user's");
     } finally {
       Command.run(cluster, "down").assertSucceeded();
     }

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.ChangeUsers;
 import dev.mayfly.proto.LogRecord;
 import java.util.function.Consumer;
 
@@ -41,6 +42,16 @@ public final class Rules {
     state.level = Math.max(state.level, level);
   }
 
+  private Verdict changeUsers(ChangeUsers change) {
+    if (state.level < UserDirectory.LEVEL
+        || (change.hasBasis() && change.getBasis() != state.users.basis())) {
+      return Verdict.REFUSED;
+    }
+    UserDirectory before = state.users;
+    state.users = before.with(change.getUsersList());
+    return state.users.equals(before) ? Verdict.REPEAT : Verdict.DONE;
+  }
+
   /** Applies one record, whole or not at all. */
   public Verdict apply(LogRecord record) {
     long at = record.getAtMs();
@@ -49,7 +60,7 @@ public final class Rules {
     return switch (record.getChangeCase()) {
       case SET_CAP -> state.spending().set(record.getSetCap());
       case DRAIN_HOST -> state.drains().drain(record.getDrainHost(), at);
-      case USERS -> Verdict.REFUSED;
+      case USERS -> changeUsers(record.getUsers());
       case RAISE_LEVEL -> levels.raise(record.getRaiseLevel());
       case RAISE_LIMITS -> limits.raise(record.getRaiseLimits());
       case DROP_WORK -> resumes.drop(record.getDropWork(), at);

@@ -48,6 +48,7 @@ public final class Snapshots {
           .setCatalog(state.catalog.save())
           .addAllDeparted(state.departed().save())
           .addAllDrains(state.drains().all())
+          .addAllUsers(state.users.all())
           .addAllPuts(state.puts().save())
           .addAllResults(state.lineage.save())
           .addAllClosedTries(state.closedTries.all())
@@ -83,6 +84,7 @@ public final class Snapshots {
     state.catalog = new Catalog(saved.getCatalog());
     state.departed().load(saved.getDepartedList());
     saved.getDrainsList().forEach(state.drains()::add);
+    state.users = UserDirectory.EMPTY.with(saved.getUsersList());
     state.puts().load(saved.getPutsList());
 
     state.lineage.load(saved.getResultsList());

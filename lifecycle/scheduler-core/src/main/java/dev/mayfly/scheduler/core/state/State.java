@@ -53,6 +53,7 @@ public final class State {
 
   Catalog catalog = new Catalog(SavedCatalog.getDefaultInstance());
   private final DepartedEntries departed = new DepartedEntries();
+  UserDirectory users = UserDirectory.EMPTY;
   long lastToken;
 
   /** The random number of the last record that doubted the log or the bucket, or gave up a loss. */
@@ -203,6 +204,10 @@ public final class State {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  public UserDirectory users() {
+    return users;
   }
 
   public Spending spending() {

@@ -293,6 +293,15 @@ class RightsTest implements Rights.Catalog {
         .isEmpty();
   }
 
+  /** Such a user can come only from the users file. */
+  @Test
+  void aUserWithARolesNameHasNoRights() {
+    role("finance");
+
+    assertThat(of("Finance").denial(Transaction.reading(List.of(Read.of(orders)))).toString())
+        .contains("Finance has the name of a role");
+  }
+
   @Test
   void manyReadersShareOneWalkThroughTheViews() {
     CatalogEntry stored = materialized("ana", orders);

@@ -21,6 +21,15 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
   /** Of the gateways' secret alone. It deletes any user's expired results. No user has its name. */
   static final Access GATEWAY = new Access(new Caller("a gateway", true), false, false);
 
+  /** Of the cluster's secret, which is enough to repair it when no administrator's token is. */
+  static final Access OPERATOR = new Access(new Caller("the cluster's secret", true), false, false);
+
+  /** Of a token that this member does not know, while the leader is asked about it. */
+  static final Access STRANGER = new Access(new Caller("a stranger", false), false, false);
+
+  private static final Pattern REPAIRS =
+      Pattern.compile("GET /v1/(cluster|vouch|level|users)|POST /v1/(users|accept-loss)");
+
   private static final Pattern HOUSEKEEPING =
       Pattern.compile("GET /v1/(cluster|vouch)|POST /v1/outputs/prune");
 
@@ -32,7 +41,7 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
 
   /** Refuses a request, such as {@code POST /v1/jobs}, unless this user may send it. */
   void require(String request) {
-    Pattern open = equals(GATEWAY) ? HOUSEKEEPING : OPEN_TO_ALL;
+    Pattern open = equals(GATEWAY) ? HOUSEKEEPING : equals(OPERATOR) ? REPAIRS : OPEN_TO_ALL;
     if (!trusted && !throughGateway && !open.matcher(request).matches()) {
       throw new RefusedException(
           Reason.FORBIDDEN,

@@ -101,7 +101,12 @@ public final class Api implements RequestHandler, AutoCloseable {
   /**
    * @param ownTime see {@link Peers#OWN_TIME_HEADER}
    */
-  public Api(Services services, Users users, BooleanSupplier ownTime, RequestLog requests)
+  public Api(
+      Services services,
+      Users users,
+      UserKeeper keeper,
+      BooleanSupplier ownTime,
+      RequestLog requests)
       throws IOException {
     this.ownTime = ownTime;
     this.requests = requests;
@@ -120,6 +125,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     StatementRoutes statements =
         new StatementRoutes(services.driver(), services.log(), services.time());
     TimeRoutes times = new TimeRoutes(services.driver(), services.log(), services.timelines());
+    UserRoutes people = new UserRoutes(services.driver(), services.log(), keeper);
     PutRoutes puts = new PutRoutes(services.driver());
     CatalogRoutes catalog =
         new CatalogRoutes(
@@ -171,7 +177,8 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route(
                 "POST /v1/accept-loss",
                 SMALL_BODY,
-                evenIfStale(call -> vouching.acceptLoss(call, services.outputs(), requests))),
+                evenIfStale(
+                    call -> vouching.acceptLoss(call, services.outputs(), keeper, requests))),
             new Route(
                 "POST /v1/members/replace", SMALL_BODY, call -> Json.ok(member.replace(call))),
             new Route(
@@ -180,6 +187,8 @@ public final class Api implements RequestHandler, AutoCloseable {
                 call -> Json.ok(member.overrideWait(call))),
             new Route("GET /v1/spending", 0, onLeader(spending::status)),
             new Route("POST /v1/spending", SMALL_BODY, onLeader(spending::setCap)),
+            new Route("GET /v1/users", 0, onLeader(people::list)),
+            new Route("POST /v1/users", SMALL_BODY, onLeader(people::change)),
             new Route("GET /v1/level", 0, onLeader(_ -> level.status())),
             new Route("POST /v1/level", SMALL_BODY, onLeader(level::raise)),
             new Route("POST /v1/drain", SMALL_BODY, evenIfStale(level::drain)),
@@ -288,32 +297,18 @@ public final class Api implements RequestHandler, AutoCloseable {
           Json.ok(member.status())
               .withHeader(Peers.OWN_TIME_HEADER, String.valueOf(ownTime.getAsBoolean()))
               .withHeader(Peers.MACHINE_TIME_HEADER, Long.toString(services.time().machineMs())));
-    } else if (get && exchange.path().equals(LeaverWatch.PATH)) {
-      respond(exchange, leavers(exchange));
     } else {
       admit(exchange).ifPresent(Body::finish);
-    }
-  }
-
-  /** This is no route, since the member that asks must not count as a client of its release. */
-  private Response leavers(Exchange exchange) {
-    try {
-      if (!authenticate(exchange).equals(Access.GATEWAY)) {
-        throw new RefusedException(Reason.FORBIDDEN, "only a scheduler may ask who has left");
-      }
-      return Response.of(
-          200,
-          "text/plain; charset=utf-8",
-          String.join("\n", users.ofLeavers()).getBytes(StandardCharsets.UTF_8));
-    } catch (RefusedException e) {
-      return Json.refusal(e.refusal());
     }
   }
 
   /** Returns what will take the body and run the request, unless the request has been refused. */
   private Optional<Body> admit(Exchange exchange) {
     try {
-      Access access = authenticate(exchange);
+      Access access = authenticate(exchange).orElse(null);
+      if (access == null) {
+        return Optional.of(refuseStranger(exchange));
+      }
       String request = exchange.method() + " " + exchange.path();
       access.require(request);
       if (services.driver().leads()) {
@@ -342,16 +337,27 @@ public final class Api implements RequestHandler, AutoCloseable {
         length, body -> threads.execute(() -> run(route, call.apply(body), release)), release);
   }
 
-  private Access authenticate(Exchange exchange) {
+  private Optional<Access> authenticate(Exchange exchange) {
     String header = exchange.header("Authorization");
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new RefusedException(
           Reason.UNAUTHENTICATED, "send a token, as 'Authorization: Bearer TOKEN'");
     }
-    return users
-        .find(header.substring(BEARER.length()).strip(), exchange.header(SignedIn.GATEWAY_HEADER))
-        .orElseThrow(
-            () -> new RefusedException(Reason.UNAUTHENTICATED, "the token is not a known user's"));
+    return users.find(
+        header.substring(BEARER.length()).strip(), exchange.header(SignedIn.GATEWAY_HEADER));
+  }
+
+  /** Only a leader that has applied the log knows that a token is not a new user's. */
+  private Body refuseStranger(Exchange exchange) {
+    Driver driver = services.driver();
+    if (users.known().isEmpty() || driver.runsJobs() || driver.leadsNoJob()) {
+      throw new RefusedException(Reason.UNAUTHENTICATED, "the token is not a known user's");
+    }
+    Call call = new Call(exchange, Access.STRANGER, "", new byte[0]);
+    Route asking = new Route("", 0, _ -> follower.answerStranger(exchange));
+    Runnable release = budget.take(Access.STRANGER, SMALL_BODY);
+    threads.execute(() -> run(asking, call, release));
+    return Body.ignored();
   }
 
   private static int bodyLength(Exchange exchange, int max) {

@@ -22,12 +22,19 @@ final class Body implements BodySink {
     this.aborted = aborted;
   }
 
+  /** For a request that is answered without it. */
+  static Body ignored() {
+    return new Body(0, _ -> {}, () -> {});
+  }
+
   @Override
   public void write(ByteBuffer part) throws IOException {
     if (System.nanoTime() - started > DEADLINE.toNanos()) {
       throw new IOException("a request's body took over " + DEADLINE.toSeconds() + " s");
     }
-    bytes.put(part);
+    // Only an ignored body is longer than its buffer.
+    bytes.put(part.slice(part.position(), Math.min(part.remaining(), bytes.remaining())));
+    part.position(part.limit());
   }
 
   @Override

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Follower {
   private static final String RELAY_HEADER = "Mayfly-Relay";
+
+  /** Marks one member's question about a token, which another does not pass on. */
+  private static final String ASKED = "ofAFollower";
+
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(10);
 
   private final Directory directory;
@@ -30,17 +34,32 @@ final class Follower {
   }
 
   Response answer(Exchange exchange) {
-    String leader =
-        directory
-            .otherLeaderUrl()
-            .orElseThrow(() -> RefusedException.unavailable("no scheduler leads at the moment"));
     String query = exchange.rawQuery().isEmpty() ? "" : "?" + exchange.rawQuery();
-    String target = leader + exchange.rawPath() + query;
+    String target = leaderUrl() + exchange.rawPath() + query;
     boolean bodiless = exchange.method().equals("GET") || exchange.path().endsWith("/cancel");
     if (bodiless && exchange.header(RELAY_HEADER) != null) {
       return relay(exchange.method(), target, exchange.header("Authorization"));
     }
     return Response.empty(307).withHeader("Location", target);
+  }
+
+  private String leaderUrl() {
+    return directory
+        .otherLeaderUrl()
+        .orElseThrow(() -> RefusedException.unavailable("no scheduler leads at the moment"));
+  }
+
+  /** Answers a request whose token this member does not know. It may be a new user's. */
+  Response answerStranger(Exchange exchange) {
+    if (exchange.query(ASKED) != null) {
+      throw RefusedException.unavailable("the leader is changing");
+    }
+    Response leaders =
+        relay("GET", leaderUrl() + "/v1/me?" + ASKED + "=true", exchange.header("Authorization"));
+    if (leaders.status() == 200) {
+      throw RefusedException.unavailable("this scheduler has yet to learn of that user");
+    }
+    return leaders;
   }
 
   /** The relayed request lacks the relay header, so it goes one hop at most. */

@@ -129,7 +129,7 @@ final class JobRoutes {
                     level)));
   }
 
-  /** Only a path's owner and the administrators can have published there. */
+  /** Only a path's owner, and those who were administrators then, can have published there. */
   private KeyMarks othersMarks(String analyst, PublishedVersion found, ReserveRequest body)
       throws IOException {
     Set<String> writers = new TreeSet<>(users.administrators());

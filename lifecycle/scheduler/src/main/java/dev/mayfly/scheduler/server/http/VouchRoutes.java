@@ -15,6 +15,7 @@ import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
@@ -114,13 +115,20 @@ final class VouchRoutes {
     return stamped();
   }
 
-  Object acceptLoss(Call call, StoredOutputs outputs, RequestLog requests) {
+  Object acceptLoss(Call call, StoredOutputs outputs, UserKeeper users, RequestLog requests) {
     call.requireAdmin();
     if (outputs.lacksBucket()) {
       throw new RefusedException(
           Refusal.Reason.CONFLICT,
           "storage has no bucket; put back its disk, or run 'mayfly create-bucket' and then accept"
               + " the loss");
+    }
+    try {
+      // An old log must not serve a removed user, even for a moment.
+      var _ = users.recall();
+    } catch (IOException e) {
+      throw RefusedException.unavailable(
+          "the loss can't be accepted while storage fails: " + e.getMessage());
     }
     LOG.warn("{} accepts any loss of the log's or the bucket's history", call.caller().analyst());
     Kind kind =

@@ -11,6 +11,7 @@ import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.RaiseLimits;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.SpendingCap;
+import dev.mayfly.proto.UserRecord;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
@@ -34,9 +35,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Says who read and changed what, in a JSON line for the start and the end of each job, for each
- * change of a limit or a cap, and for each accepted loss, as docs/reference/rights.md describes.
- * Every member writes it as it applies the log, so a replay makes up for lines that a crash has
- * cost. Owned by the loop.
+ * change of a limit, a cap or a user, and for each accepted loss, as docs/reference/rights.md
+ * describes. Every member writes it as it applies the log, so a replay makes up for lines that a
+ * crash has cost. Owned by the loop.
  */
 public final class AccessLog {
   private static final Logger LOG = LoggerFactory.getLogger(AccessLog.class);
@@ -87,6 +88,15 @@ public final class AccessLog {
               .put("user", cap.getSetBy())
               .put("analyst", cap.getAnalyst())
               .put("dollars", cap.hasDollars() ? Double.valueOf(cap.getDollars()) : null));
+    } else if (!record.getUsers().getAskedBy().isEmpty()) {
+      for (UserRecord user : record.getUsers().getUsersList()) {
+        add(
+            line("user", record.getAtMs())
+                .put("user", record.getUsers().getAskedBy())
+                .put("name", user.getName())
+                .put("id", user.getId())
+                .put("standing", user.getRemoved() ? "REMOVED" : user.getTrust().name()));
+      }
     } else if (record.getVouch().hasAcceptLoss()) {
       add(line("loss", record.getAtMs()));
     }

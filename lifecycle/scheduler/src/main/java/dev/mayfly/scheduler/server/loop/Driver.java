@@ -21,6 +21,7 @@ import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.leader.ending.Action;
+import dev.mayfly.scheduler.core.state.UserDirectory;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -39,7 +40,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -86,11 +86,11 @@ public final class Driver implements AutoCloseable {
   private final List<String> endedJobs = new ArrayList<>();
   private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
   private @Nullable Leading leading;
-  private BiConsumer<Set<String>, Boolean> earlierUsers = (_, _) -> {};
   private long ticks;
   private volatile boolean runsJobs;
   private volatile boolean leadsNoJob;
   private volatile int level = Release.FIRST_LEVEL;
+  private volatile UserDirectory users = UserDirectory.EMPTY;
   private volatile boolean vouchedFor;
 
   /**
@@ -133,14 +133,6 @@ public final class Driver implements AutoCloseable {
     loop.post(() -> core.dateCommitsBy(commitClock));
   }
 
-  /**
-   * Sets who is told of the users that an earlier release's state names. That happens when the
-   * level is raised, with true, and until then whenever this member begins to lead.
-   */
-  public void tellOfEarlierUsers(BiConsumer<Set<String>, Boolean> listener) {
-    loop.post(() -> earlierUsers = listener);
-  }
-
   /** Runs a step on the loop, to see that it answers. */
   public void probe(Runnable step) {
     loop.post(step);
@@ -176,6 +168,11 @@ public final class Driver implements AutoCloseable {
   /** The cluster's level, as far as this member has applied the log. */
   public int level() {
     return level;
+  }
+
+  /** The log's users, as far as this member has applied it. */
+  public UserDirectory users() {
+    return users;
   }
 
   boolean isVouchedFor() {
@@ -343,9 +340,6 @@ public final class Driver implements AutoCloseable {
     follow();
 
     leading = new Leading(term, new Proposals(), new Links(), new Waiters());
-    if (core.state().level() == Release.FIRST_LEVEL) {
-      earlierUsers.accept(NamedUsers.in(core.state()), false);
-    }
     guarded(() -> core.lead(clock.instant()));
   }
 
@@ -419,10 +413,6 @@ public final class Driver implements AutoCloseable {
         if (audit != null) {
           audit.add(applied);
         }
-        if (applied.record().getRaiseLevel().getLevel() == Release.FIRST_LEVEL + 1
-            && applied.outcome() == Outcome.DONE) {
-          earlierUsers.accept(NamedUsers.in(core.state()), true);
-        }
         if (applied.record().hasSeal() && applied.outcome() == Outcome.DONE) {
           sealedJobs.add(applied.record().getSeal().getJob());
         }
@@ -471,6 +461,7 @@ public final class Driver implements AutoCloseable {
   private void flush() {
     flushAudit();
     vouchedFor = core.hasLooked() && core.loss().isEmpty();
+    users = core.state().users();
     runsJobs = leading != null && !core.state().activeJobs().isEmpty();
     leadsNoJob = leading != null && !runsJobs;
     level = core.state().level();

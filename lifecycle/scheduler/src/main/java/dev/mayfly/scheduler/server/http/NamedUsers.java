@@ -1,4 +1,4 @@
-package dev.mayfly.scheduler.server.loop;
+package dev.mayfly.scheduler.server.http;
 
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.scheduler.core.state.State;
