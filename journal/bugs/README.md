@@ -131,6 +131,7 @@ An entry may name more tests than this one.
 |---|---|
 | [One follower's wrong note locked a user out of the whole cluster](one-followers-copy-locks-a-user-out.md) | `UsersTest` |
 | [A copy of `users` that stalled inside a line cancelled sound jobs](cut-off-users-copy-cancels-sound-jobs.md) | `UsersTest` |
+| [After a lost log, a retry said that an unchanged table had changed](retry-after-a-lost-log-claims-changed-input.md) | `LostHistoryTest.aRetryAfterALostLogKnowsWhetherItsTableHasChanged` |
 | [A filter missed rows whose bounds were of another type or unit](bounds-of-another-type-or-unit.md) | `ReworkedOutsideTablesTest` |
 | [Four kinds of sound Iceberg table were refused](sound-iceberg-tables-were-called-damaged.md) | `ReworkedOutsideTablesTest` |
 | [The page repeated a write after a reload](page-repeats-a-write-after-a-reload.md) | `AnalystsPageTest.aReloadForgetsNeitherTheLastWriteNorItsKey` |

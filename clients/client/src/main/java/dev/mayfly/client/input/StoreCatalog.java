@@ -210,7 +210,9 @@ public final class StoreCatalog implements Catalog {
   /** Notes what a name in the plan stands for. A table's version covers all its files. */
   public void willRead(CatalogEntry entry) {
     String name = entry.name().schema() + "\0" + entry.name().name();
-    filesRead.foundInCatalog(name + "\0" + entry.id() + "@" + entry.version());
+    String id = name + "\0" + entry.id() + "@";
+    filesRead.foundInCatalog(
+        id + entry.version(), id + (entry.head() == null ? "" : entry.head().key()));
     if (entry.madeFromOutput()) {
       outputsRead.foundUnnamed();
     }

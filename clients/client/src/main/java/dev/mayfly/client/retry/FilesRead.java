@@ -14,14 +14,17 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,6 +39,9 @@ public final class FilesRead {
 
   /** What the plan took from the catalog of tables, and from the clock. */
   private final NavigableSet<String> entries = new ConcurrentSkipListSet<>();
+
+  /** For each of those that is a version of an entry, one that names its head instead. */
+  private final Map<String, String> byHead = new ConcurrentHashMap<>();
 
   private final NavigableSet<String> clock = new ConcurrentSkipListSet<>();
 
@@ -57,6 +63,7 @@ public final class FilesRead {
     locations.clear();
     found.clear();
     entries.clear();
+    byHead.clear();
     clock.clear();
   }
 
@@ -78,6 +85,12 @@ public final class FilesRead {
   /** Notes an answer of the catalog, such as the version that a name stands for. */
   public void foundInCatalog(String answer) {
     entries.add(hash(Stream.of(answer)));
+  }
+
+  /** Notes a version of an entry, by its number and by its head. */
+  public void foundInCatalog(String version, String head) {
+    foundInCatalog(version);
+    byHead.put(hash(Stream.of(version)), hash(Stream.of(head)));
   }
 
   /** Notes a value that was taken from the clock, which is an input like any other. */
@@ -132,16 +145,26 @@ public final class FilesRead {
         others.add(file.key());
       }
     }
-    others.addAll(entries);
-    others.addAll(large.keySet());
     List<InputFile> counted = new ArrayList<>(own);
     large.values().forEach(counted::addAll);
-    Stream<String> names = own.stream().map(file -> file.key() + "\0" + file.size());
+    Function<Stream<String>, String> namesWith =
+        answers ->
+            shortHash(
+                Stream.of(
+                        own.stream().map(file -> file.key() + "\0" + file.size()),
+                        others.stream(),
+                        answers,
+                        large.keySet().stream())
+                    .flatMap(part -> part));
     return new InputListing(
-        shortHash(Stream.concat(names, others.stream())),
+        namesWith.apply(entries.stream()),
         shortHash(own.stream().map(file -> file.etag().replace("\"", ""))) + earlier,
         InputFile.count(counted),
-        counted.stream().mapToLong(InputFile::size).sum());
+        counted.stream().mapToLong(InputFile::size).sum(),
+        byHead.isEmpty()
+            ? null
+            : namesWith.apply(
+                entries.stream().map(each -> byHead.getOrDefault(each, each)).sorted()));
   }
 
   private static String shortHash(Stream<String> texts) {

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.api;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies what a plan reads, beside the outputs that its request names.
@@ -12,8 +13,14 @@ import java.util.regex.Pattern;
  *     statements of its file may follow
  * @param files how many there are, which only serves messages. Below zero if that is not known
  * @param bytes their total size, likewise
+ * @param heads as {@code names}, but of the tables' heads, which an accepted loss leaves as they
+ *     are while it renumbers their versions. Null if it reads no table, or if that is not known
  */
-public record InputListing(String names, String etags, long files, long bytes) {
+public record InputListing(
+    String names, String etags, long files, long bytes, @Nullable String heads) {
+  /** The level from which the log may hold {@link #textWithHeads}. */
+  public static final int LEVEL_OF_HEADS = 7;
+
   /** The form of each hash. */
   public static final String HASH = "\\w{1,64}";
 
@@ -21,7 +28,8 @@ public record InputListing(String names, String etags, long files, long bytes) {
 
   /** What 0.4.0 stored after the hashes is passed over. */
   private static final Pattern TEXT =
-      Pattern.compile("(" + HASH + ")\\.(" + HASH + ")\\.(?:#(\\d{1,18}),(\\d{1,18})|.*)");
+      Pattern.compile(
+          "(" + HASH + ")\\.(" + HASH + ")\\.(?:#(\\d{1,18}),(\\d{1,18})(?:@(" + HASH + "))?|.*)");
 
   /** Reads a {@link #text}. */
   public static Optional<InputListing> parse(String text) {
@@ -35,7 +43,8 @@ public record InputListing(String names, String etags, long files, long bytes) {
             parts.group(1),
             parts.group(2),
             counted ? Long.parseLong(parts.group(3)) : -1,
-            counted ? Long.parseLong(parts.group(4)) : -1));
+            counted ? Long.parseLong(parts.group(4)) : -1,
+            parts.group(5)));
   }
 
   /** What the log stores. */
@@ -43,13 +52,19 @@ public record InputListing(String names, String etags, long files, long bytes) {
     return names + "." + etags + ".#" + files + "," + bytes;
   }
 
+  public String textWithHeads() {
+    return heads != null && heads.matches(HASH) ? text() + "@" + heads : text();
+  }
+
   /** How this differs from an earlier job's listing, if it does. */
   public Optional<String> changeSince(InputListing earlier) {
     String[] now = etags.split(EARLIER, 2);
     String[] then = earlier.etags.split(EARLIER, 2);
-    if (names.equals(earlier.names) && !now[0].equals(then[0])) {
+    boolean sameNames =
+        names.equals(earlier.names) || (heads != null && heads.equals(earlier.heads));
+    if (sameNames && !now[0].equals(then[0])) {
       return Optional.of("an input file has another ETag, so it was changed, put again or copied");
-    } else if (names.equals(earlier.names)) {
+    } else if (sameNames) {
       // A job from before level 6 has no second hash.
       return now.length != then.length || etags.equals(earlier.etags)
           ? Optional.empty()

@@ -105,7 +105,7 @@ final class Workflow {
             .reads(keys)
             .readsCut(readsCut)
             .plannedAfter(keyed ? rig.core.key(caller.analyst(), key).stamp() : null)
-            .inputListing(new InputListing(names, "etags" + copies, 1, files.length()))
+            .inputListing(new InputListing(names, "etags" + copies, 1, files.length(), null))
             .build(),
         days);
   }

@@ -69,6 +69,23 @@ class LostHistoryTest {
   }
 
   @Test
+  void aRetryAfterALostLogKnowsWhetherItsTableHasChanged() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      Object[] report = {"sql", "SELECT n FROM s.t", "--output=report", "--key=report", "--retry"};
+      mayfly(cluster, "sql", "CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 1 AS n")
+          .assertSucceeded();
+      mayfly(cluster, report).assertSucceeded();
+      whileStopped(cluster, List.of(SCHEDULER), (disk, _) -> Folders.delete(disk));
+      mayfly(cluster, "accept-loss").assertSucceeded();
+
+      mayfly(cluster, report).assertSucceeded();
+
+      mayfly(cluster, "sql", "INSERT INTO s.t VALUES 2").assertSucceeded();
+      mayfly(cluster, report).assertFailedWith("added, removed or changed");
+    }
+  }
+
+  @Test
   void waitWarnsWhileStorageCannotConfirmAResult() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder)) {
       String job = cluster.runExactly(Counting.of(folder, 1)).id();

@@ -6,6 +6,7 @@ import dev.mayfly.proto.KeyDecision;
 import dev.mayfly.proto.KeyRefusal;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.protocol.KeyMarks;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.Refusal;
@@ -53,7 +54,12 @@ public final class KeyPolicy {
   /** Returns the record for a request, with the decision in it if one is needed. */
   public static ReserveJob decide(
       State state, ReserveJob request, ReserveRequest asked, KeyMarks marks) {
-    KeyPolicy policy = new KeyPolicy(state, request, asked, marks);
+    InputListing listing = asked.inputListing();
+    ReserveJob whole =
+        listing != null && state.level() >= InputListing.LEVEL_OF_HEADS
+            ? request.toBuilder().setListingHash(listing.textWithHeads()).build()
+            : request;
+    KeyPolicy policy = new KeyPolicy(state, whole, asked, marks);
     return (asked.goesOn() ? policy.goOn() : policy.byKey()).build();
   }
 
