@@ -20,6 +20,8 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Markers;
 import dev.mayfly.scheduler.core.state.StatementLine;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,8 +45,13 @@ final class Janitor {
   /** A write that a worker began at the very end of its life may land this much later. */
   private static final Duration LATE_WRITE = Duration.ofMinutes(1);
 
-  /** Clean-up is never urgent, so it leaves storage and the log to running jobs. */
-  private static final int MOST_AT_ONCE = 8;
+  /** A small job's three sweeps take about ten trips to the store, so this serves 300 a second. */
+  private static final int MOST_AT_ONCE = 128;
+
+  /** Clean-up is never urgent, so large sweeps leave storage and the heap to running jobs. */
+  private static final int MOST_LARGE = 8;
+
+  private static final int LARGE_KEYS = 1000;
 
   /** How long a sweep that storage refuses keeps its place while others wait. */
   private static final long TURN_MS = 60_000;
@@ -62,10 +69,26 @@ final class Janitor {
   /** Jobs whose sweeps lost their places, in the order in which they get them back. */
   private final Set<Job> putBack = new LinkedHashSet<>();
 
+  /** Jobs whose listings have been large, and those among them that have a place. */
+  private final Set<Job> large = new HashSet<>();
+
+  private final Set<Job> largeInTurn = new HashSet<>();
+
+  /** The jobs that the last round found work for, and that have yet to get a place. */
+  private final Deque<Job> due = new ArrayDeque<>();
+
+  /** The jobs that the history had no room for at the last round. */
+  private final Set<Job> overLimit = new HashSet<>();
+
   private long roundAtMs;
 
-  /** Whether the last round left work undone. */
-  private boolean behind;
+  /** What a job needs next. */
+  private enum Need {
+    NOTHING,
+    SWEEP,
+    LAST_SWEEP,
+    FORGETTING
+  }
 
   Janitor(LeaderContext context, Chores chores, Vouching vouching, MemoryWatch memory) {
     this.memory = memory;
@@ -74,35 +97,44 @@ final class Janitor {
     this.chores = chores;
   }
 
+  /** The history may hold tens of thousands of jobs, so only a round goes through them all. */
   void tick() {
     if (context.since(roundAtMs) >= ROUND_MS) {
       roundAtMs = context.nowMs();
       expireReservations();
       if (vouching.trusted()) {
         new OverdueTries(context).review();
+        findDue();
       }
-    } else if (!behind) {
-      return;
     }
-    behind = false;
     sweepingSinceMs.keySet().retainAll(busy);
-    if (!vouching.trusted()) {
-      return;
+    largeInTurn.retainAll(busy);
+    while (vouching.trusted() && !due.isEmpty() && busy.size() < MOST_AT_ONCE) {
+      Job job = due.remove();
+      if (!large.contains(job) || largeInTurn.size() < MOST_LARGE) {
+        context.serve(job, () -> tend(job));
+      }
     }
-    Set<Job> excess = JobHistory.beyond(context.settings.maxHistory(), context.state.jobs());
-    Set<Job> crowdedOut = memory.crowdedOut();
+  }
+
+  private void findDue() {
+    if (busy.size() >= MOST_AT_ONCE || largeInTurn.size() >= MOST_LARGE) {
+      endFailingTurns();
+    }
+    overLimit.clear();
+    overLimit.addAll(JobHistory.beyond(context.settings.maxHistory(), context.state.jobs()));
+    overLimit.addAll(memory.crowdedOut());
+    due.clear();
     for (Job job : context.state.jobs()) {
-      boolean overLimit = excess.contains(job) || crowdedOut.contains(job);
-      if (busy.size() >= MOST_AT_ONCE) {
-        behind = true;
-        endFailingTurns();
-        return;
-      }
-      if (!busy.contains(job) && !putBack.contains(job)) {
-        context.serve(job, () -> tend(job, overLimit));
-      }
+      context.serve(
+          job,
+          () -> {
+            if (!putBack.contains(job) && needOf(job) != Need.NOTHING) {
+              due.add(job);
+            }
+          });
     }
-    putBack.stream().limit(MOST_AT_ONCE - busy.size()).toList().forEach(putBack::remove);
+    due.addAll(putBack);
   }
 
   /** Takes a place for the job. The result says whether it still has that place. */
@@ -110,6 +142,9 @@ final class Janitor {
     Long began = context.nowMs();
     busy.add(job);
     sweepingSinceMs.put(job, began);
+    if (large.contains(job)) {
+      largeInTurn.add(job);
+    }
     return () -> began.equals(sweepingSinceMs.get(job));
   }
 
@@ -126,7 +161,9 @@ final class Janitor {
   private void putBack(Job job) {
     sweepingSinceMs.remove(job);
     busy.remove(job);
+    largeInTurn.remove(job);
     sweptSinceEnd.remove(job);
+    sweptWhileKept.remove(job);
     putBack.add(job);
   }
 
@@ -142,40 +179,55 @@ final class Janitor {
     }
   }
 
-  private void tend(Job job, boolean overLimit) {
+  private Need needOf(Job job) {
     long now = context.wallMs();
-    if (job.state() == JobState.RUNNING) {
-      if (context.since(sweptWhileRunningAtMs.computeIfAbsent(job, _ -> context.nowMs()))
-          > RUNNING_SWEEP_MS) {
-        sweptWhileRunningAtMs.put(job, context.nowMs());
-        sweep(job, () -> busy.remove(job));
-      }
+    if (busy.contains(job) || !job.equals(context.state.job(job.id()))) {
+      return Need.NOTHING;
+    } else if (job.state() == JobState.RUNNING) {
+      long sweptAtMs = sweptWhileRunningAtMs.computeIfAbsent(job, _ -> context.nowMs());
+      return context.since(sweptAtMs) > RUNNING_SWEEP_MS ? Need.SWEEP : Need.NOTHING;
     } else if (job.swept()) {
-      boolean old = now - job.endedAtMs() > context.settings.history().toMillis();
-      // A job that a retry has brought back stays for as long as that client may ask about it.
-      boolean asked =
-          job.stages().isEmpty()
-              && job.state() == JobState.SUCCEEDED
-              && now < job.reservationExpiresAtMs();
-      if ((old || overLimit)
-          && !asked
-          && now > job.firstTriedAtMs()
-          && !StatementLine.endsAnEarlierTry(context.state, job)) {
-        forget(job);
-      }
+      return mayBeForgotten(job) ? Need.FORGETTING : Need.NOTHING;
     } else if (job.resumableWork().isPresent()) {
-      sweptWhileRunningAtMs.remove(job);
-      if (now > job.endedAtMs() + zombieMs() && sweptWhileKept.add(job)) {
+      return now > job.endedAtMs() + zombieMs() && !sweptWhileKept.contains(job)
+          ? Need.SWEEP
+          : Need.NOTHING;
+    } else if (!job.state().ended()) {
+      return Need.NOTHING;
+    } else if (now > job.closedAtMs() + zombieMs()) {
+      return Need.LAST_SWEEP;
+    }
+    return sweptSinceEnd.contains(job) ? Need.NOTHING : Need.SWEEP;
+  }
+
+  private boolean mayBeForgotten(Job job) {
+    long now = context.wallMs();
+    boolean old = now - job.endedAtMs() > context.settings.history().toMillis();
+    // A job that a retry has brought back stays for as long as that client may ask about it.
+    boolean asked =
+        job.stages().isEmpty()
+            && job.state() == JobState.SUCCEEDED
+            && now < job.reservationExpiresAtMs();
+    return (old || overLimit.contains(job))
+        && !asked
+        && now > job.firstTriedAtMs()
+        && !StatementLine.endsAnEarlierTry(context.state, job);
+  }
+
+  private void tend(Job job) {
+    putBack.remove(job);
+    switch (needOf(job)) {
+      case NOTHING -> {}
+      case SWEEP -> {
+        if (job.state() == JobState.RUNNING) {
+          sweptWhileRunningAtMs.put(job, context.nowMs());
+        } else {
+          (job.resumableWork().isPresent() ? sweptWhileKept : sweptSinceEnd).add(job);
+        }
         sweep(job, () -> busy.remove(job));
       }
-    } else if (job.state().ended()) {
-      sweptWhileRunningAtMs.remove(job);
-      sweptWhileKept.remove(job);
-      if (now > job.closedAtMs() + zombieMs()) {
-        sweep(job, () -> markSwept(job));
-      } else if (sweptSinceEnd.add(job)) {
-        sweep(job, () -> busy.remove(job));
-      }
+      case LAST_SWEEP -> sweep(job, () -> markSwept(job));
+      case FORGETTING -> forget(job);
     }
   }
 
@@ -186,8 +238,15 @@ final class Janitor {
 
   /** The log has decided on a record of this janitor's about the job. */
   void decided(String jobId) {
-    busy.removeIf(job -> job.id().equals(jobId));
-    sweptSinceEnd.removeIf(Job::swept);
+    for (Job job : busy.stream().filter(each -> each.id().equals(jobId)).toList()) {
+      busy.remove(job);
+      if (job.swept()) {
+        sweptSinceEnd.remove(job);
+        sweptWhileKept.remove(job);
+        sweptWhileRunningAtMs.remove(job);
+        large.remove(job);
+      }
+    }
   }
 
   /** No listing shows the parts of an unfinished upload, but they can fill a store all the same. */
@@ -268,6 +327,10 @@ final class Janitor {
         turn,
         listed -> {
           List<String> found = ((Event.Listed) listed).keys();
+          if (found.size() >= LARGE_KEYS && !admitAsLarge(job)) {
+            putBack(job);
+            return;
+          }
           Runnable next =
               found.size() < Effect.ListPage.KEYS
                   ? then
@@ -285,6 +348,14 @@ final class Janitor {
             vouching.mark(() -> deleteUnpublished(job, turn, keys, next));
           }
         });
+  }
+
+  private boolean admitAsLarge(Job job) {
+    large.add(job);
+    if (largeInTurn.size() < MOST_LARGE) {
+      largeInTurn.add(job);
+    }
+    return largeInTurn.contains(job);
   }
 
   /** An object that a manifest or a commit's copy names is not dead, whatever the log says. */

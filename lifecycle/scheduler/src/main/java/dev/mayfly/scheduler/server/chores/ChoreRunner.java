@@ -42,7 +42,7 @@ public final class ChoreRunner implements AutoCloseable {
   private final OutputCheck outputCheck;
   private final StoredOutputs outputs;
   private final ExecutorService awaited = pool("chore-", 256);
-  private final ExecutorService cleanUp = pool("clean-up-", 4);
+  private final ExecutorService cleanUp = pool("clean-up-", 32);
 
   public ChoreRunner(ObjectStore store, StoredOutputs outputs) {
     this.outputs = outputs;
