@@ -121,7 +121,7 @@ public final class Leader {
     spending = new SpendingWatch(context, queue);
     vouching = new Vouching(context, chores, cluster);
     transactions = new Transactions(context, chores, vouching, this::advance);
-    keyInquiries = new KeyInquiries(context, chores, vouching);
+    keyInquiries = new KeyInquiries(context, chores, vouching, transactions);
     stages =
         new StageOpener(
             queue, chores, stage -> transactions.mayOpen(stage) && spending.admit(stage.job()));
@@ -154,7 +154,16 @@ public final class Leader {
 
     reception =
         new Reception(
-            context, executors, workforce, fleet, expiry, budgets, attempts, recovery, vouching,
+            context,
+            executors,
+            workforce,
+            fleet,
+            expiry,
+            budgets,
+            attempts,
+            recovery,
+            vouching,
+            transactions,
             timeline);
     LostManifests adoption = new LostManifests(context, chores);
     inquiries = new Inquiries(context, vouching, adoption);

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Dismiss;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.FromWorker;
@@ -22,7 +23,9 @@ import dev.mayfly.scheduler.core.leader.failures.Budgets;
 import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
+import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.report.Timeline;
+import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Task;
 
 /** Takes in what workers and the platform say. Nothing here decides whether a commit counts. */
@@ -36,6 +39,7 @@ record Reception(
     Attempts attempts,
     Recovery recovery,
     Vouching vouching,
+    Transactions transactions,
     Timeline timeline) {
   void dialled(Event.Dialled dial) {
     Hello hello = dial.hello();
@@ -140,10 +144,23 @@ record Reception(
     LiveAttempt attempt = proxy.attempt();
     if (attempt == null) {
       route(proxy, message);
-    } else {
-      timeline.heard(attempt.lease, message);
-      context.serve(attempt.lease.task().job(), () -> route(proxy, message));
+      return;
     }
+    timeline.heard(attempt.lease, message);
+    Job job = attempt.lease.task().job();
+    Runnable step = () -> context.serve(job, () -> route(proxy, message));
+    if (mayFailItsJob(message)) {
+      transactions.unlessRepeat(job, proxy, step);
+    } else {
+      step.run();
+    }
+  }
+
+  private static boolean mayFailItsJob(FromWorker message) {
+    Checkpoint checkpoint = message.getCommit().getCheckpoint();
+    return message.hasFailure()
+        || checkpoint.getFindings().getSetAsideCount() > 0
+        || checkpoint.getPlanCount() > 0;
   }
 
   private void route(ExecutorProxy proxy, FromWorker message) {

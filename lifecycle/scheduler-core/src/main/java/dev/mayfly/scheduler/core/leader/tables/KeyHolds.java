@@ -24,6 +24,9 @@ final class KeyHolds {
   private final Set<Job> displaced = new LinkedHashSet<>();
   private long begun;
 
+  /** What waits for the answer about a job's key, by who waits. */
+  private final Map<Job, Map<Object, Runnable>> heldBack = new HashMap<>();
+
   /** Returns whether this lookup still counts. */
   BooleanSupplier beginLookup(Job job) {
     Long number = ++begun;
@@ -33,6 +36,21 @@ final class KeyHolds {
 
   void foundUnspent(Job job) {
     unspent.add(job);
+  }
+
+  /** Whether the job holds a key that may yet prove to be spent. */
+  boolean isInDoubt(Job job) {
+    return job.holdsKey() && !unspent.contains(job);
+  }
+
+  /** A later step of the same asker takes the place of an earlier one. */
+  void holdBack(Job job, Object asker, Runnable step) {
+    heldBack.computeIfAbsent(job, _ -> new LinkedHashMap<>()).put(asker, step);
+  }
+
+  List<Runnable> takeHeldBack(Job job) {
+    Map<Object, Runnable> steps = heldBack.remove(job);
+    return steps == null ? List.of() : List.copyOf(steps.values());
   }
 
   boolean maySeal(Job job) {

@@ -36,10 +36,11 @@ public final class KeyInquiries {
   private final SpentKeys keys;
   private int waiting;
 
-  public KeyInquiries(LeaderContext context, Chores chores, Vouching vouching) {
+  public KeyInquiries(
+      LeaderContext context, Chores chores, Vouching vouching, Transactions transactions) {
     this.context = context;
     this.vouching = vouching;
-    keys = new SpentKeys(context, chores);
+    keys = new SpentKeys(context, chores, transactions.loggedKeys());
   }
 
   public void received(Event.AskKey request) {

@@ -5,7 +5,6 @@ import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.Span;
 import dev.mayfly.protocol.CatalogObjects;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.core.Effect;
@@ -14,7 +13,6 @@ import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Steps;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
-import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
 import java.util.HashSet;
 import java.util.List;
@@ -26,13 +24,13 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out what a key has been spent on. Only a job that holds the key may trust that it was not.
  */
-record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouching) {
+record SpentKeys(
+    LeaderContext context, Chores chores, LoggedKeys logged, @Nullable Vouching vouching) {
   /**
    * No store ties a read to a witness, so a mark that was just found can read as missing on another
    * disk. It is called damaged only after so many reads, each with a new marker before it.
@@ -40,8 +38,8 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
   private static final int MOST_READS = 8;
 
   /** For those who hold no key, and so need no proof that a mark is absent. */
-  SpentKeys(LeaderContext context, Chores chores) {
-    this(context, chores, null);
+  SpentKeys(LeaderContext context, Chores chores, LoggedKeys logged) {
+    this(context, chores, logged, null);
   }
 
   /** What a statement under a key is. */
@@ -111,9 +109,9 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
   /** Marks are asked for by name, once for each era, since a listing may leave one out. */
   private void findMark(CommitKey key, int turn, BooleanSupplier wanted, Consumer<Mark> then) {
     String spelling = CatalogObjects.keyAtTurn(key.key(), turn);
-    Optional<CommitSummary> logged = inTheLog(spelling);
-    if (logged.isPresent()) {
-      then.accept(new Mark(logged.get(), null));
+    Optional<CommitSummary> known = logged.find(spelling);
+    if (known.isPresent()) {
+      then.accept(new Mark(known.get(), null));
       return;
     }
     SortedMap<Long, Mark> found = new TreeMap<>();
@@ -133,18 +131,6 @@ record SpentKeys(LeaderContext context, Chores chores, @Nullable Vouching vouchi
                   done.run();
                 }),
         () -> then.accept(found.isEmpty() ? Mark.NONE : found.lastEntry().getValue()));
-  }
-
-  /** The log knows of a key at least until its mark is filed. */
-  private Optional<CommitSummary> inTheLog(String spelling) {
-    return Stream.concat(
-            context.state.catalog().unfiled().stream()
-                .flatMap(unfiled -> CatalogObjects.summariesOf(unfiled.getCommit()).stream()),
-            context.state.jobs().stream()
-                .filter(job -> job.state() == JobState.SUCCEEDED)
-                .map(Job::commit))
-        .filter(commit -> commit.getKey().equals(spelling))
-        .findFirst();
   }
 
   private void findIn(

@@ -38,8 +38,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Decides when a job that uses the catalog may run and seal. No task starts before the job's
- * rights, its names and its key have been looked at, and each new leader looks again.
+ * Decides when a job that uses the catalog may run and seal. No task starts before the job's rights
+ * and names have been looked at, and each new leader looks again. Its key is looked at while its
+ * tasks run. A repeat must not report their failure, so they can't fail it until that is over.
  */
 public final class Transactions {
   /** One record must hold the whole catalog when a loss is accepted. */
@@ -51,6 +52,7 @@ public final class Transactions {
   private final LeaderContext context;
   private final Vouching vouching;
   private final Consumer<Job> proceed;
+  private final LoggedKeys logged;
   private final SpentKeys keys;
   private final Copies copies;
   private final Filing filing;
@@ -79,7 +81,8 @@ public final class Transactions {
     this.context = context;
     this.vouching = vouching;
     this.proceed = job -> context.serve(job, () -> proceed.accept(job));
-    keys = new SpentKeys(context, chores, vouching);
+    logged = new LoggedKeys(context.state);
+    keys = new SpentKeys(context, chores, logged, vouching);
     asServed = new JobRights(catalog().served(), catalog().lastServed(), context.state.departed());
     asSealed = asServed;
     copies = new Copies(context, chores, vouching);
@@ -125,12 +128,19 @@ public final class Transactions {
       start(job, 0);
     } else if (job.holdsKey()) {
       lookForKey(job);
+      if (!admitted.contains(job)
+          && obstacleToStart(job).isEmpty()
+          && logged.find(job.transaction().getKey()).isEmpty()) {
+        start(job, job.transaction().getKeyTurn());
+      }
     } else {
       holds.await(job);
     }
   }
 
-  /** Finding no mark counts only between a new marker and a listing that shows the same bucket. */
+  /**
+   * Finding no mark counts only beside the last marker, and before a listing that shows no loss.
+   */
   private void lookForKey(Job job) {
     var key = new CommitKey(job.transaction().getKey(), job.transaction().getStatementHash());
     BooleanSupplier unbroken = vouching.unbroken();
@@ -143,6 +153,7 @@ public final class Transactions {
             case SpentKeys.Unspent(int turn) -> {
               holds.foundUnspent(job);
               start(job, turn);
+              holds.takeHeldBack(job).forEach(Runnable::run);
             }
             case SpentKeys.Repeat(CommitSummary commit) ->
                 propose(job, CatalogStep.newBuilder().setRepeat(commit));
@@ -150,36 +161,53 @@ public final class Transactions {
                 reject(job, Rejection.KEY_SPENT, reason);
           }
         };
-    vouching.mark(
-        () ->
-            keys.find(
-                key,
-                commit -> asServed().sharesWork(job, commit),
-                () -> job.state() == JobState.RUNNING,
-                standing -> vouching.look(() -> context.serve(job, () -> act.accept(standing)))));
+    keys.find(
+        key,
+        commit -> asServed().sharesWork(job, commit),
+        () -> job.state() == JobState.RUNNING,
+        standing -> vouching.look(() -> context.serve(job, () -> act.accept(standing))));
+  }
+
+  /** Runs a step that may fail a job, once that is known not to be a repeat. */
+  public void unlessRepeat(Job job, Object asker, Runnable step) {
+    if (holds.isInDoubt(job)) {
+      holds.holdBack(job, asker, step);
+    } else {
+      step.run();
+    }
   }
 
   private void start(Job job, int keyTurn) {
     if (job.state() != JobState.RUNNING) {
       return;
     }
-    TransactionSpec transaction = job.transaction();
-    // Once it is admitted, what it reads is pinned, and may be dropped under it.
-    boolean isNew = !transaction.getAdmitted() && job.tally(Tally.GRANTS) == 0;
-    if (isNew && !transaction.getReadsList().stream().allMatch(read -> stands(read, job))) {
-      reject(
-          job,
-          new Obstacle(
-              Obstacle.Kind.CONFLICT,
-              "a table or a view that it reads has been dropped, replaced, rolled back or"
-                  + " expired"));
-    } else if (!rejectIfOutdated(job)) {
-      if ((isNew && transaction.getReadsCount() > 0) || keyTurn != transaction.getKeyTurn()) {
-        propose(job, CatalogStep.newBuilder().setAdmit(keyTurn));
-      }
-      admitted.add(job);
-      proceed.accept(job);
+    Optional<Obstacle> obstacle = obstacleToStart(job);
+    if (obstacle.isPresent()) {
+      reject(job, obstacle.get());
+      return;
     }
+    TransactionSpec transaction = job.transaction();
+    if ((isNew(job) && transaction.getReadsCount() > 0) || keyTurn != transaction.getKeyTurn()) {
+      propose(job, CatalogStep.newBuilder().setAdmit(keyTurn));
+    }
+    admitted.add(job);
+    proceed.accept(job);
+  }
+
+  /** Once it is admitted, what it reads is pinned, and may be dropped under it. */
+  private static boolean isNew(Job job) {
+    return !job.transaction().getAdmitted() && job.tally(Tally.GRANTS) == 0;
+  }
+
+  private Optional<Obstacle> obstacleToStart(Job job) {
+    return isNew(job)
+            && !job.transaction().getReadsList().stream().allMatch(read -> stands(read, job))
+        ? Optional.of(
+            new Obstacle(
+                Obstacle.Kind.CONFLICT,
+                "a table or a view that it reads has been dropped, replaced, rolled back or"
+                    + " expired"))
+        : obstacleIn(catalog().served(), job);
   }
 
   /** Old rows of a materialized view can be judged only if they have the newest one's sources. */
@@ -245,7 +273,10 @@ public final class Transactions {
   public boolean maySeal(Job job) {
     if (admits(job) && !holds.maySeal(job)) {
       holds.await(job);
-      turns.leave(job).forEach(proceed);
+      // The look for a key is short, so a new head keeps its turn meanwhile.
+      if (!holds.isInDoubt(job) || job.staged().hasOffer()) {
+        turns.leave(job).forEach(proceed);
+      }
       return false;
     }
     if (!admits(job) || !job.stages().getLast().commits()) {
@@ -298,7 +329,7 @@ public final class Transactions {
       return false;
     }
     boolean doomed = obstacleIn(catalog().sealed(), job).isPresent();
-    if (doomed && !rejectIfOutdated(job)) {
+    if (doomed && !holds.isInDoubt(job) && !rejectIfOutdated(job)) {
       awaitingRival.add(job);
     }
     return !doomed;
@@ -428,12 +459,18 @@ public final class Transactions {
   }
 
   public void jobEnded(Job job) {
+    logged.jobEnded(job);
     admitted.remove(job);
     awaitingRival.remove(job);
     awaitingGrantors.remove(job);
     sealing.remove(job);
+    var _ = holds.takeHeldBack(job);
     turns.leave(job).forEach(proceed);
     holds.follow().forEach(this::begin);
+  }
+
+  LoggedKeys loggedKeys() {
+    return logged;
   }
 
   private Catalog catalog() {
