@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.storage.ForwardingStore;
+import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.TableWrites;
 import dev.mayfly.tables.commit.KeptCommits;
+import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +88,46 @@ class OffersTest {
     var heads = (TableCommit.NewHeads) lake.tester.commit(job, List.of(base)).result();
 
     assertThat(heads.offersTaken()).containsExactly(0);
+  }
+
+  /** The library merges manifests once it has a hundred, and would read one after the other. */
+  @Test
+  void theManifestsThatAGroupMergesAreReadAtOnce() throws IOException {
+    lake.create("t", "n INTEGER");
+    List<ByteBuffer> offers = new ArrayList<>();
+    for (int row = 0; row < 59; row++) {
+      offers.add(offer("VALUES (1)").content());
+    }
+    var first =
+        (TableCommit.NewHeads)
+            run("VALUES (1)", new TableCommit.Base("t", 1, lake.head("t"), true, offers));
+    lake.store("t", lake.store.get(first.tables().getFirst().head().key()));
+    AtomicInteger reading = new AtomicInteger();
+    AtomicInteger most = new AtomicInteger();
+    ObjectStore slow =
+        new ForwardingStore(lake.store) {
+          @Override
+          public InputStream read(String key, long offset, long length, String etag)
+              throws IOException {
+            most.accumulateAndGet(reading.incrementAndGet(), Math::max);
+            LockSupport.parkNanos(35_000_000);
+            reading.decrementAndGet();
+            return super.read(key, offset, length, etag);
+          }
+
+          @Override
+          public InputStream readUnchecked(String key, long offset, long length, String etag)
+              throws IOException {
+            return read(key, offset, length, etag);
+          }
+        };
+
+    new JobTester(slow)
+        .commit(
+            lake.inserting("t", "VALUES (1)"),
+            List.of(new TableCommit.Base("t", 2, lake.head("t"), true, offers)));
+
+    assertThat(most.get()).isGreaterThan(1);
   }
 
   private TableCommit.Offer offer(String rows) throws IOException {

@@ -27,14 +27,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
 
 /** One table in one run of a commit stage, on its way from its base to its next head. */
 final class NextHead {
@@ -161,13 +167,47 @@ final class NextHead {
     apply(rewrite, baseVersion);
   }
 
-  private static void apply(SnapshotUpdate<?> update, long version) {
+  /** The library merges small manifests once it has enough, and reads them one after the other. */
+  private void readAheadOfMerging() {
+    Snapshot current = table().currentSnapshot();
+    List<ManifestFile> manifests = current == null ? List.of() : current.dataManifests(storage);
+    List<String> newest = new ArrayList<>();
+    long room = TableProperties.MANIFEST_TARGET_SIZE_BYTES_DEFAULT;
+    for (ManifestFile manifest : manifests) {
+      room -= manifest.length();
+      if (room >= 0) {
+        newest.add(manifest.path());
+      }
+    }
+    if (newest.size() + 1 >= TableProperties.MANIFEST_MIN_MERGE_COUNT_DEFAULT) {
+      storage.readAhead(newest);
+    }
+  }
+
+  private void apply(SnapshotUpdate<?> update, long version) {
+    readAheadOfMerging();
     update.set(Commit.VERSION, Long.toString(version));
-    // The library's own pool has a thread for each core, and these only wait for storage.
-    try (ExecutorService readers =
-        Executors.newFixedThreadPool(CONCURRENT_READS, Thread.ofVirtual().factory())) {
-      update.scanManifestsWith(readers);
+    // The library waits for a pool in naps of 10 ms, so only an update that reads manifests has
+    // one.
+    // Its own has a thread for each core, and these only wait for storage.
+    try (ExecutorService inTurn = new SameThread();
+        ExecutorService readers =
+            Executors.newFixedThreadPool(CONCURRENT_READS, Thread.ofVirtual().factory())) {
+      update.scanManifestsWith(update instanceof AppendFiles ? inTurn : readers);
+      update.writeManifestsWith(inTurn, 1);
       update.commit();
+    }
+  }
+
+  /** Runs each task as it is submitted, and so never starts a thread. */
+  private static final class SameThread extends ThreadPoolExecutor {
+    SameThread() {
+      super(0, 1, 0, TimeUnit.SECONDS, new SynchronousQueue<>());
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
     }
   }
 

@@ -12,11 +12,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
@@ -40,10 +42,13 @@ public final class MetadataFiles implements FileIO {
   /** The damage may have been done on the way. */
   private static final int MOST_READS = 4;
 
+  private static final int CONCURRENT_READS = 64;
+
   private final transient FileSource source;
   private final transient @Nullable TaskContext task;
   private final String bucket;
   private final transient Map<String, byte[]> written = new ConcurrentHashMap<>();
+  private final transient Map<String, byte[]> readAhead = new ConcurrentHashMap<>();
 
   private MetadataFiles(FileSource source, @Nullable TaskContext task, String bucket) {
     this.source = source;
@@ -120,22 +125,27 @@ public final class MetadataFiles implements FileIO {
     return written.containsKey(location);
   }
 
+  /** Reads these at once and keeps them, for a caller that would read one after the other. */
+  public void readAhead(List<String> locations) {
+    locations.stream()
+        .filter(location -> !hasWritten(location) && !readAhead.containsKey(location))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, each -> Map.entry(each, stored(each))))
+        .forEach(file -> readAhead.put(file.getKey(), file.getValue()));
+  }
+
   @Override
   public InputFile newInputFile(String location) {
-    byte[] own = written.get(location);
-    if (own != null) {
-      return new InMemoryInputFile(location, own);
-    }
+    byte[] known = written.getOrDefault(location, readAhead.get(location));
+    return new InMemoryInputFile(location, known == null ? stored(location) : known);
+  }
+
+  private byte[] stored(String location) {
     Matcher name = NAME.matcher(location);
     if (!name.matches()) {
       throw new BadInputException("The table names " + location + ", which Mayfly did not write.");
     }
-    return new InMemoryInputFile(
-        location,
-        read(
-            keyOf(location),
-            Long.parseLong(name.group(1)),
-            HexFormat.fromHexDigits(name.group(2))));
+    return read(
+        keyOf(location), Long.parseLong(name.group(1)), HexFormat.fromHexDigits(name.group(2)));
   }
 
   @Override
