@@ -13,6 +13,7 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.JobState;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -20,6 +21,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 class CommitTurnsTest {
   private final TableRig tables = new TableRig();
   private final Rig rig = tables.rig;
+
+  @Test
+  void aCommitStageGoesToAWorkerThatHasRunOne() {
+    TableRig warm = new TableRig();
+    warm.define(ANA, creation("t"));
+    warm.insert("t", 1);
+    ScriptedWorker committer = warm.rig.workers.getFirst();
+    warm.rig.dial(3, 0);
+
+    String job = warm.define(ANA, warm.write(WriteSpec.Action.COMMIT, "t"));
+
+    assertThat(warm.workerOf(job)).isSameAs(committer);
+  }
 
   @ParameterizedTest
   @EnumSource(names = {"INSERT", "DELETE"})

@@ -2,12 +2,15 @@ package dev.mayfly.scheduler.core.leader.placement;
 
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,13 @@ final class IdleExecutors {
 
   private final Map<WorkerClass, SequencedSet<Executor>> shared = new HashMap<>();
   private final Map<Dedication, SequencedSet<Executor>> dedicated = new LinkedHashMap<>();
+
+  /**
+   * Those that have been given a commit stage, idle or not. It is only asked, never gone through.
+   */
+  private final Set<Executor> committers = Collections.newSetFromMap(new WeakHashMap<>());
+
+  private final SequencedSet<Executor> idleCommitters = new LinkedHashSet<>();
 
   /** The only job that some executors may run, and their class. */
   record Dedication(@Nullable String job, WorkerClass workerClass) {
@@ -35,14 +45,32 @@ final class IdleExecutors {
       shared(executor.workerClass()).remove(executor);
       dedicated.computeIfAbsent(Dedication.of(executor), _ -> new LinkedHashSet<>()).add(executor);
     }
+    if (committers.contains(executor)) {
+      idleCommitters.add(executor);
+    }
     all.putIfAbsent(executor, nowMs);
   }
 
   void remove(Executor executor) {
     all.remove(executor);
+    idleCommitters.remove(executor);
     shared(executor.workerClass()).remove(executor);
     dedicated.computeIfPresent(
         Dedication.of(executor), (_, own) -> own.remove(executor) && own.isEmpty() ? null : own);
+  }
+
+  void noteCommitter(Executor executor) {
+    committers.add(executor);
+  }
+
+  /**
+   * A worker's first commit takes a second longer than its later ones, which find the library
+   * loaded.
+   */
+  SequencedSet<Executor> committersIfAny(SequencedSet<Executor> candidates) {
+    SequencedSet<Executor> warm = new LinkedHashSet<>(idleCommitters);
+    warm.retainAll(candidates);
+    return warm.isEmpty() ? candidates : warm;
   }
 
   int size(WorkerClass workerClass) {

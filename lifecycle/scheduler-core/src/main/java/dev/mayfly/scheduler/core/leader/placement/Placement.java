@@ -258,7 +258,13 @@ public final class Placement {
     if (!(stages.placeable(task) || toBackUp.remove(task.lease())) || !hold(task)) {
       return;
     }
-    Executor executor = task.equals(hinted) ? newest : executorFor(task, candidates).orElse(newest);
+    boolean isFirstCommit = task.stage().commits() && task.lease() == null && !next.retry();
+    SequencedSet<Executor> preferred =
+        isFirstCommit ? idle.committersIfAny(candidates) : candidates;
+    Executor executor = task.equals(hinted) ? newest : executorFor(task, preferred).orElse(newest);
+    if (task.stage().commits()) {
+      idle.noteCommitter(executor);
+    }
     if (task.equals(hinted)) {
       context.count(Metric.HINTS, "granted");
     }
