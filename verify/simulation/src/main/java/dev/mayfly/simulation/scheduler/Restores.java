@@ -295,10 +295,10 @@ public final class Restores {
    * The old cluster's write races the takeover. If it is not confirmed, either outcome is right.
    */
   private void takeOver() {
-    Write racing = send();
     cluster = "taker" + sent.size();
     LoneLeader taker = start(null);
     world.after(world.between(0, 600), () -> taker.ask(Kind.ACCEPT_LOSS));
+    Write racing = send();
     boolean confirmed = confirms(racing);
     world.runUntil(world.nowMs() + 600);
     LoneLeader old = leader;
