@@ -33,7 +33,7 @@ class PublishingTest {
 
   /** What the scheduler asks of storage between a job's last result and its success. */
   enum Step {
-    CHECK_OUTPUT("HEAD .*\\.txt"),
+    CHECK_OUTPUT("GET .*/jobs/.*\\.txt"),
     FIND_VERSION("GET .*prefix=out.*"),
     WRITE_MANIFEST("PUT .*/out/.*manifest.*");
 
