@@ -128,7 +128,9 @@ public final class Transactions {
       start(job, 0);
     } else if (job.holdsKey()) {
       lookForKey(job);
+      // The sender of an open job acts on what its tasks have done.
       if (!admitted.contains(job)
+          && !job.isOpen()
           && obstacleToStart(job).isEmpty()
           && logged.find(job.transaction().getKey()).isEmpty()) {
         start(job, job.transaction().getKeyTurn());
