@@ -59,6 +59,9 @@ public final class ScenarioOptions {
   @Option(names = "--cloud", description = "A core for each worker and S3, in place of the rig.")
   private boolean cloud;
 
+  @Option(names = "--s3", description = "The rig's hosts, with S3 in place of its MinIO.")
+  private boolean s3;
+
   @Option(names = "--store-times", description = "Makes the store so many times as fast.")
   private double storeTimes = 1;
 
@@ -113,16 +116,13 @@ public final class ScenarioOptions {
     if (workload.bytes() < 1e6 || workload.fileBytes() < 1e3) {
       throw new IllegalArgumentException("the input needs a megabyte, and each file a kilobyte");
     }
-    Ground ground =
-        cloud
-            ? Ground.CLOUD.withStoreTimes(storeTimes, storeTimes)
-            : Ground.RIG.withStoreTimes(storeTimes, storeTimes * scale);
+    Ground ground = cloud ? Ground.CLOUD : s3 ? Ground.CLOUD.onSharedHosts() : Ground.RIG;
     return new Scenario(
         workload,
         slots,
         name.linkMbit,
         List.copyOf(workerMb),
-        ground,
+        ground.withStoreTimes(storeTimes, storeTimes * scale),
         faults / 100,
         troubles.stream().map(Trouble::parse).toList());
   }

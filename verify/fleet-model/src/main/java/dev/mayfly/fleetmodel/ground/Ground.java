@@ -37,6 +37,21 @@ public record Ground(
   public static final Ground CLOUD =
       new Ground(0, 0, 30, 60, 80, 1e-4, 5500, 3500, Double.POSITIVE_INFINITY, false);
 
+  /** The same store under the rig's hosts. */
+  public Ground onSharedHosts() {
+    return new Ground(
+        RIG.fullLinksPerHost,
+        RIG.relayNanosPerByte,
+        readMs,
+        writeMs,
+        listMs,
+        hungWrites,
+        readsPerSecond,
+        writesPerSecond,
+        bytesPerSecond,
+        oneQueue);
+  }
+
   /** The same, with a store that takes so many times as many requests, and bytes. */
   public Ground withStoreTimes(double requests, double bytes) {
     return new Ground(
