@@ -20,7 +20,7 @@ accounts' Zipf distribution. Nothing in that was fitted, and the bytes written c
 blank notes of the right length. A planning task gets real ones, and runs the real planner on them.
 
 The simulator lends its agenda, its bucket, and the code that does the leader's work in the bucket. So the steps of a publish
-are the real ones. A seed of the next night takes about 8 s of one core, the week 40 s, and 10,000 workers 45 to 70 s, on a
+are the real ones. A seed of the next night takes about 10 s of one core, the week 40 s, and 10,000 workers 45 to 70 s, on a
 busy machine. Half of that is the real leader, and mostly its tick.
 
 ## Parameters
@@ -62,14 +62,12 @@ seeds, or of 12 for the week. Phases are in seconds from the submit, as half, 90
 | The result is written, last | 51.2 | 51.9 | 204.9 | 203.5 | 165.2 | 117.8 |
 | Published | 57.5 | 56.8 | 209.9 | 210.0 | 170.9 | 120.0 |
 | From the scan's 90% to the result | 19.5 | 17.6 | 18.7 | 19.6 | 95.4 | 41.8 |
-| Splits | 3,234 | 2,900 | 3,374 | 2,439 | 16,091 | 16,089 |
-| Tasks of early merges | 227 | 237 | 566 | 538 | 383 | 363 |
-| Backups of healthy workers | Under 38 | 8 | Under 131 | 12 | 1,163 | 442 |
+| Splits | 3,234 | 2,861 | 3,374 | 2,439 | 16,091 | 16,089 |
+| Tasks of early merges | 227 | 238 | 566 | 538 | 383 | 363 |
+| Backups of healthy workers | At most 38 | 7 | At most 131 | 12 | 1,163 | 442 |
 | Their leases that were ended | | 3 | 37 | 1 | 122 | 115 |
 
-The next night's last three rows are from the build before that commit, which had twice as many hung writes.
-
-**The two runs on 3,000 workers are met. The one on 10,000 is missed by 29%,** where the aim was 15%. It agrees within 4% up to
+**The two runs on 3,000 workers are met. The one on 10,000 is missed by 29%,** where the aim was 15%. It agrees within 4% at the half and
 the 90% of its scan and of its merges, and then lacks the measured run's accidents:
 
 - **One task that could not be split,** which held the scan for 28 s more and gave the leader time to plan the seven long merges.
@@ -90,9 +88,9 @@ same policies, the next night took 61.7 s and $3.96.
 ## Wrong guesses
 
 - **Needless backups were taken to come from waits for the store.** The first version had those waits, and made 3 such backups
-  where the fleet made 1,163. The collector's pauses, on hosts that are short of cores, made it 73, and the cores that slow links
-  still use made it over 400.
-- **An even share of a host's cores was not enough.** The scans then ended 4 to 8 s too soon. A thread on a host that is 72%
+  where the fleet made 1,163. The collector's pauses, on hosts that are short of cores, made it 73, and the later changes, among them
+  the cores that slow links still use, made it over 400.
+- **An even share of a host's cores was not enough.** The scans then ended 4 to 9 s too soon. A thread on a host that is 72%
   busy still waits for a core about half of the time.
 - **Writes that wait four times as long at a full store** matched the times, but left the next night 1,222 splits in place of
   3,234. The leader cuts fewer pieces when it takes the store to be full, so a count can refute a parameter that the times accept.

@@ -17,6 +17,7 @@ import dev.mayfly.simulation.client.Statement;
 import dev.mayfly.simulation.job.TableHead;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.World;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,8 +25,6 @@ import java.util.function.LongFunction;
 
 /** The command, which is launched at time zero. Its times are inputs of the model, as measured. */
 final class Client {
-  /** To start, compile, list and plan. It was 4.3, 4.3 and 5.5 s. */
-  private static final long PLANNING_MS = 4700;
 
   /** From the reservation to the submit. It was 0.4, 0.5 and 1.3 s. */
   private static final long UPLOADING_MS = 500;
@@ -52,8 +51,8 @@ final class Client {
     return job;
   }
 
-  void launch() {
-    world.after(PLANNING_MS, this::reserve);
+  void launch(Duration planning) {
+    world.after(planning.toMillis(), this::reserve);
   }
 
   private void reserve() {

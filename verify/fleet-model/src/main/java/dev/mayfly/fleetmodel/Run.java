@@ -80,7 +80,7 @@ public final class Run {
    * @throws IllegalStateException if the job does not succeed, or a trouble never struck
    */
   public Figures toTheEnd() {
-    client.launch();
+    client.launch(scenario.planning());
     while (!leader.hasEndedAJob() && world.nowMs() < LONGEST_MS) {
       round();
     }

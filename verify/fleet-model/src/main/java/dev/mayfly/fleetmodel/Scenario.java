@@ -5,6 +5,7 @@ import dev.mayfly.fleetmodel.job.Workload;
 import dev.mayfly.fleetmodel.worker.Platform;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.Settings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,6 +14,7 @@ import java.util.List;
  *
  * @param workerMb the sizes of worker on offer
  * @param faults the share of invocations that go wrong, in the standard mix
+ * @param planning how long the command takes to start, list and plan
  */
 public record Scenario(
     Workload workload,
@@ -21,7 +23,8 @@ public record Scenario(
     List<Integer> workerMb,
     Ground ground,
     double faults,
-    List<Trouble> troubles) {
+    List<Trouble> troubles,
+    Duration planning) {
 
   /** The input's bytes over all the links. */
   public double limitSeconds() {

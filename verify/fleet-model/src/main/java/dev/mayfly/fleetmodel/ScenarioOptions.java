@@ -3,6 +3,7 @@ package dev.mayfly.fleetmodel;
 import dev.mayfly.fleetmodel.ground.Ground;
 import dev.mayfly.fleetmodel.job.Format;
 import dev.mayfly.fleetmodel.job.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -77,6 +78,11 @@ public final class ScenarioOptions {
   @Option(names = "--no-early-merges", description = "Leaves them out of the plan.")
   private boolean unmerged;
 
+  @Option(
+      names = "--planning-seconds",
+      description = "From the launch to the reservation. Default: 4.7, as 0.6.0 took on the rig.")
+  private double planningSeconds = 4.7;
+
   @Option(names = "--faults", description = "Percent of the invocations. Default: 5.")
   private double faults = 5;
 
@@ -124,6 +130,7 @@ public final class ScenarioOptions {
         List.copyOf(workerMb),
         ground.withStoreTimes(storeTimes, storeTimes * scale),
         faults / 100,
-        troubles.stream().map(Trouble::parse).toList());
+        troubles.stream().map(Trouble::parse).toList(),
+        Duration.ofMillis((long) (1000 * Math.max(0, planningSeconds))));
   }
 }

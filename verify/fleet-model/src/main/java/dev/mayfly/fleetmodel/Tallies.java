@@ -1,21 +1,22 @@
 package dev.mayfly.fleetmodel;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toMap;
 
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.times.JobTimes;
+import dev.mayfly.scheduler.core.report.TimeReport;
 import dev.mayfly.simulation.world.World;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a run's figures from the leader's timeline. Phases are in seconds from the submit. */
+/** Reads a run's figures from the leader's reports, as they are read of a real job. */
 final class Tallies {
   /** How the leader takes a task from a worker. */
   private static final Set<String> TAKEN = Set.of("EXPIRED", "STUCK", "OVERTAKEN", "DISCONNECTED");
@@ -23,25 +24,24 @@ final class Tallies {
   private final Run run;
   private final JobStatus job;
   private final List<Attempt> attempts;
+  private final JobTimes times;
   private final SequencedMap<String, Double> figures = new LinkedHashMap<>();
 
   Tallies(Run run, JobStatus job, List<Attempt> attempts) {
     this.run = run;
     this.job = job;
     this.attempts = attempts;
+    times = TimeReport.of(run.leader.core.recordOf(job.id()).orElseThrow(), job.endedAt());
   }
 
   Figures figures(double dollars) {
-    double published = since(job.endedAt());
-    figures.put(Figures.SECONDS, (double) (job.endedAt() - World.EPOCH_MS) / 1000);
+    double published = secondsOf(times.wholeMs());
+    figures.put(Figures.SECONDS, secondsOf(job.endedAt() - World.EPOCH_MS));
     figures.put(Figures.DOLLARS, dollars);
-    figures.put(Figures.TAIL, published - Figures.percentile(ends("scan clicks"), 0.9));
-    double[] firsts =
-        sorted(
-            attempts.stream()
-                .collect(toMap(Attempt::worker, Attempt::startedAt, Math::min))
-                .values());
-    phase("Workers have a task", Arrays.copyOf(firsts, Math.min(firsts.length, slots())));
+    figures.put(
+        Figures.TAIL,
+        published - secondsOf(Objects.requireNonNull(ends("scan clicks")).ninetyMs()));
+    phase("Workers have a task", times.firstTasks());
     phase("The scan is done", ends("scan clicks"));
     phase("Early merges are done", ends("merge early"));
     phase("Levels of merges are done", ends("merge ("));
@@ -107,39 +107,24 @@ final class Tallies {
         .sum();
   }
 
-  private void phase(String name, double[] times) {
-    if (times.length > 1) {
-      figures.put(name + ": half", Figures.percentile(times, 0.5));
-      figures.put(name + ": 90%", Figures.percentile(times, 0.9));
-    }
-    if (times.length > 0) {
-      figures.put(name + ": last", Figures.percentile(times, 1));
+  private void phase(String name, JobTimes.@Nullable Marks marks) {
+    if (marks != null) {
+      figures.put(name + ": half", secondsOf(marks.halfMs()));
+      figures.put(name + ": 90%", secondsOf(marks.ninetyMs()));
+      figures.put(name + ": last", secondsOf(marks.lastMs()));
     }
   }
 
-  /**
-   * When each slot last finished or gave back a task of the stages that have this in their name.
-   */
-  private double[] ends(String name) {
-    double[] ends =
-        sorted(
-            attempts.stream()
-                .filter(each -> job.stages().get(each.stage()).name().contains(name))
-                .filter(each -> "FINISHED".equals(each.ending()) || "YIELDED".equals(each.ending()))
-                .collect(toMap(Attempt::worker, Attempt::endedAt, Math::max))
-                .values());
-    return Arrays.copyOfRange(ends, Math.max(0, ends.length - slots()), ends.length);
+  /** Those of the last stage that has this in its name. */
+  private JobTimes.@Nullable Marks ends(String name) {
+    return times.stages().reversed().stream()
+        .filter(stage -> stage.name().contains(name))
+        .findFirst()
+        .map(JobTimes.Stage::done)
+        .orElse(null);
   }
 
-  private int slots() {
-    return run.scenario.slots();
-  }
-
-  private double[] sorted(Collection<Long> times) {
-    return times.stream().mapToDouble(this::since).sorted().toArray();
-  }
-
-  private double since(long atMs) {
-    return (double) (atMs - job.submittedAt()) / 1000;
+  private static double secondsOf(long millis) {
+    return (double) millis / 1000;
   }
 }
