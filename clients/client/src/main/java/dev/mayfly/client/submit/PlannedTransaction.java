@@ -1,6 +1,5 @@
 package dev.mayfly.client.submit;
 
-
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.catalog.Read;

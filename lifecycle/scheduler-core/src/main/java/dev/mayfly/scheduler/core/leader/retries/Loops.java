@@ -144,8 +144,9 @@ public final class Loops {
             .filter(other -> !hasOneWriter(other))
             .findFirst()
             .map(
-                "it adds to that path from '%s', which more than one key may have written, so a late run would take another's rows"
-                    ::formatted);
+                other ->
+                    "it adds to that path from '%s', which more than one key may have written, so a late run would take another's rows"
+                        .formatted(other));
   }
 
   private List<String> pathsOnTheWay() {
