@@ -231,6 +231,21 @@ class UsersTest {
   }
 
   @Test
+  void theClustersSecretAddsAnAdministratorWhenEveryCopyIsLostOrDamaged() throws Exception {
+    startAll(1);
+    Rig.eventually("the import", () -> Files.notExists(rig.users));
+    rig.stop(0);
+    Files.move(folder.resolve("s0"), folder.resolve("lost"));
+    rig.store.delete(keysUnder(""));
+    Files.writeString(rig.users.resolveSibling("users-known"), "damaged");
+
+    rig.start(0);
+    rig.addUser("cleo", CLEO, Trust.ADMIN);
+
+    assertThat(List.of(statusOf(Rig.ANA), statusOf(CLEO))).containsExactly(401, 200);
+  }
+
+  @Test
   void aUserWhoHasTheBucketsKeysCantMakeAnAdministratorThere() throws Exception {
     startAll(1);
     leader(Rig.ADMIN).statusOnceAvailable("/v1/users");

@@ -133,6 +133,9 @@ public final class UserKeeper implements AutoCloseable {
 
   /** Returns the log's users, once it has all that this member knows of. */
   UserDirectory logKnown() {
+    if (users.awaitsImport()) {
+      throw RefusedException.unavailable("the users have yet to move into the log");
+    }
     List<UserRecord> news = standing().logged().newsAmong(users.known().all());
     return news.isEmpty()
         ? standing().logged()

@@ -79,11 +79,7 @@ record UserRoutes(Driver driver, ReplicatedLog log, UserKeeper keeper) {
     } catch (IOException e) {
       throw RefusedException.unavailable("storage fails: " + e.getMessage());
     }
-    UserDirectory logged = keeper.logKnown();
-    if (logged.isEmpty()) {
-      throw RefusedException.unavailable("the users have yet to move into the log");
-    }
-    return logged;
+    return keeper.logKnown();
   }
 
   /** What the log must still get for the users to be as asked. */

@@ -50,9 +50,9 @@ public final class Users {
     local = new LocalUsers(path);
     UsersFile first = null;
     try {
-      first = local.exist() ? null : new UsersFile(path, nanos);
+      first = local.read().isEmpty() ? new UsersFile(path, nanos) : null;
     } catch (IOException e) {
-      // Another member that shares the folder may just have put the file away.
+      // The file has been put away, perhaps just now by a member that shares the folder.
       if (!local.exist()) {
         throw e;
       }
@@ -83,6 +83,10 @@ public final class Users {
   /** Brings this member's copy up to date, and learns what others have put there. */
   void keepLocally() throws IOException {
     learn(local.join(known()).all());
+  }
+
+  synchronized boolean awaitsImport() {
+    return file != null && known().isEmpty();
   }
 
   /** Takes the file's users for good, unless any are known. */
