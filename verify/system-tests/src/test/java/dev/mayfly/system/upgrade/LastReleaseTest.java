@@ -27,6 +27,8 @@ class LastReleaseTest {
       "CREATE EXTERNAL TABLE t (n BIGINT) LOCATION 'numbers';"
           + " INSERT INTO shop.numbers SELECT n FROM t WHERE n > (SELECT min(d) FROM shop.days)";
 
+  private static final String BETWEEN_TRIES = "its next try";
+
   private final Installation last = new Installation(Path.of(System.getProperty("mayfly.last")));
   private final Installation now = Installation.find();
   private final List<String> days = new ArrayList<>();
@@ -129,7 +131,7 @@ class LastReleaseTest {
     Eventually.until(
         "one has met a conflict",
         () -> List.of(stateOf(jobs.get(0)), stateOf(jobs.get(1))),
-        states -> states.containsAll(List.of("SUCCEEDED", "FAILED")));
+        states -> states.containsAll(List.of("SUCCEEDED", BETWEEN_TRIES)));
     return jobs;
   }
 
@@ -159,10 +161,11 @@ class LastReleaseTest {
   }
 
   private String stateOf(String job) throws Exception {
-    return JsonMapper.shared()
-        .readTree(Command.run(last, cluster(), "status", job, "--json").out())
-        .path("state")
-        .asString();
+    var status =
+        JsonMapper.shared().readTree(Command.run(last, cluster(), "status", job, "--json").out());
+    return status.path("waitingFor").asString("").startsWith(BETWEEN_TRIES)
+        ? BETWEEN_TRIES
+        : status.path("state").asString();
   }
 
   private List<String> rows(String query) throws Exception {
