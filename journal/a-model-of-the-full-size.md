@@ -85,6 +85,14 @@ the week and none in the next night, where the fleet did the opposite. Both choi
 Two things were added after that commit: the platform's limit on running workers, and the cost of a result. With them, and the
 same policies, the next night took 61.7 s and $3.96.
 
+These runs had no part in the fitting. The model had 0.6.0's policies, and the fleet in the last two rows had 0.5.0's.
+
+| Run | Measured | Modelled |
+|---|---|---|
+| 16 workers on one quiet machine, as `--cloud` with the command's 1.1 s | 31.5 to 33.6 s | 31.4 s, and 33.3 at the p95 |
+| [The next night with workers of 1 GB](two-nights-of-forty-terabytes.md) | 57.0 s and $1.72 | 64.3 s and $1.98 |
+| The week with them | 204.2 s and $9.48 | 218.6 s and $9.89 |
+
 ## Wrong guesses
 
 - **Needless backups were taken to come from waits for the store.** The first version had those waits, and made 3 such backups

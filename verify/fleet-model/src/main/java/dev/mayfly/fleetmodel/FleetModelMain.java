@@ -2,6 +2,7 @@ package dev.mayfly.fleetmodel;
 
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.times.JobTimes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,10 @@ public final class FleetModelMain implements Callable<Integer> {
   @Option(names = "--first-seed", description = "Default: 1.")
   private long firstSeed = 1;
 
-  @Option(names = "--attempts", description = "A CSV file for the first seed's attempts.")
+  @Option(
+      names = "--attempts",
+      description =
+          "A CSV file for the first seed's attempts. Its stages' decisions are printed too.")
   private @Nullable Path attempts;
 
   public static void main(String[] arguments) {
@@ -83,6 +87,9 @@ public final class FleetModelMain implements Callable<Integer> {
       Figures figures = run.toTheEnd();
       if (attempts != null && seed == firstSeed) {
         Files.write(attempts, linesOf(run));
+        for (JobTimes.Stage stage : run.times().stages()) {
+          System.out.printf("Stage %d, %s: %s%n", stage.number(), stage.name(), stage.decisions());
+        }
       }
       return figures;
     } catch (IOException | RuntimeException e) {

@@ -12,9 +12,11 @@ import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Prices;
+import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.report.TimeReport;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.World;
 import java.time.Duration;
@@ -102,6 +104,12 @@ public final class Run {
   /** The leader's own timeline of the job. */
   public List<Attempt> attempts() {
     return leader.core.attempts(client.job()).orElseThrow();
+  }
+
+  /** The leader's table of where the job's time went. Modelled workers send no accounts. */
+  public JobTimes times() {
+    return TimeReport.of(
+        leader.core.recordOf(client.job()).orElseThrow(), leader.now().toEpochMilli());
   }
 
   /** The leader's status of the job. */

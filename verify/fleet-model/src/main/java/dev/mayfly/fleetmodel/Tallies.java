@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.times.JobTimes;
-import dev.mayfly.scheduler.core.report.TimeReport;
 import dev.mayfly.simulation.world.World;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,7 @@ final class Tallies {
     this.run = run;
     this.job = job;
     this.attempts = attempts;
-    times = TimeReport.of(run.leader.core.recordOf(job.id()).orElseThrow(), job.endedAt());
+    times = run.times();
   }
 
   Figures figures(double dollars) {
