@@ -121,7 +121,10 @@ final class Backlog {
       LiveAttempt attempt = task.lease() == null ? null : executors.holder(task.lease()).attempt();
       if (attempt != null) {
         double own = 1000 * attempt.headway.pace().weight();
-        double reading = attempt.headway.secondsLeft(own > 0 ? own : taskRate, context.nowMs());
+        // A start says little of the pace.
+        boolean young = source.secondsSince(attempt.startedAtMs) < 2;
+        double speed = young || own == 0 ? Math.max(own, taskRate) : own;
+        double reading = attempt.headway.secondsLeft(speed, context.nowMs());
         // The wait so far counts against it, so one that falls behind costs at most what it saves.
         double awaited = Math.min(waited, source.secondsSince(attempt.startedAtMs));
         seconds = Math.max(seconds, START_SECONDS + reading + awaited);
@@ -158,9 +161,11 @@ final class Backlog {
     return merges.free().size() + open.stream().mapToInt(Work::inputs).sum();
   }
 
-  /** A checkpoint adds to the bytes, so it is worth asking for only if the store would idle. */
+  /** A checkpoint adds to the bytes, so it is worth asking for only if the store keeps up. */
   int roomForFlushes() {
-    return unread <= storeRate * QUEUED_SECONDS
+    double queued =
+        (unread + (double) batches.bytes()) / storeRate + batches.left() / readsPerSecond;
+    return unread <= storeRate * QUEUED_SECONDS && 2 * queued < source.even
         ? Math.min(writes.room(), context.settings.speeds().writesPerSecond() / 8)
         : 0;
   }

@@ -173,9 +173,13 @@ final class Batches {
       bytes += segment.getSize();
     }
     boolean full = room < 0 || isLong(batch, bytes, Math.max(least, inTime));
+    // With a quick store, the sooner the trial is over the better.
+    boolean trialIsUrgent = onTrial() && Double.isInfinite(sure);
     double wanted =
         Math.clamp(
-            Math.min(readable / 5, sure), least, (double) PATIENT_GAIN * (double) outputBytes);
+            Math.min(trialIsUrgent ? 0 : readable / 5, sure),
+            least,
+            (double) PATIENT_GAIN * (double) outputBytes);
     boolean worthIt =
         shrinks ? (tooMany || readable >= least) && (full || (double) bytes >= wanted) : tooMany;
     if (!worthIt || batch.size() < (full ? 2 : leastSegments)) {

@@ -17,6 +17,9 @@ final class Flushes implements Estimator {
   /** From the request until a merge has read the segment, at a store with room. */
   private static final double SAVE_AND_MERGE_SECONDS = 3;
 
+  /** Merges share the store with the last writes, and the hosts with the scan. */
+  private static final double MARGIN = 1.5;
+
   private static final double LEAST_SPREAD = 0.7;
 
   @Override
@@ -66,7 +69,7 @@ final class Flushes implements Estimator {
         .map(round -> round + SAVE_AND_MERGE_SECONDS)
         .allMatch(
             needed ->
-                stage.even <= 1.5 * spread(attempt) * needed
+                stage.even <= MARGIN * spread(attempt) * needed
                     && stage.even >= Math.min(LEAST_SPREAD * needed, LEAST_GAP_SECONDS));
   }
 

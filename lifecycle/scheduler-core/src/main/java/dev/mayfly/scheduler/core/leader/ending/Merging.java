@@ -39,7 +39,12 @@ record Merging(LeaderContext context, Recalls recalls) implements Estimator {
   /** The planner adds a level of mergers rather than have its readers make more requests. */
   private static final int DIRECT_READS = 3072;
 
-  private static final int MOST_ON_TRIAL = 4;
+  /** Until a merge has shown that rows shrink, so many may run, or one for so many slots. */
+  private static final int LEAST_ON_TRIAL = 4;
+
+  private static final int SLOTS_FOR_A_TRIAL = 50;
+
+  private record Planned(PlanMerge plan, Backlog.Work work) {}
 
   @Override
   public void offer(Forecast stage, Consumer<Option> options) {
@@ -54,7 +59,7 @@ record Merging(LeaderContext context, Recalls recalls) implements Estimator {
     if (stage.allFinished() && !now.late().isEmpty()) {
       offerDrops(now, options);
     } else {
-      offerRound(stage, backlog, 2 * wanted, now, options);
+      offerRound(possibleMerges(stage, backlog, 2 * wanted), backlog, now, options);
     }
     makeRoom(stage, backlog, wanted);
   }
@@ -87,21 +92,39 @@ record Merging(LeaderContext context, Recalls recalls) implements Estimator {
 
   /** One merge that outlasts its stage gains too little by itself, so all are offered together. */
   private void offerRound(
-      Forecast stage,
-      Backlog backlog,
-      int wantedTasks,
-      Backlog.Outcome without,
-      Consumer<Option> options) {
+      List<Planned> possible, Backlog backlog, Backlog.Outcome without, Consumer<Option> options) {
+    Backlog.Outcome with = backlog.outcomeWith(possible.stream().map(Planned::work).toList());
+    List<Planned> round =
+        possible.stream().filter(each -> each.work().seconds() <= with.cutOff()).toList();
+    if (round.isEmpty()) {
+      return;
+    }
+    options.accept(
+        new Option(
+            Action.MERGE,
+            Reason.SPARES_THE_READERS,
+            null,
+            without.end() - with.end(),
+            round.stream().mapToDouble(each -> each.work().bytes()).sum() / backlog.taskRate,
+            () -> {
+              round.forEach(
+                  each -> context.propose(LogRecord.newBuilder().setPlanMerge(each.plan())));
+              return true;
+            }));
+  }
+
+  private List<Planned> possibleMerges(Forecast stage, Backlog backlog, int wantedTasks) {
     Batches batches = backlog.batches;
-    List<PlanMerge> plans = new ArrayList<>();
-    List<Backlog.Work> round = new ArrayList<>();
-    int slots = context.settings.slots();
     // The stage's readers take this many segments at once.
-    int few = DIRECT_READS / Math.min(slots, 64);
+    int few = DIRECT_READS / Math.min(context.settings.slots(), 64);
     double inTime = backlog.taskRate * Math.max(SHORTEST_PART_SECONDS, stage.end / 2);
+    int mostOpen =
+        batches.onTrial()
+            ? Math.max(LEAST_ON_TRIAL, stage.slots / SLOTS_FOR_A_TRIAL)
+            : Integer.MAX_VALUE;
+    List<Planned> possible = new ArrayList<>();
     int tasks = openTasks(backlog);
-    while (tasks < wantedTasks
-        && !(batches.onTrial() && backlog.open.size() + plans.size() >= MOST_ON_TRIAL)) {
+    while (tasks < wantedTasks && backlog.open.size() + possible.size() < mostOpen) {
       List<ObjectRef> batch =
           batches.next(
               backlog.rate() * stage.end,
@@ -111,23 +134,12 @@ record Merging(LeaderContext context, Recalls recalls) implements Estimator {
       if (batch.isEmpty()) {
         break;
       }
-      plans.add(planOf(batch, partsOf(batch, stage, backlog), backlog.merges.stage()));
-      round.add(backlog.workOf(batch, plans.getLast().getParts()));
-      tasks += plans.getLast().getParts();
+      int parts = partsOf(batch, stage, backlog);
+      possible.add(
+          new Planned(planOf(batch, parts, backlog.merges.stage()), backlog.workOf(batch, parts)));
+      tasks += parts;
     }
-    if (!plans.isEmpty()) {
-      options.accept(
-          new Option(
-              Action.MERGE,
-              Reason.SPARES_THE_READERS,
-              null,
-              without.end() - backlog.outcomeWith(round).end(),
-              round.stream().mapToDouble(Backlog.Work::bytes).sum() / backlog.taskRate,
-              () -> {
-                plans.forEach(plan -> context.propose(LogRecord.newBuilder().setPlanMerge(plan)));
-                return true;
-              }));
-    }
+    return possible;
   }
 
   private static int openTasks(Backlog backlog) {

@@ -27,6 +27,9 @@ public final class WriteAdmission {
   /** A write that so many rounds have passed is not waiting for its share. */
   private static final int ROUNDS = 6;
 
+  /** Several tasks each read a part of it, and a burst gets only about half of the store's rate. */
+  private static final double READS_FOR_A_SEGMENT = 7;
+
   private final LeaderContext context;
   private final WriteLimit limit = new WriteLimit();
   private final Map<LiveAttempt, Turn> writers = new HashMap<>();
@@ -85,12 +88,12 @@ public final class WriteAdmission {
     return limit.usualBytes();
   }
 
-  /** What the store takes for a segment of this size, to write it and to read it once. */
+  /** What the store takes for a segment of this size, to write it and to read it. */
   public double storeSecondsForASegment(double bytes) {
     ClusterSpeeds speeds = context.settings.speeds();
     return 2 * bytes / limit.capacity()
         + 1.0 / speeds.writesPerSecond()
-        + 1.0 / speeds.readsPerSecond();
+        + READS_FOR_A_SEGMENT / speeds.readsPerSecond();
   }
 
   /** For how long the first in line has waited for its turn, or zero if nobody waits. */
