@@ -216,6 +216,16 @@ class EndingTest {
   }
 
   @Test
+  void aLargeJobKeepsAWarmWorkerForAFaultInItsLastStage() {
+    startAShortLastStage(0);
+    rig.passSeconds(2);
+    working().getFirst().silent = true;
+    rig.pass(Duration.ofMillis(1700));
+    assertThat(working()).anyMatch(each -> each.grant.getBackup());
+    assertThat(rig.invocations).isEmpty();
+  }
+
+  @Test
   void aStageThatNothingWaitsForYetIsNotSplit() {
     rig.submit(ANA, scan(1, 20), stage(1), stage(1, 0, 1));
     List<ScriptedWorker> workers = rig.dial(2, 1);

@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,5 +28,17 @@ class ExpiryRateTest {
     }
 
     assertThat(rig.core.state().leases()).hasSize(WORKERS - 500);
+  }
+
+  @Test
+  void onALargeFleetAQuarterOfTheSlotsLeasesEndInASecond() {
+    Rig rig = new Rig(2400);
+    rig.submit(ANA, stage(2 * WORKERS));
+    rig.dial(2 * WORKERS, 0);
+    rig.failOver();
+
+    rig.pass(Settings.DEFAULTS.lease().plusSeconds(1));
+
+    assertThat(rig.core.state().leases()).hasSize(WORKERS);
   }
 }

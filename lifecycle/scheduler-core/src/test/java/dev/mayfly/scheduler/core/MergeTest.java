@@ -230,6 +230,25 @@ class MergeTest {
   }
 
   @Test
+  void mergesThatNeverMoveAreNotPlannedAgainAndAgainAfterTheLastTask() {
+    scan(WIDTH, true);
+    for (int round = 0; round < 4; round++) {
+      allCommit(Commit.Kind.PERIODIC, 20 * MB);
+      rig.passSeconds(1);
+    }
+    while (!working(0).isEmpty()) {
+      allCommit(Commit.Kind.FINISHED, 20 * MB);
+    }
+    for (int second = 0; second < 60 && working(2).isEmpty(); second++) {
+      rig.dial(rig.invocations.size(), 0);
+      working(1).forEach(each -> each.stuck = true);
+      rig.passSeconds(1);
+    }
+
+    assertThat(working(2)).hasSize(1);
+  }
+
+  @Test
   void largeSegmentsThatCannotShrinkAreNotMerged() {
     scan(WIDTH, false);
     IntStream.range(0, 20).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 20 * MB));

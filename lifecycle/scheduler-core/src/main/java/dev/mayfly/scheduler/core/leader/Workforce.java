@@ -28,6 +28,8 @@ final class Workforce {
   /** A store's request rate seldom leaves work for more readers of one exchange than this. */
   private static final int MOST_FOR_A_NEXT_STAGE = 512;
 
+  private static final int TASKS_FOR_A_SPARE = 100;
+
   private final LeaderContext context;
   private final Executors executors;
   private final FairQueue queue;
@@ -141,15 +143,17 @@ final class Workforce {
 
   /**
    * Workers that have finished a task of a job with more stages to come. A last stage of one task
-   * may be planning them.
+   * may be planning them. In its last stage, a large job keeps a few for backups.
    */
   private int wantedByNextStages() {
     int wanted = 0;
     for (Job job : context.state.activeJobs()) {
       List<Stage> all = job.stages();
-      if (!all.isEmpty() && (!all.getLast().ready() || all.getLast().taskCount() == 1)) {
-        int finished = all.stream().mapToInt(Stage::finishedCount).max().orElseThrow();
+      int finished = all.stream().mapToInt(Stage::finishedCount).max().orElse(0);
+      if (finished > 0 && (!all.getLast().ready() || all.getLast().taskCount() == 1)) {
         wanted += Math.min(finished, MOST_FOR_A_NEXT_STAGE);
+      } else if (finished > 0) {
+        wanted += Math.min(finished / TASKS_FOR_A_SPARE, all.getLast().leases().size());
       }
     }
     return wanted;

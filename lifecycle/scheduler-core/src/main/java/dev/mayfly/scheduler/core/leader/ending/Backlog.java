@@ -65,6 +65,9 @@ final class Backlog {
   /** What a burst of requests gets of the store's rate, beside the writes that it causes. */
   final double readsPerSecond;
 
+  /** For how long the stage has had only merges to wait for. */
+  final double waited;
+
   final List<Work> open;
 
   /** The bytes that planned merges have yet to read. */
@@ -99,6 +102,8 @@ final class Backlog {
     taskRate = ofMerges.speed() > 0 ? Math.min(free, ofMerges.speed()) : free;
     int byFleet = Math.max(slots / 4, slots - source.stage.leases().size());
     most = (int) Math.max(1, Math.min(byFleet, 2.5 * storeRate / free));
+    long sinceEndMs = Math.max(0, context.wallMs() - source.stage.lastEndedAtMs());
+    waited = source.allFinished() ? (double) sinceEndMs / 1000 : 0;
     open = merges.open().stream().map(merge -> workOf(merge, executors)).toList();
     unread = open.stream().mapToDouble(Work::unread).sum();
     readsPerSecond = READERS_PACE * speeds.readsPerSecond();
@@ -115,8 +120,6 @@ final class Backlog {
   private Work workOf(Merge merge, Executors executors) {
     double left = 0;
     double seconds = 0;
-    long sinceEndMs = Math.max(0, context.wallMs() - source.stage.lastEndedAtMs());
-    double waited = source.allFinished() ? (double) sinceEndMs / 1000 : 0;
     for (Task task : merge.tasks()) {
       LiveAttempt attempt = task.lease() == null ? null : executors.holder(task.lease()).attempt();
       if (attempt != null) {

@@ -157,7 +157,8 @@ public final class Decision {
     int workers = stage.job.workers;
     List<Option> options = new ArrayList<>();
     asked.forEach(estimator -> estimator.offer(stage, options::add));
-    options.removeIf(option -> !allowed.contains(option.action()) || option.surplus(workers) <= 0);
+    options.removeIf(
+        option -> !allowed.contains(option.action()) || !(option.surplus(workers) > 0));
     options.sort(Comparator.comparingDouble(option -> -option.surplus(workers)));
     Set<Task> served = new HashSet<>();
     for (Option option : options) {
@@ -177,9 +178,14 @@ public final class Decision {
             stage,
             _ ->
                 new Watch(
-                    stage,
-                    Math.min(stage.taskCount(), context.settings.slots()),
-                    lapses.computeIfAbsent(stage.job(), _ -> new Lapses())));
+                    stage, widthOf(stage), lapses.computeIfAbsent(stage.job(), _ -> new Lapses())));
+  }
+
+  /** A merging stage starts with no tasks, and may get a quarter of its source's slots. */
+  private int widthOf(Stage stage) {
+    return stage.spec().hasMerges()
+        ? Math.ceilDiv(widthOf(stage.job().stages().get(stage.index() - 1)), 4)
+        : Math.min(stage.taskCount(), context.settings.slots());
   }
 
   /** An attempt has become its task's holder. */

@@ -58,7 +58,8 @@ record Merging(LeaderContext context, Recalls recalls) implements Estimator {
     Backlog.Outcome now = backlog.outcomeWith(List.of());
     if (stage.allFinished() && !now.late().isEmpty()) {
       offerDrops(now, options);
-    } else {
+    } else if (backlog.waited < 2 * (now.end() - now.cutOff())) {
+      // Without that bound, merges that are dropped could be planned again for ever.
       offerRound(possibleMerges(stage, backlog, 2 * wanted), backlog, now, options);
     }
     makeRoom(stage, backlog, wanted);
