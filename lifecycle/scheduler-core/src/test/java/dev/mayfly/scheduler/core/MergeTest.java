@@ -16,6 +16,7 @@ import dev.mayfly.proto.RollBack;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobState;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -246,6 +247,30 @@ class MergeTest {
     }
 
     assertThat(working(2)).hasSize(1);
+  }
+
+  @Test
+  void noTaskYieldsForAMergeThatTheRequestBudgetHoldsBack() {
+    rig = new Rig(WIDTH, new ClusterSpeeds(625, 0, 4400, 2800, 30));
+    scan(WIDTH, true);
+    for (int second = 0; second < 20; second++) {
+      if (second == 0 || second == 9) {
+        IntStream.range(0, second + 1).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 20 * MB));
+      }
+      for (ScriptedWorker merger : working(1)) {
+        merger.positionsPerBeat = merger.grant.getEnd() / 10;
+        merger.storageReads += 5500;
+      }
+      rig.passSeconds(1);
+      for (ScriptedWorker worker : List.copyOf(rig.workers)) {
+        if (worker.inbox.removeIf(ToWorker::hasYield)) {
+          commit(worker, Commit.Kind.YIELDED, MB);
+        }
+      }
+    }
+
+    assertThat(rig.status(job).stages().get(1).tasks()).isGreaterThan(working(1).size());
+    assertThat(rig.status(job).counts().yields()).isLessThan(5);
   }
 
   @Test

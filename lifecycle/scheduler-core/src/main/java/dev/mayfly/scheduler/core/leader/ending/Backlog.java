@@ -112,7 +112,7 @@ final class Backlog {
             slots,
             merges.stage().spec().getMerges().getMostParts(),
             READERS_PACE * free,
-            storeRate,
+            READERS_PACE * storeRate,
             readsPerSecond,
             batches.mergedBytes());
   }

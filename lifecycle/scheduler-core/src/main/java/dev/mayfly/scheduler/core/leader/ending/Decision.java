@@ -63,12 +63,12 @@ public final class Decision {
     recalls = new Recalls(context, executors);
     referee = new Referee(context, executors, recalls);
     splits = new Splits(context, placement, writes);
-    merging = new Merging(context, recalls);
+    merging = new Merging(context, recalls, placement.reads);
     estimators =
         List.of(
             new Remedies(context, recalls, placement),
             splits,
-            new Twins(context, placement, timeToLossMs),
+            new Twins(context, placement, writes, timeToLossMs),
             new Flushes(),
             merging,
             new CoreShortage(context, executors, recalls));
@@ -95,9 +95,12 @@ public final class Decision {
       Roster roster = watch(stage).roster;
       roster.rotate();
       List<LiveAttempt> sample = roster.sample();
-      int excess = placement.reads.review(stage, sample, roster.countBy(sample));
-      for (excess = Math.min(excess, sample.size()); excess > 0; excess--) {
-        recalls.makeRoom(sample.stream());
+      placement.reads.review(stage, sample, roster.countBy(sample));
+      int width = placement.reads.width(stage);
+      // A merge that yielded would pass all its groups on twice.
+      if (stage.leases().size() > width && !stage.spec().hasMerges()) {
+        List<LiveAttempt> working = roster.working();
+        recalls.makeRoom(working.stream(), Math.max(0, working.size() - width));
       }
     }
     for (Forecast stage : forecast(job, running, spare).stages()) {

@@ -5,8 +5,8 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PlanMerge;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.executors.Recalls;
+import dev.mayfly.scheduler.core.leader.sharing.ReadBudget;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Merge;
 import dev.mayfly.scheduler.core.state.Stage;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * the stage's own tasks have finished, it offers to drop those that are not worth waiting for. If
  * the log is slow it may repeat a record, which is refused.
  */
-record Merging(LeaderContext context, Recalls recalls) implements Estimator {
+record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) implements Estimator {
   /** A worker's table holds this many groups of about 100 bytes for each of its megabytes. */
   private static final double ROWS_PER_MB = 4000;
 
@@ -189,18 +189,20 @@ record Merging(LeaderContext context, Recalls recalls) implements Estimator {
 
   /** The task that is furthest ahead gives up its slot, since it would idle at the end. */
   private void makeRoom(Forecast stage, Backlog backlog, int wanted) {
-    long coming =
-        backlog.merges.stage().leases().size()
-            + stage.stage.leases().size()
-            - stage.count(LiveAttempt::working);
-    long needed = Math.min(-(long) stage.spare, Math.min(wanted, openTasks(backlog)) - coming);
-    if (needed > 0) {
-      stage.inView.stream()
-          .filter(each -> each.working() && each.hasPaidItsWay() && each.headway.speed() > 0)
-          .filter(each -> stage.secondsLeft(each) > 2)
-          .sorted(Comparator.comparingDouble(stage::secondsLeft))
-          .limit(needed)
-          .forEach(each -> recalls.makeRoom(Stream.of(each)));
+    Stage merging = backlog.merges.stage();
+    // A task that the request budget holds back would not take the slot.
+    int lacking =
+        Math.min(Math.min(wanted, openTasks(backlog)), reads.width(merging))
+            - merging.leases().size();
+    if (lacking <= 0 || stage.spare >= 0) {
+      return;
     }
+    int leaving = stage.stage.leases().size() - stage.watch.roster.working().size();
+    stage.inView.stream()
+        .filter(each -> each.working() && each.hasPaidItsWay() && each.headway.speed() > 0)
+        .filter(each -> stage.secondsLeft(each) > 2)
+        .sorted(Comparator.comparingDouble(stage::secondsLeft))
+        .limit(Math.clamp(lacking - leaving, 0, -stage.spare))
+        .forEach(each -> recalls.makeRoom(Stream.of(each), 1));
   }
 }

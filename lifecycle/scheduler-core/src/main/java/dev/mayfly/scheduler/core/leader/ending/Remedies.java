@@ -201,7 +201,7 @@ record Remedies(LeaderContext context, Recalls recalls, Placement placement) imp
         attempt.holder.lapse();
         means.placement.update(attempt.holder);
       } else if (crowded) {
-        means.recalls.makeRoom(stage.inView.stream().filter(Doubt::runsWell));
+        means.recalls.makeRoom(stage.inView.stream().filter(Doubt::runsWell), 1);
       }
       return true;
     }

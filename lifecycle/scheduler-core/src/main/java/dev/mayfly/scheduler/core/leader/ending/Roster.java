@@ -116,6 +116,11 @@ final class Roster {
     return all.stream().filter(LiveAttempt::running).toList();
   }
 
+  /** The holders that have not been asked to yield. A sample would miss most that just were. */
+  List<LiveAttempt> working() {
+    return holders.stream().filter(LiveAttempt::working).toList();
+  }
+
   int unheldCount() {
     return stage.taskCount() - stage.finishedCount() - stage.leases().size();
   }

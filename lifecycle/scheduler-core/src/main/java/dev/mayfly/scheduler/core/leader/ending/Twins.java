@@ -5,9 +5,11 @@ import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.core.state.Task;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -17,7 +19,11 @@ import java.util.function.ToLongFunction;
  *
  * @param timeToLossMs the mean working time between a stage's lost workers
  */
-record Twins(LeaderContext context, Placement placement, ToLongFunction<Stage> timeToLossMs)
+record Twins(
+    LeaderContext context,
+    Placement placement,
+    WriteAdmission writes,
+    ToLongFunction<Stage> timeToLossMs)
     implements Estimator {
   /** While it has a twin, a task can neither save nor be split. */
   private static final double LONGEST_SECONDS = 5;
@@ -25,8 +31,8 @@ record Twins(LeaderContext context, Placement placement, ToLongFunction<Stage> t
   /** What any task takes, to fetch its code and to write its result. */
   private static final double LEAST_SECONDS = 0.5;
 
-  /** The part of its link that a task fills while it reads segments and handles their rows. */
-  private static final double PART_OF_THE_LINK = 0.5;
+  /** The part of its link, and of the store's requests, that a short stage gets. */
+  private static final double BURST_PACE = 0.5;
 
   private static final int BYTES_FOR_A_READ = 100;
 
@@ -59,18 +65,20 @@ record Twins(LeaderContext context, Placement placement, ToLongFunction<Stage> t
     }
   }
 
-  /** What a twin's requests delay the others. A payload lists the reads that were planned. */
+  /** What a twin's use of the store delays the others. A payload lists the planned reads. */
   private double storeSecondsFor(Task task) {
     Stage stage = task.stage();
     Blob payload = task.payload();
-    double listed =
-        (double) (payload.getInline().size() + payload.getStored().getLength()) / BYTES_FOR_A_READ;
-    double reads =
+    long listed = (payload.getInline().size() + payload.getStored().getLength()) / BYTES_FOR_A_READ;
+    long requests =
         stage.finishedCount() > 0
-            ? (double) (stage.tally(Tally.STORAGE_READS) + stage.tally(Tally.STORAGE_WRITES))
+            ? (stage.tally(Tally.STORAGE_READS) + stage.tally(Tally.STORAGE_WRITES))
                 / stage.finishedCount()
             : listed + stage.inputs().stream().mapToInt(Stage::taskCount).sum();
-    return stage.taskCount() == 1 ? 0 : reads / context.settings.speeds().readsPerSecond();
+    double seconds =
+        (double) requests / BURST_PACE / context.settings.speeds().readsPerSecond()
+            + (readsAnExchange(stage) ? bytesOf(task) : 0) / writes.storeBytesPerSecond();
+    return stage.taskCount() == 1 ? 0 : seconds;
   }
 
   private boolean start(LiveAttempt holder) {
@@ -83,17 +91,23 @@ record Twins(LeaderContext context, Placement placement, ToLongFunction<Stage> t
 
   /** Before any speed is known, only a task that reads other stages can be told to be short. */
   private double secondsFor(Task task, Forecast stage) {
-    Stage own = task.stage();
-    if (stage.pace.speed() > 0 || (own.inputs().isEmpty() && !own.plannedAtRunTime())) {
-      return Math.max(LEAST_SECONDS, stage.secondsLeft(task));
-    }
-    double bytes = task.weightLeft();
-    if (!own.inputs().isEmpty()) {
-      long written = own.inputs().stream().mapToLong(input -> input.tally(Tally.BYTES)).sum();
-      bytes = Math.min(bytes, (double) written / own.taskCount());
-    }
-    return LEAST_SECONDS
-        + bytes / PART_OF_THE_LINK / context.settings.speeds().linkBytesPerSecond();
+    return stage.pace.speed() > 0 || !readsAnExchange(task.stage())
+        ? Math.max(LEAST_SECONDS, stage.secondsLeft(task))
+        : LEAST_SECONDS
+            + bytesOf(task) / BURST_PACE / context.settings.speeds().linkBytesPerSecond();
+  }
+
+  private static boolean readsAnExchange(Stage stage) {
+    return !stage.inputs().isEmpty() || stage.plannedAtRunTime();
+  }
+
+  /** A task that was planned from measured sizes has its bytes as its weight. */
+  private static double bytesOf(Task task) {
+    List<Stage> inputs = task.stage().inputs();
+    double written = (double) inputs.stream().mapToLong(input -> input.tally(Tally.BYTES)).sum();
+    return inputs.isEmpty()
+        ? task.weightLeft()
+        : Math.min(task.weightLeft(), written / task.stage().taskCount());
   }
 
   /** Whether a holder has a twin, and has not turned out to be long after all. */

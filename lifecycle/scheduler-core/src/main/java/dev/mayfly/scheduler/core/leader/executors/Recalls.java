@@ -167,12 +167,13 @@ public final class Recalls {
     return Math.min(millis, context.settings.lease().toMillis());
   }
 
-  /** Frees the slot of the cheapest of these attempts, if one can be stopped without a setback. */
-  public void makeRoom(Stream<LiveAttempt> peers) {
+  /** Frees the slots of the cheapest of these attempts that can be stopped without a setback. */
+  public void makeRoom(Stream<LiveAttempt> peers, int slots) {
     peers
         .filter(each -> each.working() && each.hasPaidItsWay())
-        .min(CHEAPEST_FIRST)
-        .ifPresent(this::askToYield);
+        .sorted(CHEAPEST_FIRST)
+        .limit(slots)
+        .forEach(this::askToYield);
   }
 
   /** Has the attempt save, and gives its worker no other task. */

@@ -85,11 +85,13 @@ public final class ReadBudget {
     return scan == null ? 0 : scan.parked.size();
   }
 
-  /** Hears a sample of a stage's running attempts, and returns how many of all should give way. */
-  public int review(Stage stage, List<LiveAttempt> sample, int now) {
+  /** Hears a sample of a stage's running attempts, and sets its width. */
+  public void review(Stage stage, List<LiveAttempt> sample, int now) {
     double seconds = sample.stream().mapToDouble(each -> each.reads.seconds()).sum();
-    if (!stage.inputs().isEmpty() || seconds == 0) {
-      return 0;
+    // A level of mergers has no inputs either, since its payloads list its reads.
+    boolean isLevel = stage.plannedAtRunTime() && stage.spec().getMinSplit() == 0;
+    if (!stage.inputs().isEmpty() || isLevel || seconds == 0) {
+      return;
     }
     Scan scan = scans.computeIfAbsent(stage, _ -> newScan());
     measure(scan, sample, now, seconds);
@@ -105,8 +107,6 @@ public final class ReadBudget {
       int unfinished = stage.taskCount() - stage.finishedCount();
       scan.width = (int) Math.max(unfinished, budget() / scan.readsEach / WARMING);
     }
-    long working = sample.stream().filter(LiveAttempt::working).count() * now / sample.size();
-    return (int) Math.max(0, working - scan.width);
   }
 
   private void measure(Scan scan, List<LiveAttempt> sample, int workers, double seconds) {
