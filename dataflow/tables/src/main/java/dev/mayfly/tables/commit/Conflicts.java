@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * library's own checks are not used, since each must be asked for and each takes only one filter.
  */
 final class Conflicts {
-  private static final int CONCURRENT_COMMITS = 8;
+  private static final int CONCURRENT_COMMITS = 16;
 
   private record Step(@Nullable Snapshot parent, Snapshot commit) {
 
@@ -146,8 +146,15 @@ final class Conflicts {
   }
 
   private Stream<Change> changes(boolean compactions, FileChoice files) {
-    return steps.stream()
-        .filter(step -> step.compacts() == compactions)
+    List<Step> chosen = steps.stream().filter(step -> step.compacts() == compactions).toList();
+    // A snapshot keeps its list once it is read. Each step would wait for two lists in turn.
+    chosen.stream()
+        .limit(CONCURRENT_COMMITS)
+        .flatMap(step -> Stream.concat(Stream.ofNullable(step.parent()), Stream.of(step.commit())))
+        .distinct()
+        .gather(Gatherers.mapConcurrent(2 * CONCURRENT_COMMITS, files::manifestsOf))
+        .forEach(_ -> {});
+    return chosen.stream()
         .gather(
             Gatherers.mapConcurrent(
                 CONCURRENT_COMMITS, step -> Change.between(step.parent(), step.commit(), files)));

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
@@ -44,11 +45,15 @@ public final class MetadataFiles implements FileIO {
 
   private static final int CONCURRENT_READS = 64;
 
+  /** A commit looks at the same manifests for conflicts, for its files and to write them again. */
+  private static final long MOST_KEPT_BYTES = 32 << 20;
+
   private final transient FileSource source;
   private final transient @Nullable TaskContext task;
   private final String bucket;
   private final transient Map<String, byte[]> written = new ConcurrentHashMap<>();
-  private final transient Map<String, byte[]> readAhead = new ConcurrentHashMap<>();
+  private final transient Map<String, byte[]> kept = new ConcurrentHashMap<>();
+  private final transient AtomicLong keptBytes = new AtomicLong();
 
   private MetadataFiles(FileSource source, @Nullable TaskContext task, String bucket) {
     this.source = source;
@@ -125,18 +130,24 @@ public final class MetadataFiles implements FileIO {
     return written.containsKey(location);
   }
 
-  /** Reads these at once and keeps them, for a caller that would read one after the other. */
+  /** Reads these at once, for a commit that would read one after the other. */
   public void readAhead(List<String> locations) {
     locations.stream()
-        .filter(location -> !hasWritten(location) && !readAhead.containsKey(location))
-        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, each -> Map.entry(each, stored(each))))
-        .forEach(file -> readAhead.put(file.getKey(), file.getValue()));
+        .filter(location -> !hasWritten(location) && !kept.containsKey(location))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, this::newInputFile))
+        .forEach(_ -> {});
   }
 
   @Override
   public InputFile newInputFile(String location) {
-    byte[] known = written.getOrDefault(location, readAhead.get(location));
-    return new InMemoryInputFile(location, known == null ? stored(location) : known);
+    byte[] bytes = written.getOrDefault(location, kept.get(location));
+    if (bytes == null) {
+      bytes = stored(location);
+      if (task != null && keptBytes.addAndGet(bytes.length) <= MOST_KEPT_BYTES) {
+        kept.put(location, bytes);
+      }
+    }
+    return new InMemoryInputFile(location, bytes);
   }
 
   private byte[] stored(String location) {
