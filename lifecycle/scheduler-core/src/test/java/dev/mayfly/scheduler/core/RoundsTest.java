@@ -86,6 +86,26 @@ class RoundsTest {
   }
 
   @Test
+  void aMarkThatWentToAnotherDiskIsWrittenAgain() {
+    String mark = CatalogObjects.markKey("a", 0);
+    List<Effect.StorageWork> writes = new ArrayList<>();
+    rig.storageFails =
+        work -> {
+          if (work instanceof Effect.Put put && put.key().equals(mark)) {
+            writes.add(put);
+          } else if (work.equals(new Effect.FindKey(mark)) && writes.size() == 1) {
+            rig.lose(mark);
+          }
+          return false;
+        };
+    load("a");
+
+    assertThat(writes).hasSize(2);
+    assertThat(rig.objects).contains(mark);
+    assertThat(rig.core.state().catalog().unfiled()).isEmpty();
+  }
+
+  @Test
   void aRebuildReadsTheCopiesOfBothLevels() {
     tables = TableRig.beforeTheRaise();
     rig = tables.rig;

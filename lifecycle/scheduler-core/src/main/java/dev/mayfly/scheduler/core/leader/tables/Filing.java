@@ -57,7 +57,7 @@ final class Filing {
     private final CommitId last = catalog.unfiled().getLast().getCommit().getSummary().getId();
     private final BooleanSupplier unbroken = vouching.unbroken();
     private final Map<String, MessageLite> objects = new LinkedHashMap<>();
-    private boolean foundAll = true;
+    private boolean foundAll;
 
     /** An accepted loss replaces the catalog. */
     boolean isCurrent() {
@@ -67,9 +67,13 @@ final class Filing {
           && unbroken.getAsBoolean();
     }
 
+    Batch() {
+      catalog.unfiled().stream().map(UnfiledCommit::getCommit).forEach(this::add);
+    }
+
     /** No marker shows a disk that was there for one write alone, so each object is asked for. */
     void start() {
-      catalog.unfiled().stream().map(UnfiledCommit::getCommit).forEach(this::add);
+      foundAll = true;
       forEachObject(
           this::put,
           () -> vouching.markBefore(this::findAll, found -> vouching.look(() -> end(found))));
@@ -117,11 +121,12 @@ final class Filing {
           () -> then.accept(foundAll));
     }
 
+    /** Another try takes no newer commits, so a store that often fails can't hold all back. */
     private void end(boolean found) {
-      if (found && isCurrent()) {
+      if (!found) {
+        start();
+      } else if (isCurrent()) {
         context.propose(LogRecord.newBuilder().setCatalog(CatalogStep.newBuilder().setFiled(last)));
-      } else if (equals(batch)) {
-        batch = null;
       }
     }
   }
