@@ -27,6 +27,7 @@ import dev.mayfly.simulation.scheduler.Cluster;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.world.Fault;
 import dev.mayfly.simulation.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -52,8 +53,10 @@ public final class Statement {
   private final Bucket bucket;
   private final Oracle oracle;
   private final int number;
+  private final List<Statement> followers = new ArrayList<>();
   private int tries;
   private boolean done;
+  private boolean revoked;
 
   public Statement(World world, Cluster cluster, Bucket bucket, Oracle oracle, int number) {
     this.world = world;
@@ -64,7 +67,7 @@ public final class Statement {
   }
 
   public boolean isDone() {
-    return done;
+    return done && followers.stream().allMatch(Statement::isDone);
   }
 
   /** Plans, reserves, uploads and submits, and then watches the job. */
@@ -77,7 +80,7 @@ public final class Statement {
         writes
             && transaction.getWrites(0).getAction() == Action.COMMIT
             && !Plan.expires(transaction.getWrites(0));
-    String analyst = inserts && world.chance(0.3) ? "bo" : "ana";
+    String analyst = inserts && world.chance(isGranted(transaction) ? 0.7 : 0.3) ? "bo" : "ana";
     var caller = new Event.Caller(analyst, false);
     if (writes && world.chance(prepares ? 0.1 : 0.5)) {
       var key = new CommitKey(world.pick(KEYS), world.chance(0.85) ? "usual" : "other");
@@ -90,6 +93,11 @@ public final class Statement {
         Plan.ofTransaction(
             world, "statement-" + number + "-" + ++tries, analyst, transaction.build());
     submit(plan, null, prepares);
+  }
+
+  private boolean isGranted(TransactionSpec.Builder transaction) {
+    CatalogRecord table = cluster.anyCatalog().byId(transaction.getWrites(0).getId());
+    return number > APPENDING && table != null && table.getGrantsCount() > 0;
   }
 
   private void submit(Plan plan, @Nullable String resumes, boolean prepares) {
@@ -138,10 +146,7 @@ public final class Statement {
     transaction.addWrites(
         switch (choice) {
           case 0, 1, 2, 3 ->
-              write(table.getGrantsCount() == 0 ? Action.GRANT : Action.REVOKE, table)
-                  .setUser("bo")
-                  .addPrivileges(Right.SELECT)
-                  .addPrivileges(Right.INSERT);
+              right(table.getGrantsCount() == 0 ? Action.GRANT : Action.REVOKE, table);
           case 4 ->
               other == null
                   ? write(Action.RENAME, table).setNewName(otherName)
@@ -191,6 +196,14 @@ public final class Statement {
             request -> new Event.Cancel(request, new Event.Caller(plan.analyst(), false), job),
             _ -> {});
       }
+      boolean commits =
+          status
+              .filter(known -> known.stages().size() > 1 && known.stages().getLast().running() > 0)
+              .isPresent();
+      if (plan.analyst().equals("bo") && number > APPENDING && commits && !revoked) {
+        revoked = true;
+        revokeFrom(plan);
+      }
       world.after(world.between(100, 1500), () -> poll(plan, job, prepares));
     } else if (tries < MOST_TRIES
         && status.filter(JobStatus::canBeResumed).isPresent()
@@ -206,6 +219,30 @@ public final class Statement {
     } else {
       done = true;
     }
+  }
+
+  /**
+   * A job waits for its seal only for a moment, which a revocation at a random time hardly meets.
+   */
+  private void revokeFrom(Plan plan) {
+    CatalogRecord table =
+        cluster.anyCatalog().byId(plan.spec().getTransaction().getWrites(0).getId());
+    if (table != null) {
+      var revocation = new Statement(world, cluster, bucket, oracle, number);
+      followers.add(revocation);
+      revocation.tries = MOST_TRIES;
+      TransactionSpec transaction =
+          TransactionSpec.newBuilder().addWrites(right(Action.REVOKE, table)).build();
+      revocation.submit(
+          Plan.ofTransaction(world, "revocation-" + number, "ana", transaction), null, false);
+    }
+  }
+
+  private static WriteSpec.Builder right(Action action, CatalogRecord table) {
+    return write(action, table)
+        .setUser("bo")
+        .addPrivileges(Right.SELECT)
+        .addPrivileges(Right.INSERT);
   }
 
   private void call(Plan plan, LongFunction<Event> request, Consumer<String> then) {
