@@ -33,6 +33,9 @@ public final class TimelineArchive implements AutoCloseable {
   private static final Duration ROUND = Duration.ofMillis(200);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
 
+  /** One write at a time would keep up with only 20 jobs a second. */
+  private static final int AT_ONCE = 16;
+
   /** A job as it stands. A zombie that is refused after the end changes its timeline. */
   private record Ended(String job, long grants, long fenced) {}
 
@@ -88,21 +91,25 @@ public final class TimelineArchive implements AutoCloseable {
     try {
       List<Ended> ended = driver.query(TimelineArchive::recentlyEnded).get();
       written.retainAll(new HashSet<>(ended));
-      for (Ended each : ended) {
-        if (!written.contains(each)) {
-          Optional<JobRecord> record =
-              driver.query(core -> core.copyOf(each.job())).get().map(Supplier::get);
-          if (record.isPresent()) {
-            write(record.get());
-          }
-          written.add(each);
-        }
+      List<Ended> due = ended.stream().filter(each -> !written.contains(each)).toList();
+      for (int from = 0; from < due.size(); from += AT_ONCE) {
+        List<Ended> some = due.subList(from, Math.min(due.size(), from + AT_ONCE));
+        written.addAll(Lookups.inParallel(some, this::archive));
       }
       return true;
     } catch (IOException | ExecutionException e) {
       LOG.warn("timelines are not being stored: {}", e.getMessage());
       return false;
     }
+  }
+
+  private List<Ended> archive(Ended ended) throws IOException {
+    Optional<JobRecord> record =
+        Lookups.await(driver.query(core -> core.copyOf(ended.job()))).map(Supplier::get);
+    if (record.isPresent()) {
+      write(record.get());
+    }
+    return List.of(ended);
   }
 
   /** A swept job may be forgotten at any moment, and then nothing would delete its timeline. */
