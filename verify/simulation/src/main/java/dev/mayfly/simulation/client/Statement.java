@@ -83,7 +83,10 @@ public final class Statement {
     String analyst = inserts && world.chance(isGranted(transaction) ? 0.7 : 0.3) ? "bo" : "ana";
     var caller = new Event.Caller(analyst, false);
     if (writes && world.chance(prepares ? 0.1 : 0.5)) {
-      var key = new CommitKey(world.pick(KEYS), world.chance(0.85) ? "usual" : "other");
+      // The shared keys are soon spent, and a group needs riders whose keys are not.
+      String name =
+          number <= APPENDING && world.chance(0.6) ? "append-" + number : world.pick(KEYS);
+      var key = new CommitKey(name, world.chance(0.85) ? "usual" : "other");
       transaction.setKey(key.key()).setStatementHash(key.statementHash());
       cluster.request(
           request -> new Event.AskKey(request, caller, key),
@@ -190,7 +193,7 @@ public final class Statement {
               .filter(
                   known -> !known.stages().isEmpty() && known.stages().getLast().finished() == 1)
               .isPresent();
-      if (number <= APPENDING && awaitsItsSeal && world.chance(0.1)) {
+      if (number <= APPENDING && awaitsItsSeal && world.chance(0.2)) {
         // It may be riding in another job's commit.
         cluster.request(
             request -> new Event.Cancel(request, new Event.Caller(plan.analyst(), false), job),

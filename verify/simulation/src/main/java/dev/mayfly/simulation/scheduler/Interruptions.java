@@ -71,6 +71,7 @@ public final class Interruptions {
     for (int turn = 0; turn < 3; turn++) {
       new Interruptions(around).takeTheLogBack();
       new Interruptions(around).swapDisks();
+      new Interruptions(around).goBackDuringTheCheck();
     }
   }
 
@@ -137,6 +138,23 @@ public final class Interruptions {
     } else {
       stop();
     }
+  }
+
+  /** The backup has every marker, and lacks only the file. A key would give time for another. */
+  private void goBackDuringTheCheck() {
+    Bucket backup = bucket.copy();
+    NameSpec name = nameOf("unkeyed");
+    submit(
+        name.getName(),
+        TransactionSpec.newBuilder(),
+        WriteSpec.newBuilder().setName(name).setHead(Statement.emptyHead()));
+    world.after(world.between(0, COMMIT_MS / 10), () -> bucket.swapDisks(backup));
+    world.runUntil(world.nowMs() + COMMIT_MS);
+    CatalogRecord table = leader.core.state().catalog().served().byName(name);
+    Invariant.LOSS_IS_NOTICED.require(
+        table == null || bucket.get(table.getHead().getKey()).isPresent(),
+        () -> "a commit was served on a disk that lacks its file");
+    stop();
   }
 
   private void rebuild() {
