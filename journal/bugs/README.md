@@ -134,6 +134,7 @@ An entry may name more tests than this one.
 | [After a lost log, a retry said that an unchanged table had changed](retry-after-a-lost-log-claims-changed-input.md) | `LostHistoryTest.aRetryAfterALostLogKnowsWhetherItsTableHasChanged` |
 | [A filter missed rows whose bounds were of another type or unit](bounds-of-another-type-or-unit.md) | `ReworkedOutsideTablesTest` |
 | [Four kinds of sound Iceberg table were refused](sound-iceberg-tables-were-called-damaged.md) | `ReworkedOutsideTablesTest` |
+| [A worker's held-back word stopped the leader](held-back-word-stops-the-leader.md) | `KeyLookupTest.theWordOfAWorkerThatWasGivenUpMeanwhileIsDropped` |
 | [The page repeated a write after a reload](page-repeats-a-write-after-a-reload.md) | `AnalystsPageTest.aReloadForgetsNeitherTheLastWriteNorItsKey` |
 | [A `MERGE` that inserts was refused for a subquery in its `ON`](merge-on-with-a-subquery.md) | `OuterJoinSubqueriesTest` |
 | [On an old disk, a query blamed its table's metadata](old-disk-is-reported-as-damaged-metadata.md) | `FollowedPagesTest` |

@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.scheduler.api.JobState;
@@ -65,6 +66,27 @@ class KeyLookupTest {
 
     releaseLookups();
     assertThat(rig.status(job).state()).isEqualTo(spent ? JobState.SUCCEEDED : JobState.FAILED);
+  }
+
+  @Test
+  void theWordOfAWorkerThatWasGivenUpMeanwhileIsDropped() {
+    holdLookups();
+    String job = insert();
+    ScriptedWorker worker = tables.workerOf(job);
+    worker.fail(Failure.Cause.BAD_INPUT, "");
+    worker.silent = true;
+    worker.reset();
+    rig.passSeconds(15);
+    assertThat(rig.core.workers()).isEmpty();
+    worker.silent = false;
+    worker.dial(false);
+    tables.commit(job, 1, List.of());
+
+    rig.storageFails = _ -> false;
+    rig.passSeconds(90);
+
+    assertThat(rig.status(job).commit().outcome()).isEqualTo(Outcome.COMMITTED);
+    assertThat(worker.got(ToWorker.MessageCase.DISMISS)).isTrue();
   }
 
   @Test

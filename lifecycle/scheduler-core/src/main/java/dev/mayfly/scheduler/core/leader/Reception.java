@@ -150,7 +150,15 @@ record Reception(
     Job job = attempt.lease.task().job();
     Runnable step = () -> context.serve(job, () -> route(proxy, message));
     if (mayFailItsJob(message)) {
-      transactions.unlessRepeat(job, proxy, step);
+      transactions.unlessRepeat(
+          job,
+          proxy,
+          () -> {
+            // Its lease may have ended meanwhile, and its worker have come back with another proxy.
+            if (attempt.equals(proxy.attempt()) && proxy.equals(executors.byWorker(proxy.id()))) {
+              step.run();
+            }
+          });
     } else {
       step.run();
     }
