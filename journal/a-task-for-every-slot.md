@@ -53,6 +53,14 @@ and where one bucket is hot, since only the mergers' finer buckets could divide 
 By itself that took the 400 GB from 20.5 to 20.1 s, over 12 seeds. The fleet measured that step at 0.27 and 0.29 s. It gains nothing in a
 run that needs no level.
 
+## A level was taken for a scan
+
+Modelled timelines showed exactly half of a level's mergers giving their tasks back. A level has no declared inputs, since its payloads
+list its reads. So the leader's budget of reads took it for a scan of small files, and halved it at its first burst of requests. Each
+merger that yielded passed all its groups on twice. The budget now leaves alone a stage that was planned while the job ran and can't be
+split. By itself that took the 400 GB from 20.2 to 18.5 s, over 8 seeds. With 50 million accounts on 1,000 workers, the next night went from
+75.6 to 68.5 s over 4 seeds, although its worst seed rose from 79.9 to 83.7. The usual next night on S3 did not change.
+
 ## What was not changed
 
 | Idea | Found |
