@@ -47,6 +47,23 @@ class ReadBudgetTest {
   }
 
   @Test
+  void mergersWhosePayloadsListTheirReadsAreNotTakenForAScan() {
+    String job = rig.submit(ANA, scan(1, 1));
+    rig.dial(rig.invocations.size(), 0);
+    ScriptedWorker planner = working().getFirst();
+    Commit.Builder result = planner.prepare(Commit.Kind.FINISHED, planner.grant.getEnd());
+    planner.working = false;
+    planner.send(
+        result.setCheckpoint(
+            result.getCheckpoint().toBuilder().addPlan(scan(60, 20).setMinSplit(0))));
+
+    run(12);
+
+    assertThat(workersOf(job)).isEqualTo(60);
+    assertThat(rig.status(job).counts().yields()).isZero();
+  }
+
+  @Test
   void twoScansShareTheRateAndTheLastGetsItAll() {
     String first = rig.submit(ANA, scan(20, 200));
     run(10);
