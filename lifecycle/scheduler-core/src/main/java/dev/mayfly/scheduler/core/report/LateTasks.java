@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class LateTasks {
   private static final int NAMED = 3;
   private static final int LONGEST_DESCENT = 20;
+  private static final long LONG_WAIT_MS = 1000;
   private static final int NAMED_DECISIONS = 3;
   private static final int HOST_CHARACTERS = 60;
 
@@ -191,7 +192,7 @@ final class LateTasks {
         Math.min(ownMs - usualMs, (long) ((work - 1) * (double) usualMs)),
         String.format(
             Locale.ROOT,
-            "It had %.1f times the typical task's work: %,d rows and %,.1f MB in, %,d rows out.",
+            "It had %.2f times the typical task's work: %,d rows and %,.1f MB in, %,d rows out.",
             work,
             story.useful().rowsIn(),
             (double) story.useful().bytesIn() / 1e6,
@@ -209,7 +210,7 @@ final class LateTasks {
     }
     String awaited = mishap.attempt().stalledOn();
     String at = " at " + seconds(mishap.toMs());
-    String cost = ", which cost " + seconds(lostMs) + ".";
+    String cost = ", which cost " + seconds(lostMs) + "." + waitAfter(mishap, story);
     String worker = "Its worker on " + hostOf(mishap);
     if (mishap.endedAs(Ending.FAILED, Ending.INVALID)) {
       return new Reason(Cause.FAILURE, lostMs, "An attempt failed" + at + cost);
@@ -229,6 +230,20 @@ final class LateTasks {
             ? " fell behind, and a backup took over"
             : mishap.endedAs(Ending.STUCK) ? " stood still, and was replaced" : " was lost";
     return new Reason(Cause.LOST_WORKER, lostMs, worker + fate + at + cost);
+  }
+
+  /** Says so if the task then went without a worker for long. */
+  private static String waitAfter(Span mishap, TaskStory story) {
+    long nextMs =
+        story.spans().stream()
+            .filter(span -> !span.equals(mishap) && span.toMs() >= mishap.toMs())
+            .mapToLong(Span::fromMs)
+            .min()
+            .orElse(mishap.toMs());
+    long waitedMs = nextMs - mishap.toMs();
+    return waitedMs > LONG_WAIT_MS
+        ? " Of that, it waited " + seconds(waitedMs) + " for a slot."
+        : "";
   }
 
   private Reason lateStart(TaskStory story) {

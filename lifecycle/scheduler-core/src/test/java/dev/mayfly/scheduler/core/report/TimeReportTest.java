@@ -163,7 +163,7 @@ class TimeReportTest {
 
     assertThat(late().cause()).isEqualTo(Cause.MORE_WORK);
     assertThat(late().lostMs()).isEqualTo(20_000);
-    assertThat(late().why()).startsWith("It had 3.0 times the typical task's work");
+    assertThat(late().why()).startsWith("It had 3.00 times the typical task's work");
   }
 
   @Test
@@ -187,6 +187,14 @@ class TimeReportTest {
     assertThat(late().lostMs()).isEqualTo(10_000);
     assertThat(late().why())
         .isEqualTo("Its worker on h%s20 was lost at 15.0 s, which cost 10.0 s.");
+  }
+
+  @Test
+  void aLostWorkersTaskSaysHowLongItThenHadNoSlot() {
+    add(LATE, 1, 5, "EXPIRED", USUAL.times(0.4), null);
+    add(LATE, 11, 21, "FINISHED", USUAL, null);
+
+    assertThat(late().why()).endsWith("which cost 10.0 s. Of that, it waited 6.0 s for a slot.");
   }
 
   @Test
