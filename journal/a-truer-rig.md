@@ -59,9 +59,19 @@ scheduler probably finished handshakes that nobody waited for, while it did not 
 Handshakes now have threads of their own, take the newest first, and skip closed connections. The simulated workers' own
 side moved off their loops too. The same run then ended with 379 lost leases, on a machine whose load was twice its cores.
 
-That is no measure of what a leader can hold. By arithmetic, 10,000 workers that redial after a failover need at least 10
-CPU-seconds of the new leader, so on four cores they can't all be back within the goal of 3 s. Resumed sessions, or
-a native TLS library, are the next things to try.
+These are single runs with `--tasks 20000 --seed 1` on a quiet machine of 32 cores, which the schedulers and the simulated
+workers share. Cells have the build before that change, and then a later one, which also has the new end of a stage.
+
+| Simulated workers | Second attempts at the start | Seconds until all are back after the leader's death | Second attempts then |
+|---|---|---|---|
+| 10,000 without TLS | 0, 0 | 1.5, 1.8 | 0, 0 |
+| 3,000 with TLS | 27, 1 | 2.0, 1.9 | 77, 0 |
+| 10,000 with TLS | Over 4,800, and 16 | Not reached | |
+
+**With TLS, neither run of 10,000 ended its second job within the 80 s that it was given,** where the whole run without TLS
+took 21 s. The cause is not known, and may be the simulated workers', which share one process. It must be found before a
+fleet of 10,000 runs with TLS. By arithmetic, so many redials need at least 10 CPU-seconds of a new leader, so on four cores
+they can't all be back within 3 s. Resumed sessions, or a native TLS library, are the next things to try.
 
 ## The idle fleet
 
@@ -81,4 +91,5 @@ and the report says how many seconds lay outside its jobs. A job's table and tim
 
 The capacity benchmark took the last job of a list that has the newest first. So its count "after the leader's death" was
 that of the start. It now asks for its own job, and counts grants, which the log has, and not the attempts that a new
-leader happens to remember. The manual's two zeros for simulated workers came from the old count, and are taken out.
+leader happens to remember. The manual's two zeros for simulated workers came from the old count. That of 10,000 was measured again, and is still
+zero. That of 18,000 is taken out.
