@@ -69,8 +69,10 @@ workers share. Cells have the build before that change, and then a later one, wh
 | 10,000 with TLS | Over 4,800, and 16 | Not reached | |
 
 **With TLS, neither run of 10,000 ended its second job within the 80 s that it was given,** where the whole run without TLS
-took 21 s. The cause is not known, and may be the simulated workers', which share one process. It must be found before a
-fleet of 10,000 runs with TLS. By arithmetic, so many redials need at least 10 CPU-seconds of a new leader, so on four cores
+took 21 s. The cause is not known, and two leads point at the benchmark. It waits two minutes for each task's
+acknowledgement, which a worker that redials into its next grant may never hear, and the run of 2,000 failed in that wait. And
+its workers then kept the descriptors of abandoned handshakes for 3 s, which has since been mended. The cause must be found
+before a fleet of 10,000 runs with TLS. By arithmetic, so many redials need at least 10 CPU-seconds of a new leader, so on four cores
 they can't all be back within 3 s. Resumed sessions, or a native TLS library, are the next things to try.
 
 ## The idle fleet

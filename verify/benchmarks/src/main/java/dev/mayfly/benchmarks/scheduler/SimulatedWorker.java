@@ -259,9 +259,11 @@ final class SimulatedWorker {
     }
   }
 
+  /** Beneath any TLS, which would keep the descriptor of an abandoned handshake for 3 s. */
   private static void close(@Nullable Channel channel) {
     if (channel != null) {
-      var _ = channel.close();
+      ChannelHandlerContext secured = channel.pipeline().context(SslHandler.class);
+      var _ = secured == null ? channel.close() : secured.close();
     }
   }
 
