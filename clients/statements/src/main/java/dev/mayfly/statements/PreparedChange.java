@@ -2,6 +2,7 @@ package dev.mayfly.statements;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.submit.NoJobNeeded;
 import dev.mayfly.client.submit.Submission;
@@ -12,7 +13,11 @@ import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,8 +34,10 @@ public final class PreparedChange implements TryPlanner {
   /** Makes the submit of each try. */
   @FunctionalInterface
   interface Submissions {
-    /** If its plan is only the job's first phase, {@code rest} is told what submits the others. */
-    Submission after(EarlierTry earlier, Consumer<Follower> rest);
+    /**
+     * Each planning tells {@code rest} what submits the job's later phases, or null if it has none.
+     */
+    Submission after(EarlierTry earlier, Consumer<@Nullable Follower> rest);
   }
 
   /** Stops the submit of a change that turns out to have nothing to commit. */
@@ -67,14 +74,56 @@ public final class PreparedChange implements TryPlanner {
   public Outcome start(
       EarlierTry before, UnaryOperator<Submission> options, Consumer<String> reserved)
       throws IOException {
-    AtomicReference<@Nullable Follower> rest = new AtomicReference<>();
-    Outcome first =
-        startJob(before, earlier -> submissions.after(earlier, rest::set), options, reserved);
-    Follower sender = rest.get();
-    if (sender == null || !(first instanceof Outcome.Change(_, JobStatus job)) || job.repeat()) {
+    Map<String, Follower> senders = new HashMap<>();
+    Outcome first = firstPhases(senders).start(before, options, reserved);
+    return first instanceof Outcome.Change(_, JobStatus job) && senders.containsKey(job.id())
+        ? new Outcome.Change(type, Objects.requireNonNull(senders.get(job.id())).follow(job))
+        : first;
+  }
+
+  /**
+   * Starts each try's job, and leaves under its id what submits the rest, if it has several phases.
+   */
+  private TryPlanner firstPhases(Map<String, Follower> senders) {
+    return (before, options, reserved) -> {
+      AtomicReference<@Nullable Follower> rest = new AtomicReference<>();
+      Outcome first =
+          startJob(before, earlier -> submissions.after(earlier, rest::set), options, reserved);
+      Follower sender = rest.get();
+      if (sender != null && first instanceof Outcome.Change(_, JobStatus job) && !job.repeat()) {
+        senders.put(job.id(), sender);
+      }
       return first;
+    };
+  }
+
+  /**
+   * Follows a job while another thread submits its phases. A mistake in one of those is thrown
+   * here.
+   */
+  private static JobStatus followBeside(@Nullable Follower sender, Follower follower, JobStatus job)
+      throws IOException {
+    if (sender == null) {
+      return follower.follow(job);
     }
-    return new Outcome.Change(type, sender.follow(job));
+    var sending = new FutureTask<>(() -> sender.follow(job));
+    Thread.ofPlatform().daemon().name("phases").start(sending);
+    try {
+      JobStatus followed = follower.follow(job);
+      try {
+        var _ = sending.get();
+      } catch (ExecutionException e) {
+        // Any other cause is the job's own failure by now.
+        if (e.getCause() instanceof RuntimeException mistake) {
+          throw mistake;
+        }
+      }
+      return followed;
+    } catch (InterruptedException e) {
+      throw Parallel.interrupted();
+    } finally {
+      sending.cancel(true);
+    }
   }
 
   private Outcome startJob(
@@ -148,12 +197,15 @@ public final class PreparedChange implements TryPlanner {
    * @throws StatementFailedException if its last try has failed
    */
   public Outcome.Finished commit(String name, Follower follower) throws IOException {
+    Map<String, Follower> senders = new HashMap<>();
+    TryPlanner planner = firstPhases(senders);
+    var tries = new Tries(client, job -> followBeside(senders.remove(job.id()), follower, job));
     while (true) {
-      Outcome outcome = start(EarlierTry.NONE, plain -> plain.named(name), _ -> {});
+      Outcome outcome = planner.start(EarlierTry.NONE, plain -> plain.named(name), _ -> {});
       if (!(outcome instanceof Outcome.Change started)) {
         return (Outcome.Finished) outcome;
       }
-      JobStatus job = new Tries(client, follower).finish(started.job(), _ -> this);
+      JobStatus job = tries.finish(started.job(), _ -> planner);
       if (job.state() == JobState.SUCCEEDED) {
         return finished(Objects.requireNonNull(job.commit()), job.repeat());
       } else if (!job.repeat()

@@ -136,7 +136,10 @@ public final class PreparedSql {
   }
 
   private PlannedTransaction plan(
-      StoreCatalog storage, @Nullable CommitKey key, EarlierTry earlier, Consumer<Follower> rest)
+      StoreCatalog storage,
+      @Nullable CommitKey key,
+      EarlierTry earlier,
+      Consumer<@Nullable Follower> rest)
       throws IOException {
     Place place = ((Statement.Change) script.statement()).target().place();
     boolean isRetry = !earlier.equals(EarlierTry.NONE);
@@ -164,7 +167,8 @@ public final class PreparedSql {
   }
 
   private PlannedTransaction firstPhase(
-      Planning planning, Phase first, int level, Consumer<Follower> rest) throws IOException {
+      Planning planning, Phase first, int level, Consumer<@Nullable Follower> rest)
+      throws IOException {
     if (file.isJoined() && level < PhaseStatus.LEVEL) {
       throw script
           .place()
@@ -175,7 +179,7 @@ public final class PreparedSql {
     }
     PlannedTransaction planned = first.plan();
     var sender = new PhaseSender(client, (storage, phase) -> planning.run(storage, phase::with));
-    rest.accept(planned.phase() == null ? job -> job : job -> sender.sendAfter(first, job));
+    rest.accept(planned.phase() == null ? null : job -> sender.sendAfter(first, job));
     return planned;
   }
 
@@ -297,7 +301,7 @@ public final class PreparedSql {
   }
 
   private Submission submission(
-      @Nullable CommitKey key, EarlierTry earlier, Consumer<Follower> rest) {
+      @Nullable CommitKey key, EarlierTry earlier, Consumer<@Nullable Follower> rest) {
     Submission.Transacting work =
         storage -> {
           PlannedTransaction planned = plan(storage, key, earlier, rest);
