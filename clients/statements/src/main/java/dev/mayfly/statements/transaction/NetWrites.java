@@ -72,7 +72,12 @@ final class NetWrites {
       // It is created under its last name, since the first may be in a schema that never commits.
       List<Noted> its = all.stream().filter(each -> each.id().equals(entry.id())).toList();
       all.removeAll(its);
-      its.forEach(each -> all.add(new Noted(each.id(), each.write().at(name))));
+      its.forEach(
+          each ->
+              all.add(
+                  new Noted(
+                      each.id(),
+                      each.write().of(name, each.write().id(), each.write().version()))));
     } else if (!entry.isTemporary()) {
       all.add(new Noted(entry.id(), write));
     }
@@ -88,8 +93,7 @@ final class NetWrites {
       if (creation.id() != null) {
         all.set(
             made,
-            new Noted(
-                creation.id(), write.at(creation.name()).of(creation.id(), creation.version())));
+            new Noted(creation.id(), write.of(creation.name(), creation.id(), creation.version())));
       }
       remove(entry, Write.Action.values());
     }
@@ -116,7 +120,8 @@ final class NetWrites {
       if (each.write().action() == Write.Action.CREATE) {
         ids.put(each.id(), Transaction.idOfWrite(result.size()));
       }
-      result.add(id == null ? each : new Noted(each.id(), each.write().of(id, 1)));
+      result.add(
+          id == null ? each : new Noted(each.id(), each.write().of(each.write().name(), id, 1)));
     }
     return result;
   }

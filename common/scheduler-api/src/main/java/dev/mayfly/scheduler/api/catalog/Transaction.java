@@ -32,7 +32,7 @@ public record Transaction(List<Read> reads, List<Write> writes, @Nullable Commit
             .map(
                 write ->
                     write.id() != null && write.id().startsWith(CREATED)
-                        ? write.of(job + write.id(), write.version())
+                        ? write.of(write.name(), job + write.id(), write.version())
                         : write)
             .toList(),
         key);

@@ -200,32 +200,13 @@ public record Write(
     return with(staged, viewReads, user, earlier, spared);
   }
 
-  /** The same, where its name meant another entry or version. */
-  public Write of(@Nullable String entry, long itsVersion) {
-    return new Write(
-        action,
-        name,
-        entry,
-        itsVersion,
-        kind,
-        head,
-        staged,
-        viewReads,
-        newName,
-        user,
-        privileges,
-        grantOption,
-        rolledBackTo,
-        sparedJobs);
-  }
-
-  /** The same, under another name. */
-  public Write at(EntryName other) {
+  /** The same, of another name, which meant that entry and version. */
+  public Write of(EntryName other, @Nullable String entry, long itsVersion) {
     return new Write(
         action,
         other,
-        id,
-        version,
+        entry,
+        itsVersion,
         kind,
         head,
         staged,
