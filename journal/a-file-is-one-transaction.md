@@ -65,8 +65,9 @@ hour, and with an old clock it may not replace newer rows. Telling a stamp from 
 gone.
 
 The notes of a failed send used to leave with its job, after about one night at the target's load. The leader now stores
-them in the bucket before it forgets the job. Storing them before the failure is reported would add a write to each
-failure and gain only the case of a lost log, whose notes are passed over anyway.
+them in the bucket as the job ends, and again before it forgets the job. I first stored them only then, believing that
+a lost log's notes are passed over anyway. That is so only if commits were lost too. The report of the failure does not
+wait for that write, so a log that is lost within that moment still takes the notes with it.
 
 ## A sender that has gone
 
@@ -82,6 +83,16 @@ it waits for a phase and its sender has been silent for 20 s. A send that had jo
 - Each phase numbers its statements from zero, so two phases that read one file shared its limit on bad records.
 - A kept planning task would have counted the later phases' stages as its own plan, for a resume to inherit. I found
   this and the last by reading.
+
+A tester, which was a model, then found five more in its first quarter of an hour:
+
+| Find | Fix |
+|---|---|
+| A plain `CREATE TABLE` under a temporary table's name made another temporary one, and stored nothing | It is refused, and so is any use of that name after its transaction |
+| A step stored the id of a private snapshot, from `$snapshots` | That read is refused |
+| A retry replaced newer rows after the log was lost | The notes are stored as the job ends |
+| A query's `--retry` missed a late file of a step that also read a temporary table | Such a step counts as reading all of its other tables |
+| A refused retry noted what it found under a name that the first send lacked, and so passed when it was sent again | Only the first failed send's notes count, and its time stands for every other name |
 
 ## What is left
 

@@ -9,9 +9,13 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.TableName;
+import dev.mayfly.sql.script.TableReference;
+import dev.mayfly.sql.script.Tokens;
 import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.statements.plan.StatementPlanner;
@@ -30,7 +34,7 @@ import java.util.stream.Stream;
 record EarlierInputs(Planning planning, List<Script> steps, String output) {
   List<String> in(StoreCatalog storage) throws IOException {
     List<String> inputs = new ArrayList<>();
-    for (Script step : steps) {
+    for (Script step : steps.stream().flatMap(EarlierInputs::withoutTemporaryTables).toList()) {
       try {
         inputs.addAll(planning.run(storage.aside(), catalog -> of(step, catalog)));
       } catch (SqlException | BadInputException e) {
@@ -40,6 +44,41 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
       }
     }
     return inputs;
+  }
+
+  /**
+   * Those have gone, so a step that names one counts as reading all of each other table that it
+   * names.
+   */
+  private static Stream<Script> withoutTemporaryTables(Script step) {
+    List<TableName> named =
+        step.settings().temporary().isEmpty()
+            ? List.of()
+            : UsedNames.in(step).read().stream().map(TableReference::name).toList();
+    if (named.stream().noneMatch(TableName::isTemporary)) {
+      return Stream.of(step);
+    }
+    Stream<String> declared =
+        step.tables().keySet().stream()
+            .filter(
+                name ->
+                    step.ownWords().stream()
+                        .anyMatch(
+                            word ->
+                                word.equalsIgnoreCase(name)
+                                    || word.equalsIgnoreCase(Tokens.quoteName(name))))
+            .map(Tokens::quoteName);
+    return Stream.concat(
+            declared, named.stream().filter(name -> !name.isTemporary()).map(TableName::quoted))
+        .map(
+            name ->
+                new Script(
+                    step.tables(),
+                    new Statement.Query(QueryText.of("SELECT * FROM " + name)),
+                    step.place(),
+                    step.settings(),
+                    List.of(),
+                    List.of()));
   }
 
   private List<String> of(Script step, CatalogReader catalog) throws IOException {

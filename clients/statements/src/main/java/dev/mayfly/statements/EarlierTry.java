@@ -45,6 +45,11 @@ public record EarlierTry(Map<String, String> origin) {
     return with(Map.of(RETRIES, ""));
   }
 
+  /** Whether its statement has been resumed or retried. */
+  boolean isLate() {
+    return origin.containsKey(RESUMES) || origin.containsKey(RETRIES);
+  }
+
   /** What keeps the next try from undoing newer work. */
   RetryGuard guard(Session session, Place place) {
     Instant now = session.clock().instant();
@@ -52,7 +57,7 @@ public record EarlierTry(Map<String, String> origin) {
     boolean isFree = session.replacesNewer() || origin.containsKey(REPLAYS);
     boolean sameDay = session.dayAt(then).equals(session.dayAt(now));
     return new RetryGuard(
-        !session.replacesNewer() && (origin.containsKey(RESUMES) || origin.containsKey(RETRIES)),
+        !session.replacesNewer() && isLate(),
         readings ->
             !isFree
                 && !then.equals(now)

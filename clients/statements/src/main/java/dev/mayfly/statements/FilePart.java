@@ -6,15 +6,17 @@ import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
+import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.plan.UsedNames;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -89,25 +91,32 @@ record FilePart(
     return key == null || place == 0 ? key : key + "#" + (place + 1);
   }
 
-  private static void refuseTemporaryTables(Script script) {
-    if (script.statement() instanceof Statement.Transaction) {
-      return;
+  /** A part may name only the temporary tables that it has made, which takes a transaction. */
+  private static void refuseTemporaryTables(Script part) {
+    boolean isTransaction = part.statement() instanceof Statement.Transaction;
+    Set<TableName> own = new HashSet<>();
+    for (Script step : isTransaction ? part.steps() : List.of(part)) {
+      if (!step.settings().temporary().isEmpty()) {
+        UsedNames.in(step).read().forEach(table -> requireOwn(table.name(), table.place(), own));
+      }
+      for (Target target : UsedNames.targetsOf(step.statement())) {
+        if (isTransaction
+            && (step.statement() instanceof Statement.CreateTable
+                || step.statement() instanceof Statement.CreateTableAs)) {
+          own.add(target.name());
+        }
+        requireOwn(target.name(), target.place(), own);
+      }
     }
-    Map<TableName, Place> names = new LinkedHashMap<>();
-    UsedNames.targetsOf(script.statement())
-        .forEach(target -> names.put(target.name(), target.place()));
-    if (!script.settings().temporary().isEmpty()) {
-      UsedNames.in(script).read().forEach(table -> names.putIfAbsent(table.name(), table.place()));
+  }
+
+  private static void requireOwn(TableName name, Place place, Set<TableName> own) {
+    if (name.isTemporary() && !own.contains(name)) {
+      throw place.error(
+          SqlException.Code.NOT_SUPPORTED,
+          "The temporary table %s lasts only as long as a transaction, and this statement is not in that. Only the changes of a file with a key, or those between BEGIN and COMMIT, can use it"
+              .formatted(name));
     }
-    names.forEach(
-        (name, place) -> {
-          if (name.isTemporary()) {
-            throw place.error(
-                SqlException.Code.NOT_SUPPORTED,
-                "The temporary table %s lasts only as long as a transaction, and this statement is in none. Only the changes of a file with a key, or those between BEGIN and COMMIT, can use it"
-                    .formatted(name));
-          }
-        });
   }
 
   /** What says which part of a text a job was made from. */

@@ -91,7 +91,8 @@ record KeyedSends(
     long timeMs = new EarlierTry(origin).clock().orElseThrow().toEpochMilli();
     try {
       // A closing has room for only a few notes, and the others go by its time.
-      Map<String, String> notes = new LinkedHashMap<>(found());
+      Map<String, String> notes =
+          new LinkedHashMap<>(new EarlierTry(origin).isLate() ? Map.of() : found());
       notes.putAll(origin);
       KeyTry left = KeyTry.of(key, timeMs, notes);
       // A key is closed once, so a try that knows more than the earlier ones takes another.

@@ -11,6 +11,7 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.KeptCommits;
+import dev.mayfly.tables.commit.PrivateCommit;
 import dev.mayfly.tables.commit.SameRows;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
@@ -267,6 +268,14 @@ public final class Table implements Snapshots {
    * sign.
    */
   public Optional<MetadataTable> metadataTable(String kind) {
+    Snapshot current = metadata.currentSnapshot();
+    if (kind.equals("snapshots")
+        && current != null
+        && current.summary().containsKey(PrivateCommit.USED)) {
+      throw new BadInputException(
+          "This transaction has written %s, which gets its snapshot only as it commits. Read $snapshots afterwards."
+              .formatted(name));
+    }
     isDescribedInAPlan = true;
     return new MetadataTables(this).named(kind);
   }

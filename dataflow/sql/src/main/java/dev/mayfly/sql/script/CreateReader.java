@@ -40,6 +40,14 @@ final class CreateReader {
     }
     IfExists ifExists = replaces ? IfExists.REPLACE : skips ? IfExists.SKIP : IfExists.FAIL;
     Target target = temporary ? names.temporaryTable() : names.target(kind);
+    if (!temporary && target.name().isTemporary()) {
+      throw target
+          .place()
+          .error(
+              SqlException.Code.NOT_SUPPORTED,
+              "%1$s is a temporary table of this file. Write TEMPORARY to make it again, or SCHEMA.%1$s for a stored one"
+                  .formatted(target.name()));
+    }
     return switch (kind) {
       case SCHEMA -> schema(target, ifExists);
       case VIEW -> view(target, ifExists);

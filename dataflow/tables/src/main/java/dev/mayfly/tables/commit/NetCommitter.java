@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link NetCommit} on one base. */
 final class NetCommitter {
-  /** In the summary of a private snapshot, what its statement read and replaced. */
-  private static final String USED = "mayfly.rows-used";
 
   private record Noted(List<Wanted> reads, Commit.Removal removal) implements Serializable {}
 
@@ -46,7 +44,7 @@ final class NetCommitter {
   static Map<String, String> summaryOf(RowsUsed used) throws IOException {
     byte[] noted =
         Closures.serialize(new Noted(List.copyOf(used.reads()), used.removal()), "A statement");
-    return Map.of(USED, Base64.getEncoder().encodeToString(noted));
+    return Map.of(PrivateCommit.USED, Base64.getEncoder().encodeToString(noted));
   }
 
   long earliestMs() {
@@ -58,7 +56,9 @@ final class NetCommitter {
     List<RowsUsed> uses =
         new ArrayList<>(List.of(new RowsUsed(commit.reads(), new Commit.Nothing(), List.of())));
     Snapshot start = last.currentSnapshot();
-    for (; start != null && start.summary().containsKey(USED); start = parentOf(start)) {
+    for (;
+        start != null && start.summary().containsKey(PrivateCommit.USED);
+        start = parentOf(start)) {
       uses.add(usedBy(start));
     }
     Change files =
@@ -95,7 +95,7 @@ final class NetCommitter {
           (Noted)
               Objects.requireNonNull(
                   Closures.deserialize(
-                      Base64.getDecoder().decode(step.summary().get(USED)),
+                      Base64.getDecoder().decode(step.summary().get(PrivateCommit.USED)),
                       Noted.class.getClassLoader()));
       return new RowsUsed(
           noted.reads(),

@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record PrivateCommit(List<JointCommit.Written> tables) implements LibraryCommit {
   /**
+   * In the summary of each private snapshot, and of no other, what its statement read and replaced.
+   */
+  public static final String USED = "mayfly.rows-used";
+
+  /**
    * What a phase has made.
    *
    * @param rows the count that its statements report

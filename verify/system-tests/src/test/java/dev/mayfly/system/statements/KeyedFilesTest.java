@@ -541,6 +541,8 @@ class KeyedFilesTest {
   @ValueSource(
       strings = {
         "CREATE OR REPLACE TABLE scratch AS SELECT * FROM total",
+        "CREATE TEMP TABLE t (day INT); CREATE OR REPLACE TABLE scratch AS SELECT * FROM t UNION"
+            + " ALL SELECT * FROM files",
         "CREATE OR REPLACE TABLE scratch AS SELECT day, localtimestamp AS seen FROM files",
         "CREATE MATERIALIZED VIEW IF NOT EXISTS scratch AS SELECT * FROM files; REFRESH"
             + " MATERIALIZED VIEW scratch"

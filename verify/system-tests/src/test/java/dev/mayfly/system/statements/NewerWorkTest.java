@@ -14,10 +14,12 @@ import dev.mayfly.statements.PreparedResume;
 import dev.mayfly.statements.StatementFailedException;
 import dev.mayfly.statements.Statements;
 import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -707,5 +709,24 @@ class NewerWorkTest {
     Command.run(cluster.folder(), "resume", job).assertSucceeded();
 
     assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "6");
+  }
+
+  @Test
+  void aRefusedRetryStaysRefusedThoughTheFirstSendDidNotNameItsTable() throws Exception {
+    Analyst sql = withTables();
+    Analyst keyed = sql.withKey("stays");
+    List<String> stored = cluster.keys("_mayfly/failed-sends/");
+    keyed.assertRefused("CREATE OR REPLACE TABLE typo AS SELECT * FROM missing", "missing");
+    Eventually.until(
+        "the bucket has the send, for a log that is lost",
+        () -> cluster.keys("_mayfly/failed-sends/").size() > stored.size());
+    sql.run(NEWER);
+
+    for (int send = 0; send < 3; send++) {
+      keyed.assertRefused(
+          "CREATE OR REPLACE TABLE t AS SELECT 5 AS n", ".t has been written since");
+    }
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
   }
 }

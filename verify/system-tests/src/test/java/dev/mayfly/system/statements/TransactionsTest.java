@@ -349,7 +349,8 @@ class TransactionsTest {
         "ALTER TABLE t EXECUTE optimize | lasts only as long as a transaction",
         "CREATE MATERIALIZED VIEW v AS SELECT * FROM t | lasts only as long as a transaction",
         "CREATE VIEW v AS SELECT * FROM t | would outlive",
-        "ALTER TABLE t RENAME TO u | be renamed"
+        "ALTER TABLE t RENAME TO u | be renamed",
+        "CREATE OR REPLACE TABLE t AS SELECT * FROM t | Write TEMPORARY"
       })
   void nothingThatOutlivesATemporaryTableMayNameIt(String last, String refusal) throws IOException {
     Analyst sql = withTables();
@@ -363,7 +364,11 @@ class TransactionsTest {
         .hasMessageContaining(refusal);
 
     sql.assertRefused(
-        "INSERT INTO facts VALUES 1; CREATE TEMP TABLE t (n INT)", "this statement is in none");
+        "INSERT INTO facts VALUES 1; CREATE TEMP TABLE t (n INT)", "this statement is not in that");
+    sql.assertRefused(
+        "BEGIN; INSERT INTO facts VALUES 1; CREATE TEMP TABLE t (n INT); COMMIT; BEGIN; DROP TABLE"
+            + " IF EXISTS t; COMMIT",
+        "this statement is not in that");
     assertThat(sql.rows("SELECT * FROM facts")).isEmpty();
   }
 
@@ -460,5 +465,17 @@ class TransactionsTest {
 
     assertThat(sql.statements().badRecordsOf(done)).isEqualTo(2);
     assertThat(sql.rows("SELECT * FROM facts")).containsExactly("4");
+  }
+
+  @Test
+  void noStepLearnsOfASnapshotThatWillNeverExist() throws IOException {
+    Analyst sql = withTables();
+    String noting = "INSERT INTO total SELECT snapshot_id FROM \"facts$snapshots\"";
+
+    sql.onDay(4).assertRefused("INSERT INTO facts VALUES 4; " + noting, "only as it commits");
+    sql.onDay(4).run(noting + "; INSERT INTO facts VALUES 4");
+
+    assertThat(sql.rows("SELECT day FROM facts UNION ALL SELECT * FROM total"))
+        .containsExactly("4");
   }
 }

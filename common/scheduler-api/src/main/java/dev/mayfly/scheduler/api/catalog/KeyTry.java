@@ -28,7 +28,7 @@ public record KeyTry(String statement, long clockMs, long sequence, Map<String, 
   /** In a note, this stands for the id if only a time is known. The time stands for the version. */
   public static final String AS_OF = "as-of";
 
-  /** In {@link #found}, this stands for every name whose note had no room. */
+  /** In {@link #found}, this stands for every name that has no note of its own. */
   public static final String REST = "rest";
 
   private static final Pattern START = Pattern.compile("(\\w+),(\\d{1,15}),(\\d{1,18})");
@@ -55,6 +55,7 @@ public record KeyTry(String statement, long clockMs, long sequence, Map<String, 
   /** The same try, as one that the log has known since some time. */
   public KeyTry loggedAt(long timeMs) {
     Map<String, String> dated = new TreeMap<>(found);
+    dated.putIfAbsent(REST, asOf(0));
     dated.replaceAll((_, note) -> note.equals(asOf(0)) ? asOf(timeMs) : note);
     return new KeyTry(statement, clockMs, sequence, dated);
   }

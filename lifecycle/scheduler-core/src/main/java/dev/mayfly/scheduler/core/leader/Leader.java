@@ -38,6 +38,7 @@ import dev.mayfly.scheduler.core.leader.tables.Transactions;
 import dev.mayfly.scheduler.core.report.Reports;
 import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.Change;
+import dev.mayfly.scheduler.core.state.FailedSends;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
@@ -346,6 +347,8 @@ public final class Leader {
         recovery.jobEnded(job);
         publisher.jobEnded(job);
         transactions.jobEnded(job);
+        FailedSends.of(context.state, job)
+            .ifPresent(send -> chores.runForAll(new Effect.Put(send.key(), send.bytes()), _ -> {}));
         context.emit(new Effect.JobEnded(job.id()));
       }
     }

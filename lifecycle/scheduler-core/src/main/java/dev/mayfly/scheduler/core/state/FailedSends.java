@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps what the failed sends of a key found, for as long as the key may be sent again. Each is
- * stored in the bucket before the log forgets its job.
+ * stored in the bucket as its job ends, and again before the log forgets that job.
  */
 public final class FailedSends {
   private static final int LEVEL = 7;

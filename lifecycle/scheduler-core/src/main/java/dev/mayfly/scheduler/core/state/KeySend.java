@@ -79,7 +79,8 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
     for (KeySend send : oldestFirst) {
       switch (send.end) {
         case OPEN, LOST -> {}
-        case FAILED -> send.notes.found().forEach(found::putIfAbsent);
+        // What a later one found under another name may already be newer work.
+        case FAILED -> found.putAll(found.isEmpty() ? send.notes.found() : Map.of());
         case SUCCEEDED -> found.keySet().removeIf(_ -> !isSpent);
         case UNDONE -> found.clear();
       }

@@ -161,7 +161,7 @@ record CatalogRoutes(
     KeySend last = sends.getLast();
     Map<String, String> found = new HashMap<>(KeySend.firstFound(sends, status.repeat() != null));
     if (!sends.stream().allMatch(send -> send.analyst().equals(call.caller().analyst()))) {
-      found.keySet().retainAll(names);
+      found.keySet().removeIf(name -> !names.contains(name) && !name.equals(KeyTry.REST));
     }
     return status.triedAt(
         last.notes().clockMs(),
