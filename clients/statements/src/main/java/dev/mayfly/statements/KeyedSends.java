@@ -89,28 +89,28 @@ record KeyedSends(
     }
     Map<String, String> origin = failed.resumption().origin();
     long timeMs = new EarlierTry(origin).clock().orElseThrow().toEpochMilli();
+    boolean isLate = new EarlierTry(origin).isLate();
     try {
-      // A closing has room for only a few notes, and the others go by its time.
-      Map<String, String> notes =
-          new LinkedHashMap<>(new EarlierTry(origin).isLate() ? Map.of() : found());
+      Map<String, String> notes = new LinkedHashMap<>(isLate ? Map.of() : found());
       notes.putAll(origin);
-      KeyTry left = KeyTry.of(key, timeMs, notes);
-      // A key is closed once, so a try that knows more than the earlier ones takes another.
-      String closed =
-          JobSource.clockKeyOf(JobSource.tagOf(key))
-              + KeyTry.tagOf(new TreeMap<>(left.found()).toString());
-      var _ =
-          client
-              .api()
-              .catalog()
-              .close(
-                  new CloseRequest(
-                      closed,
-                      System.currentTimeMillis(),
-                      Closing.refused(left.text(Closing.MOST_DETAIL))));
+      KeyTry all = KeyTry.of(key, timeMs, notes);
+      // A late try has only the first one's notes to hand on.
+      for (KeyTry part : isLate ? List.of(all) : all.inParts(Closing.MOST_DETAIL)) {
+        leave(key, part);
+      }
     } catch (IOException e) {
       failure.addSuppressed(e);
     }
+  }
+
+  private void leave(CommitKey sent, KeyTry notes) throws IOException {
+    // A key is closed once, so other notes take another.
+    String closed =
+        JobSource.clockKeyOf(JobSource.tagOf(sent))
+            + KeyTry.tagOf(new TreeMap<>(notes.found()).toString());
+    Closing closing = Closing.refused(notes.text(Closing.MOST_DETAIL));
+    var _ =
+        client.api().catalog().close(new CloseRequest(closed, System.currentTimeMillis(), closing));
   }
 
   private Map<String, String> found() throws IOException {

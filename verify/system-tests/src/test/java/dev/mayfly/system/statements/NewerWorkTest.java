@@ -729,4 +729,23 @@ class NewerWorkTest {
 
     assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
   }
+
+  @Test
+  void aFileThatFailsInPlanningIsGuardedUnderEveryNameThatItWrites() throws Exception {
+    Analyst sql = withTables();
+    StringBuilder file = new StringBuilder();
+    for (int view = 0; view < 6; view++) {
+      sql.run("CREATE VIEW v%d AS SELECT 3 AS day".formatted(view));
+      file.append("CREATE OR REPLACE VIEW v%d AS SELECT day FROM late;".formatted(view));
+    }
+    sql.withKey("views/undone").assertRefused(file.toString(), "late");
+    sql.run("CREATE OR REPLACE VIEW v5 AS SELECT 5 AS day");
+    sql.withKey("views/later").assertRefused(file.toString(), "late");
+    sql.run("CREATE TABLE late AS SELECT 4 AS day");
+
+    sql.withKey("views/undone").assertRefused(file.toString(), ".v5 has been created or replaced");
+    assertThat(sql.rows("SELECT day FROM v5")).containsExactly("5");
+    sql.withKey("views/later").run(file.toString());
+    assertThat(sql.rows("SELECT day FROM v5")).containsExactly("4");
+  }
 }

@@ -1,7 +1,9 @@
 package dev.mayfly.scheduler.api.catalog;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -57,7 +59,7 @@ public record KeyTry(String statement, long clockMs, long sequence, Map<String, 
     Map<String, String> dated = new TreeMap<>(found);
     dated.putIfAbsent(REST, asOf(0));
     dated.replaceAll((_, note) -> note.equals(asOf(0)) ? asOf(timeMs) : note);
-    return new KeyTry(statement, clockMs, sequence, dated);
+    return with(dated);
   }
 
   /** A short word that stands for a name. */
@@ -69,6 +71,31 @@ public record KeyTry(String statement, long clockMs, long sequence, Map<String, 
   public static String tagOf(String text) {
     UUID hash = UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8));
     return Long.toHexString(hash.getMostSignificantBits() ^ hash.getLeastSignificantBits());
+  }
+
+  /** Its notes, divided so that the {@link #text} of each part has room for all of its own. */
+  public List<KeyTry> inParts(int mostCharacters) {
+    List<KeyTry> parts = new ArrayList<>();
+    Map<String, String> part = new LinkedHashMap<>();
+    for (Map.Entry<String, String> note : new TreeMap<>(found).entrySet()) {
+      part.put(note.getKey(), note.getValue());
+      if (part.size() > 1 && with(part).text("", Integer.MAX_VALUE).length() > mostCharacters) {
+        part.remove(note.getKey());
+        parts.add(with(part));
+        part = new LinkedHashMap<>(Map.of(note.getKey(), note.getValue()));
+      }
+    }
+    parts.add(with(part));
+    return parts;
+  }
+
+  private KeyTry with(Map<String, String> notes) {
+    return new KeyTry(statement, clockMs, sequence, notes);
+  }
+
+  /** Whether both may be {@link #inParts parts} of one try, and so saw the same catalog. */
+  public boolean sawTheSameAs(KeyTry other) {
+    return clockMs == other.clockMs && sequence == other.sequence;
   }
 
   /** One word, with as many notes as fit, and one for the {@link #REST} if some do not. */

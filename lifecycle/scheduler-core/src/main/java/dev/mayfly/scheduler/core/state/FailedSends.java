@@ -30,8 +30,8 @@ public final class FailedSends {
   private static final String FOLDER = Layout.ROOT + "failed-sends/";
   private static final Pattern NAME = Pattern.compile(".*/(\\d{15})-(\\w+)-[^/]+");
 
-  /** Each try hands on the notes of those before it, so a user's later ones add little. */
-  private static final int READ_PER_USER = 4;
+  /** Only the first try counts, but one that had no job comes in parts of two names each. */
+  private static final int READ_PER_USER = 32;
 
   private FailedSends() {}
 

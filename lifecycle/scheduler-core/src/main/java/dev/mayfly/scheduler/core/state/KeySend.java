@@ -76,11 +76,17 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
    */
   public static Map<String, String> firstFound(List<KeySend> oldestFirst, boolean isSpent) {
     Map<String, String> found = new HashMap<>();
+    KeyTry first = null;
     for (KeySend send : oldestFirst) {
       switch (send.end) {
         case OPEN, LOST -> {}
-        // What a later one found under another name may already be newer work.
-        case FAILED -> found.putAll(found.isEmpty() ? send.notes.found() : Map.of());
+        case FAILED -> {
+          first = first == null || found.isEmpty() ? send.notes : first;
+          // What a later one found under another name may already be newer work.
+          if (send.notes.sawTheSameAs(first)) {
+            send.notes.found().forEach(found::putIfAbsent);
+          }
+        }
         case SUCCEEDED -> found.keySet().removeIf(_ -> !isSpent);
         case UNDONE -> found.clear();
       }
