@@ -19,11 +19,12 @@ record RowsUsed(List<Wanted> reads, Commit.Removal removal, List<DataFile> added
   }
 
   /**
-   * What it deletes, overwrites or rolls back. UPDATE and MERGE work on the rows that they find.
+   * What it deletes, overwrites, drops or rolls back. UPDATE and MERGE work on the rows that they
+   * find.
    */
   FileChoice erased(NextHead table) {
     if (removal instanceof Commit.Altered(List<TableChange> changes)
-        && changes.stream().anyMatch(TableChange.RollBack.class::isInstance)) {
+        && changes.stream().anyMatch(RowsUsed::erases)) {
       return table.holding(List.of(Wanted.EVERYTHING));
     }
     return removal instanceof Commit.Found || removal instanceof Commit.Deleted
@@ -34,6 +35,10 @@ record RowsUsed(List<Wanted> reads, Commit.Removal removal, List<DataFile> added
                         read.fields().contains(StoredField.PATH) || read.equals(Wanted.EVERYTHING))
                 .toList())
         : replaced(table);
+  }
+
+  private static boolean erases(TableChange change) {
+    return change instanceof TableChange.RollBack || change instanceof TableChange.DropColumn;
   }
 
   /** The same without conditions, for a table whose columns or partitions may be others. */

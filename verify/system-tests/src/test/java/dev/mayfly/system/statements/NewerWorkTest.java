@@ -748,4 +748,18 @@ class NewerWorkTest {
     sql.withKey("views/later").run(file.toString());
     assertThat(sql.rows("SELECT day FROM v5")).containsExactly("4");
   }
+
+  @Test
+  void aRetryDoesNotDropAColumnThatOthersHaveWrittenSince() throws IOException {
+    Analyst sql = withTables();
+    Analyst keyed = sql.withKey("column");
+    String file = "INSERT INTO uses SELECT * FROM late; ALTER TABLE t DROP COLUMN n";
+    keyed.assertRefused(file, "late");
+    sql.run("CREATE TABLE late AS SELECT 2 AS v");
+    sql.run(NEWER);
+
+    keyed.assertRefused(file, ".t has been written since");
+
+    assertThat(sql.rows("SELECT n FROM t")).containsExactlyInAnyOrder("0", "777");
+  }
 }
