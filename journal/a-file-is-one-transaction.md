@@ -84,7 +84,7 @@ it waits for a phase and its sender has been silent for 20 s. A send that had jo
 - A kept planning task would have counted the later phases' stages as its own plan, for a resume to inherit. I found
   this and the last by reading.
 
-A tester, which was a model, then found seven more in its first half hour:
+A tester, which was a model, then found eight more in its first half hour:
 
 | Find | Fix |
 |---|---|
@@ -95,6 +95,7 @@ A tester, which was a model, then found seven more in its first half hour:
 | A refused retry noted what it found under a name that the first send lacked, and so passed when it was sent again | Only the first failed send's notes count, and its time stands for every other name |
 | A send that failed in planning had room for two names' notes, and a time sees no replaced view or renamed table | It leaves as many closings as its notes need |
 | A retry dropped a column that others had written since | A dropped column counts as all of the table's rows |
+| An overwrite of an empty partition passed for a load, so a transaction that had read that partition doubled its rows | Its snapshot names its own table as used |
 
 Time still stands for a name that the first send did not write, as in a mended file or under `DROP SCHEMA … CASCADE`. The
 cure is for each entry to know the place in the catalog at which it got its name.

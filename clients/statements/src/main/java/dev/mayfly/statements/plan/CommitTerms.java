@@ -13,14 +13,22 @@ public final class CommitTerms {
 
   private CommitTerms() {}
 
-  /** The ids of the entries that it reads, and of those that it writes beside one. */
+  /**
+   * The ids of the entries that it reads, and of those that it writes beside one.
+   *
+   * @param onlyAppends if not, that table counts too: an overwrite of no rows looks like an append
+   */
   public static List<String> usedBeside(
-      @Nullable String table, List<Read> reads, List<Write> writes, int level) {
+      @Nullable String table,
+      boolean onlyAppends,
+      List<Read> reads,
+      List<Write> writes,
+      int level) {
     return level < LEVEL || table == null
         ? List.of()
         : Stream.concat(
                 reads.stream().map(Read::id),
-                idsIn(writes).stream().filter(id -> !id.equals(table)))
+                idsIn(writes).stream().filter(id -> !(onlyAppends && id.equals(table))))
             .distinct()
             .toList();
   }

@@ -104,7 +104,12 @@ public record DataflowPlanner(CatalogReader catalog, SqlSettings settings) {
             append(
                 result,
                 catalog.table(entry),
-                CommitTerms.usedBeside(entry.id(), binder.reads(), List.of(write), catalog.level()),
+                CommitTerms.usedBeside(
+                    entry.id(),
+                    /* onlyAppends= */ true,
+                    binder.reads(),
+                    List.of(write),
+                    catalog.level()),
                 targets.getFirst().place()),
             new Transaction(binder.reads(), List.of(write), key),
             List.of())

@@ -127,7 +127,12 @@ public final class StatementPlanner {
                           change instanceof Statement.Insert,
                           storage.clockReadings(),
                           catalog),
-                  CommitTerms.usedBeside(table.id(), step.reads(), draft.writes(), catalog.level()),
+                  CommitTerms.usedBeside(
+                      table.id(),
+                      rows.write().isAppend(),
+                      step.reads(),
+                      draft.writes(),
+                      catalog.level()),
                   List.of());
       graph =
           binder.located(

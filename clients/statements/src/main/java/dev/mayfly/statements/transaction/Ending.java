@@ -113,7 +113,11 @@ final class Ending {
                       ? null
                       : outline.guard().sparedIn(stored, entry.inserts(), clockReadings, cluster),
                   CommitTerms.usedBeside(
-                      stored.id(), transaction.reads(), transaction.writes(), outline.level()),
+                      stored.id(),
+                      entry.onlyAppends(),
+                      transaction.reads(),
+                      transaction.writes(),
+                      outline.level()),
                   entry.onlyAppends() && outline.level() >= PhaseStatus.LEVEL ? all : List.of());
       tables.add(new TableWrites.Committed(Objects.requireNonNull(entry.table()), terms));
     }

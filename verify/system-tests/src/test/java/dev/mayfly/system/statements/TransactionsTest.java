@@ -250,6 +250,27 @@ class TransactionsTest {
     assertThat(conflictsSoFar() - before).isEqualTo(conflicts);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE facts VALUES 5",
+        "BEGIN; TRUNCATE TABLE facts; INSERT INTO facts VALUES 5; COMMIT"
+      })
+  void anOverwriteOfNoRowsIsNoLoad(String rival) throws IOException {
+    Analyst sql = withTables();
+
+    try (Proxied slow = Proxied.to(cluster).overtakenInPhase(1, sql, rival)) {
+      slow.as(sql)
+          .onDay(5)
+          .run(
+              "CREATE TEMPORARY TABLE x AS SELECT 5 AS day;"
+                  + " INSERT INTO facts SELECT * FROM x WHERE day NOT IN (SELECT day FROM facts);"
+                  + " INSERT OVERWRITE total SELECT count(*) FROM facts");
+    }
+
+    assertThat(sql.rows("SELECT * FROM facts, total")).containsExactly("5 1");
+  }
+
   private static long conflictsSoFar() throws IOException {
     return cluster.client().api().jobs().stream().filter(JobStatus::needsANewPlan).count();
   }
