@@ -106,3 +106,11 @@ The client still drives the phases, so a detached file needs its command until t
 it holds follows from the first listing of the catalog and the phases' last segments, so a gateway could take over once
 that listing is stored. The job's notes and recipe are still in the first line of its source, since a 0.6.0 scheduler
 must be able to read them below level 7.
+
+Two of the tester's finds are open:
+
+- Each phase lists plain files anew, so two steps may see different ones. The `Outline` should keep each listing, as it
+  keeps outside tables.
+- The client and the scans read private objects as plain inputs, so the leader never learns that storage has lost one.
+  The job fails instead of computing it again. If the client needs that object, each retry inherits the broken work
+  until the failed job is cancelled.
