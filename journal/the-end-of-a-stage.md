@@ -1,6 +1,7 @@
 # The end of a stage
 
-The rules for slow and silent workers below were later replaced by [one estimate](slow-and-lost-workers.md).
+The rules for slow and silent workers below were later replaced by [one estimate](slow-and-lost-workers.md), and that by
+[one decision](one-decision-for-the-end.md).
 
 ## Problem
 

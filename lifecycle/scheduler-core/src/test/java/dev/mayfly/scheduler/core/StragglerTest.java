@@ -315,6 +315,19 @@ class StragglerTest {
   }
 
   @Test
+  void soDoesOneThatWaitsForTheStoreButLater() {
+    String job = rig.submit(ANA, stage(10));
+    List<ScriptedWorker> workers = rig.dial(10, 1);
+    rig.passSeconds(8);
+    workers.getFirst().awaitsStorage = true;
+    rig.passSeconds(4);
+    assertThat(workers.getFirst().working).isTrue();
+    rig.passSeconds(2);
+    assertThat(rig.endings(job).getFirst()).isEqualTo("STUCK");
+    assertThat(rig.dial(1, 1).getFirst().grant.getBackup()).isFalse();
+  }
+
+  @Test
   void aSilentWorkerLeavesItsSlotToItsBackup() {
     String job = rig.submit(ANA, stage(30));
     List<ScriptedWorker> workers = rig.dial(10, 1);
