@@ -70,8 +70,9 @@ The testers are models.
 | [a-night-of-sql](a-night-of-sql.md) | On a busy cluster, tasks are sized and split by the job's share of the slots |
 | [the-price-of-stopping](the-price-of-stopping.md) | One class takes tasks away, by a price that the worker measures |
 | [what-a-bad-night-loses](what-a-bad-night-loses.md) | A job's own losses pace its checkpoints, and a successor waits for its hand-off |
+| [one-decision-for-the-end](one-decision-for-the-end.md) | Why 10,000 workers ended late, and one forecast that prices splits, flushes, merges and backups |
 | [what-cheap-checkpoints-made-needless](what-cheap-checkpoints-made-needless.md) | Each rule was switched off again. Two went, and the rehearsal stays |
-| [slow-and-lost-workers](slow-and-lost-workers.md) | One estimate chooses between waiting, moving, a backup and giving up |
+| [slow-and-lost-workers](slow-and-lost-workers.md) | One estimate chooses between waiting, moving, a backup and giving up. **Superseded** by [one-decision-for-the-end](one-decision-for-the-end.md) |
 | [stragglers-on-real-processes](stragglers-on-real-processes.md) | A move's cost includes the wait to write |
 | [a-race-that-nobody-wins](a-race-that-nobody-wins.md) | A backup ends when it falls behind as its holder did |
 | [the-end-of-a-stage](the-end-of-a-stage.md) | Rules for a stage's last tasks. **Superseded** by [slow-and-lost-workers](slow-and-lost-workers.md) |
@@ -95,6 +96,8 @@ The testers are models.
 | [compiling-for-batches](compiling-for-batches.md) | Operators are compiled after a few batches, and the cache's profiles are not used |
 | [training-beside-the-workers](training-beside-the-workers.md) | A host trains its workers' start-up cache while they run |
 | [the-cold-worker](the-cold-worker.md) | A first task loads few classes from outside that cache |
+| [the-cold-workers-account](the-cold-workers-account.md) | Where the seconds over the limit go on 16 workers, and five cuts of compiling that gained nothing |
+| [accounting-for-attempts](accounting-for-attempts.md) | What an attempt's parts are, how they agree with `/proc`, and how the last tasks' causes are named |
 | [delivering-payloads](delivering-payloads.md) | Payloads come from storage, not over the control connection |
 | [the-storm-floor](the-storm-floor.md) | A storm is measured against a stub that only deals grants |
 | [when-to-checkpoint](when-to-checkpoint.md) | The interval is Young's, and shorter in a stage's last wave |
@@ -162,6 +165,7 @@ The testers are models.
 | [reading-ahead](reading-ahead.md) | One window reads ahead over all ranges, and late requests are sent again |
 | [one-connection](one-connection.md) | Two requests at a time fill a link that one connection can't |
 | [scan-width](scan-width.md) | A scan gets the workers that its share of requests keeps busy |
+| [a-task-for-every-slot](a-task-for-every-slot.md) | A scan starts with as many tasks as repay their requests, and a level is planned with its readers |
 | [finding-the-stores-rate](finding-the-stores-rate.md) | Scans widen until the store throttles them |
 | [listing-millions-of-files](listing-millions-of-files.md) | Workers list a large table for the client, which holds only digests |
 | [before-the-submit](before-the-submit.md) | Half of the launch is a cold process, and large folders are listed side by side |
@@ -197,6 +201,8 @@ The testers are models.
 | [questions-about-the-catalog](questions-about-the-catalog.md) | `information_schema` is queried by the real engine, in the caller's process |
 | [catalog-in-the-log](catalog-in-the-log.md) | A seal swaps tables' heads and spends a key, and a chain of copies in the bucket can rebuild both |
 | [commits-in-groups](commits-in-groups.md) | Waiting inserts offer their files to the one whose turn it is: 100 take 4 to 7 s, down from 68 s |
+| [a-round-of-commits](a-round-of-commits.md) | A marker holds the sealed commits, and their copies follow the success |
+| [a-file-is-one-transaction](a-file-is-one-transaction.md) | One job in phases, the net commit, and one guard. It supersedes what a keyed file may read, and most of keeping newer work |
 | [committing-with-icebergs-library](committing-with-icebergs-library.md) | Only the commit stage loads the library, which commits to memory |
 | [checksums-of-tables](checksums-of-tables.md) | A data file's checksums are a bound in its manifest, and a manifest's is in its name |
 | [writing-partitions](writing-partitions.md) | Rows are exchanged and sorted by partition, and a change of rows is one plan |
@@ -236,6 +242,7 @@ The testers are models.
 | [the-gateways-figures](the-gateways-figures.md) | Publishing was half of a small query's time |
 | [dbt-and-airflow](dbt-and-airflow.md) | dbt needed one system table and no transactions, and each layer of retries has its own guard |
 | [trust-and-rights](trust-and-rights.md) | A plan needs a trusted user or a gateway, and errors hide what a view hides |
+| [users-in-the-log](users-in-the-log.md) | Users are records whose copies can be joined in any order, so a removal needs no guess |
 | [command-start-up](command-start-up.md) | The command loads little, and has a start-up cache |
 | [leaving-a-paused-leader](leaving-a-paused-leader.md) | How a client tells a paused leader from a busy one |
 | [python-and-printed-results](python-and-printed-results.md) | The Python package calls the command |
@@ -272,6 +279,8 @@ The testers are models.
 | Entry | Decision |
 |---|---|
 | [simulator](simulator.md) | The real core runs in simulated time, against an oracle |
+| [a-model-of-the-full-size](a-model-of-the-full-size.md) | The real leader and planner in virtual time, each parameter's source, and how it compares with the fleet |
+| [a-truer-rig](a-truer-rig.md) | TLS, one keeper of S3's request rates, and a sharded store |
 | [random-parquet](random-parquet.md), [testing-at-thresholds](testing-at-thresholds.md) | Seeded tests start at any row of a Parquet file, and reach the plans of large inputs |
 | [loosened-tests](loosened-tests.md) | Tests that had been loosened or changed are judged by a model that wrote none of them |
 | [chaos-checker](chaos-checker.md) | The promises are checked from outside, on real processes |

@@ -10,6 +10,7 @@ import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.proto.CatalogStep;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Survivors;
 import dev.mayfly.proto.TransactionSpec;
@@ -47,10 +48,9 @@ class BeforeTheRaiseTest {
   }
 
   @Test
-  void aNewFieldIsNoticed() throws Exception {
-    byte[] unknownField = {(byte) 0xf8, 0x7f, 1};
-    var record = LogRecord.parseFrom(unknownField).toBuilder();
-    assertThatThrownBy(() -> rig.apply(record))
-        .hasMessageContaining("field 2047 of .mayfly.LogRecord");
+  void aNewFieldIsNoticed() {
+    var step = CatalogStep.newBuilder().setRound(1);
+    assertThatThrownBy(() -> rig.apply(LogRecord.newBuilder().setCatalog(step)))
+        .hasMessageContaining("field 71 of .mayfly.CatalogStep");
   }
 }

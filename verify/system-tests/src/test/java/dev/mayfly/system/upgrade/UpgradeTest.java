@@ -259,7 +259,12 @@ class UpgradeTest {
 
       raise(cluster);
 
-      sql(cluster, folder.resolve("night.sql"), "--key=night");
+      // Its fourth and fifth statements make a materialized view, which must now come last.
+      Path night = folder.resolve("night.sql");
+      Command.run(cluster, "sql", night, "--key=night").assertFailedWith("after all other changes");
+      Path beginning =
+          Files.write(folder.resolve("b.sql"), Files.readAllLines(night).subList(0, 5));
+      sql(cluster, beginning, "--key=night");
       sql(cluster, folder.resolve("kept.sql"), "--key=numbers");
       repeatSingleStatements(cluster, cy);
       assertThat(sql(cluster, "SELECT n FROM shop.notes ORDER BY n"))
