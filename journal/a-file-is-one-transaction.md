@@ -107,10 +107,11 @@ it holds follows from the first listing of the catalog and the phases' last segm
 that listing is stored. The job's notes and recipe are still in the first line of its source, since a 0.6.0 scheduler
 must be able to read them below level 7.
 
-Two of the tester's finds are open:
+A tester found that each phase listed plain files anew, so that a load log could name a file which was never loaded.
+Ending the try on a difference would starve a file whose folder is always being filled. So a folder now keeps the files
+of its first listing, and a later phase adds only the folders that no earlier one needed. Two spellings of one location
+are still listed apart.
 
-- Each phase lists plain files anew, so two steps may see different ones. The `Outline` should keep each listing, as it
-  keeps outside tables.
-- The client and the scans read private objects as plain inputs, so the leader never learns that storage has lost one.
-  The job fails instead of computing it again. If the client needs that object, each retry inherits the broken work
-  until the failed job is cancelled.
+One of the tester's finds is open. The client and the scans read private objects as plain inputs, so the leader never learns that storage has lost one.
+The job fails instead of computing it again. If the client needs that object, each retry inherits the broken work
+until the failed job is cancelled.

@@ -129,15 +129,14 @@ public final class MayflyClient implements AutoCloseable {
   /**
    * Submits the next phase of a job.
    *
-   * @param first what its first phase was planned on, whose load it keeps, so that a resume has the
-   *     same tasks
+   * @param before what its last phase was planned on. It keeps that one's files, and its load, so
+   *     that a resume has the same tasks
    */
-  public JobStatus submitPhase(JobStatus job, Submission.Transacting planning, StoreCatalog first)
+  public JobStatus submitPhase(JobStatus job, Submission.Transacting planning, StoreCatalog before)
       throws IOException {
     try (ListingOnWorkers listings = new ListingOnWorkers(this, job.limits(), notices)) {
       StoreCatalog bucket = StoreCatalog.open(store, api::cluster, true, listings, notices);
-      return submitter.submitPhase(
-          job, planning, bucket.forLoad(first.slots(), first.speeds().share()));
+      return submitter.submitPhase(job, planning, bucket.after(before));
     }
   }
 

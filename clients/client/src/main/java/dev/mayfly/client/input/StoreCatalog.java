@@ -12,6 +12,7 @@ import dev.mayfly.api.task.Speeds;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.retry.FilesRead;
 import dev.mayfly.client.retry.OutputsRead;
+import dev.mayfly.formats.listing.FileRuns;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
@@ -55,6 +56,7 @@ public final class StoreCatalog implements Catalog {
 
   private final FilesRead filesRead;
   private final OutputsRead outputsRead;
+  private final KeptListings listings;
 
   public StoreCatalog(ObjectStore store, int slots) {
     this(store, slots, _ -> {});
@@ -106,6 +108,17 @@ public final class StoreCatalog implements Catalog {
       Speeds speeds,
       Optional<String> output,
       Consumer<String> notices) {
+    this(store, listers, speeds, output, notices, new KeptListings());
+  }
+
+  private StoreCatalog(
+      ObjectStore store,
+      TableListing.Workers listers,
+      Speeds speeds,
+      Optional<String> output,
+      Consumer<String> notices,
+      KeptListings listings) {
+    this.listings = listings;
     this.store = store;
     this.listers = listers;
     this.speeds = speeds;
@@ -126,6 +139,7 @@ public final class StoreCatalog implements Catalog {
     versionsRead = whole.versionsRead;
     filesRead = whole.filesRead;
     outputsRead = whole.outputsRead;
+    listings = whole.listings;
   }
 
   /** Work that only reads the catalog that it is given. */
@@ -147,6 +161,7 @@ public final class StoreCatalog implements Catalog {
             List.of(said, versionsRead).forEach(Set::clear);
             filesRead.clear();
             outputsRead.clear();
+            listings.clear();
             return work.from(new StoreCatalog(this, snapshot, said::add));
           });
     } finally {
@@ -171,6 +186,13 @@ public final class StoreCatalog implements Catalog {
             share);
     var workers = new TableListing.Workers(listers.jobs(), slots, listers.bucket());
     return new StoreCatalog(store, workers, shared, output, notices);
+  }
+
+  /** The catalog for a job's next phase, which finds the files that the earlier ones found. */
+  public StoreCatalog after(StoreCatalog phase) {
+    StoreCatalog sized = forLoad(phase.slots(), phase.speeds.share());
+    return new StoreCatalog(
+        store, sized.listers, sized.speeds, output, notices, phase.listings.forNextPhase());
   }
 
   /** A catalog whose reads this one does not hear of. */
@@ -287,7 +309,11 @@ public final class StoreCatalog implements Catalog {
     if (url == null || store.bucket(url.bucket()).equals(store)) {
       outputsRead.found(location, table.versions());
     }
-    return table.files();
+    FolderChoice folders = wanted.folders();
+    List<InputFile> files =
+        listings.keep(
+            location, wanted.hidden(), folders == null ? FolderChoice.ALL : folders, table.files());
+    return folders == null ? FileRuns.spellOut(files, _ -> true, lister()) : files;
   }
 
   private static @Nullable BucketKey urlOf(String location) {

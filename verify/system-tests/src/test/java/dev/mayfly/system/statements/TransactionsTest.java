@@ -293,6 +293,42 @@ class TransactionsTest {
   }
 
   @Test
+  void allStepsSeeTheSameFilesInAFolder() throws IOException {
+    Analyst sql = withTables();
+    cluster.store().put("arriving/part=a/1.csv", "day\n1\n".getBytes(StandardCharsets.UTF_8));
+    cluster.store().put("arriving/part=b/2.csv", "day\n2\n".getBytes(StandardCharsets.UTF_8));
+    AtomicInteger plans = new AtomicInteger();
+
+    try (Proxied client = Proxied.to(cluster)) {
+      client
+          .proxy()
+          .follow(
+              request -> {
+                if (request.matches(Proxied.PLAN) && plans.getAndIncrement() == 0) {
+                  cluster
+                      .store()
+                      .put("arriving/part=a/3.csv", "day\n3\n".getBytes(StandardCharsets.UTF_8));
+                }
+                return Fate.PASS;
+              });
+      client
+          .as(sql)
+          .onDay(4)
+          .run(
+              """
+              CREATE EXTERNAL TABLE e (day INT, part VARCHAR) LOCATION 'arriving/';
+              INSERT INTO facts SELECT day FROM e WHERE part = 'a';
+              INSERT INTO total SELECT count(*) FROM facts;
+              INSERT INTO stage SELECT day FROM e
+              """);
+    }
+
+    assertThat(plans).as("the file arrived between phases").hasValueGreaterThan(1);
+    assertThat(sql.rows("SELECT * FROM facts")).containsExactly("1");
+    assertThat(sql.rows("SELECT * FROM stage ORDER BY day")).containsExactly("1", "2");
+  }
+
+  @Test
   void aPrivateFileThatStorageLosesCostsOnlyAnotherTry() throws Exception {
     Analyst sql = withTables();
     AtomicInteger plans = new AtomicInteger();
