@@ -80,7 +80,11 @@ build ran alternately, three times each. Each load lasted 5 to 8 s, and the lone
 `RoundsTest` counts four trips from the last task to the success. A commit that arrives while a marker is under way waits for the next, so under load it takes six or more.
 
 The figure for `UPDATE` showed that its turn is spent in its commit stage, which read the same manifests up to three times and its rivals' lists in turn. That stage now keeps what it
-reads, and fetches those lists at once. The table is from before that change.
+reads, and fetches those lists at once. The table is from before that change, which has not been timed.
+
+A second set of three alternate runs met a host that was short of cores, so its figures are rough. From a lone `INSERT`'s last task to its success, the medians of nine were 525, 482 and 429 ms
+under 0.6.0, and 242, 291 and 268 with rounds. A query and an `INSERT` from no workers showed no gain. With 48 workers, 100 tables took only 34, 37 and 34 inserts a second, and one table 18 in the one run that
+got so far. All three of those runs were cut off before their end. So they don't confirm the first estimate below.
 
 ## What stands in the way
 
