@@ -1,13 +1,11 @@
 package dev.mayfly.client.input;
 
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
 import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.storage.Keys;
-import java.util.ArrayList;
-import java.util.Comparator;
+import dev.mayfly.formats.listing.FileDigest;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -15,12 +13,34 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /**
- * What the phases of one job have found at each location. A folder keeps the files with which it
- * was first listed, so all statements of a transaction see the same. Thread-safe.
+ * What the phases of one job have found at each location, so that all statements of a transaction
+ * see the same files. Two listings are never mixed, since that could show half of a put.
+ * Thread-safe.
  */
 final class KeptListings {
   private record Listing(
-      String location, HiddenFiles hidden, FolderChoice folders, List<InputFile> files) {}
+      String location, HiddenFiles hidden, FolderChoice folders, List<InputFile> files) {
+    /** Whether it has every folder that a later one needs. */
+    boolean covers(Listing later) {
+      return folders.equals(later.folders)
+          || Stream.concat(files.stream(), later.files.stream())
+              .map(InputFile::folder)
+              .distinct()
+              .flatMap(path -> Stream.of(path.split("/", -1)))
+              .noneMatch(folders::decidesBy);
+    }
+
+    FileDigest sharedWith(Listing other) {
+      Map<String, Boolean> shared = new HashMap<>();
+      return FileDigest.of(
+          files.stream()
+              .filter(
+                  file ->
+                      shared.computeIfAbsent(
+                          file.folder(), path -> folders.takes(path) && other.folders.takes(path)))
+              .toList());
+    }
+  }
 
   private final List<Listing> earlier;
   private final Queue<Listing> own = new ConcurrentLinkedQueue<>();
@@ -42,32 +62,29 @@ final class KeptListings {
     own.clear();
   }
 
-  /** Takes the files that a location has now, and returns those that the job is to read. */
+  /**
+   * Takes the files that a location has now, and returns those that the job is to read.
+   *
+   * @throws BadInputException if no earlier listing can stand for this one, and one differs from it
+   */
   List<InputFile> keep(
-      String location, HiddenFiles hidden, FolderChoice folders, List<InputFile> now) {
-    List<InputFile> files = now;
-    for (Listing before : earlier.reversed()) {
-      if (before.location().equals(location) && before.hidden() == hidden) {
-        files = overlay(before, files);
+      String location, HiddenFiles hidden, FolderChoice folders, List<InputFile> files) {
+    Listing now = new Listing(location, hidden, folders, files);
+    List<Listing> same =
+        earlier.stream()
+            .filter(before -> before.location().equals(location) && before.hidden() == hidden)
+            .toList();
+    for (Listing before : same) {
+      if (before.covers(now)) {
+        return before.files();
       }
     }
-    own.add(new Listing(location, hidden, folders, files));
-    return files;
-  }
-
-  private static List<InputFile> overlay(Listing before, List<InputFile> later) {
-    Map<String, Boolean> listed = new HashMap<>();
-    List<InputFile> files = new ArrayList<>();
-    before.files().stream()
-        .filter(file -> listed.computeIfAbsent(file.folder(), before.folders()::takes))
-        .forEach(files::add);
-    later.stream()
-        .filter(file -> !listed.computeIfAbsent(file.folder(), before.folders()::takes))
-        .forEach(files::add);
-    if (new HashSet<>(files).equals(new HashSet<>(later))) {
-      return later;
+    if (same.stream().anyMatch(before -> !before.sharedWith(now).equals(now.sharedWith(before)))) {
+      throw new BadInputException(
+          "the files at '%s' have changed since an earlier statement of the transaction read some of them; send it again, or read them once into a temporary table"
+              .formatted(location));
     }
-    files.sort(Comparator.comparing(InputFile::key, Keys::compare));
+    own.add(now);
     return files;
   }
 }

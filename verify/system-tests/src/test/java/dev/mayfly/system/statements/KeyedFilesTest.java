@@ -381,10 +381,11 @@ class KeyedFilesTest {
   @Test
   void anothersOptimizeDoesNotStopAFile() throws IOException {
     Analyst sql = withATotal();
-    sql.run(file("STAGE"));
-    String file = file("INSERT INTO stage DAY; INSERT INTO stage DAY; LOAD; TRUNCATE TABLE stage");
+    sql.run(file("STAGE") + "; INSERT INTO stage VALUES 4; INSERT INTO stage VALUES 4");
+    String file = file("LOAD; TRUNCATE TABLE stage");
     sql.onDay(4).assertRefused(file, "gate");
     sql.run(OPEN + "; ALTER TABLE stage EXECUTE optimize");
+    assertThat(sql.rows("SELECT operation FROM \"stage$snapshots\"")).contains("replace");
 
     sql.onDay(4).run(file);
 

@@ -293,21 +293,36 @@ class TransactionsTest {
   }
 
   @Test
-  void allStepsSeeTheSameFilesInAFolder() throws IOException {
+  void aLaterStepDoesNotSeeFilesThatHaveArrivedSinceAnEarlierOneReadThemAll() throws IOException {
     Analyst sql = withTables();
-    cluster.store().put("arriving/part=a/1.csv", "day\n1\n".getBytes(StandardCharsets.UTF_8));
-    cluster.store().put("arriving/part=b/2.csv", "day\n2\n".getBytes(StandardCharsets.UTF_8));
-    AtomicInteger plans = new AtomicInteger();
 
+    readTwiceWhileFilesArrive(sql, "whole", "");
+
+    assertThat(sql.rows("SELECT * FROM facts ORDER BY day")).containsExactly("1", "2");
+    assertThat(sql.rows("SELECT * FROM stage ORDER BY day")).containsExactly("1", "2");
+  }
+
+  @Test
+  void itFailsIfTheEarlierOneReadOnlySomeFoldersAndThoseHaveChanged() throws IOException {
+    Analyst sql = withTables();
+
+    assertThatThrownBy(() -> readTwiceWhileFilesArrive(sql, "some", "WHERE part = 'a'"))
+        .hasMessageContaining("the files at 'some/' have changed");
+
+    assertThat(sql.rows("SELECT * FROM facts UNION ALL SELECT * FROM stage")).isEmpty();
+  }
+
+  private static void readTwiceWhileFilesArrive(Analyst sql, String location, String firstFilter)
+      throws IOException {
+    storeInBothParts(location, 1);
+    AtomicInteger plans = new AtomicInteger();
     try (Proxied client = Proxied.to(cluster)) {
       client
           .proxy()
           .follow(
               request -> {
                 if (request.matches(Proxied.PLAN) && plans.getAndIncrement() == 0) {
-                  cluster
-                      .store()
-                      .put("arriving/part=a/3.csv", "day\n3\n".getBytes(StandardCharsets.UTF_8));
+                  storeInBothParts(location, 3);
                 }
                 return Fate.PASS;
               });
@@ -316,16 +331,22 @@ class TransactionsTest {
           .onDay(4)
           .run(
               """
-              CREATE EXTERNAL TABLE e (day INT, part VARCHAR) LOCATION 'arriving/';
-              INSERT INTO facts SELECT day FROM e WHERE part = 'a';
+              CREATE EXTERNAL TABLE e (day INT, part VARCHAR) LOCATION '%s/';
+              INSERT INTO facts SELECT day FROM e %s;
               INSERT INTO total SELECT count(*) FROM facts;
               INSERT INTO stage SELECT day FROM e
-              """);
+              """
+                  .formatted(location, firstFilter));
     }
+    assertThat(plans).as("the files arrived between phases").hasValueGreaterThan(1);
+  }
 
-    assertThat(plans).as("the file arrived between phases").hasValueGreaterThan(1);
-    assertThat(sql.rows("SELECT * FROM facts")).containsExactly("1");
-    assertThat(sql.rows("SELECT * FROM stage ORDER BY day")).containsExactly("1", "2");
+  private static void storeInBothParts(String location, int firstDay) throws IOException {
+    int day = firstDay;
+    for (String part : List.of("a", "b")) {
+      byte[] rows = ("day\n" + day + "\n").getBytes(StandardCharsets.UTF_8);
+      cluster.store().put("%s/part=%s/%d.csv".formatted(location, part, day++), rows);
+    }
   }
 
   @Test
