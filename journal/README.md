@@ -29,6 +29,7 @@ The testers are models.
 | [checking-the-later-fixes-of-the-sixth-release](checking-the-later-fixes-of-the-sixth-release.md) | The table checker in the project, the scripts again, and more leads |
 | [checking-the-last-fixes-of-the-sixth-release](checking-the-last-fixes-of-the-sixth-release.md) | Where each bug stands by rank, the last regressions, the simulator's long runs, and leads |
 | [where-the-time-goes](where-the-time-goes/README.md) | 0.6.0 at full size: each phase, what the machines did, and why the last were last |
+| [checking-the-first-redesigns](checking-the-first-redesigns.md) | The new commit, transaction and end of a stage against 0.6.0, what testers found, and their leads |
 
 ## The log and the schedulers
 

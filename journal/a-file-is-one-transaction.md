@@ -108,9 +108,11 @@ that listing is stored. The job's notes and recipe are still in the first line o
 must be able to read them below level 7.
 
 A tester found that each phase listed plain files anew, so that a load log could name a file which was never loaded.
-Ending the try on a difference would starve a file whose folder is always being filled. So a folder now keeps the files
-of its first listing, and a later phase adds only the folders that no earlier one needed. Two spellings of one location
-are still listed apart.
+Ending the try on any difference would starve a file whose folder is always being filled. The first fix let each folder keep
+the files of its first listing. That was wrong: the tester then had one put add to two folders, of which an earlier phase had
+read one, and a statement saw half of that put. Now an earlier listing is used whole if it has all that a later phase needs.
+Otherwise the new one is used, and the transaction fails if they differ where both looked. The tester has not tried that.
+Two spellings of one location are still listed apart.
 
 One of the tester's finds is open. The client and the scans read private objects as plain inputs, so the leader never learns that storage has lost one.
 The job fails instead of computing it again. If the client needs that object, each retry inherits the broken work
