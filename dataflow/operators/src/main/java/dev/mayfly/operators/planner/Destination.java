@@ -1,6 +1,7 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.pipeline.Operator;
@@ -17,6 +18,24 @@ public interface Destination extends Serializable {
   /** How rows must reach the sink, if that matters. */
   default Optional<Arrangement> arrangement() {
     return Optional.empty();
+  }
+
+  /**
+   * Divides the work among several sinks, if one is not enough. No rewrite follows, and a step that
+   * the branches share is computed once.
+   *
+   * @param rows the plan, as it has been rewritten
+   */
+  default List<Branch> branches(Plan rows) {
+    return List.of(new Branch(rows, this));
+  }
+
+  /** Rows that are made from a plan's, and whose sink and arrangement they get. */
+  record Branch(Plan rows, Destination to) {}
+
+  /** What follows its sinks, if it is a job's only destination. */
+  default LastStage last() {
+    return new OwnLastStage(this);
   }
 
   /**
@@ -38,13 +57,23 @@ public interface Destination extends Serializable {
    *
    * @param keying adds columns, so that rows have these {@code types}
    * @param keys none if any task may get any row
+   * @param summarizes whether the keying leaves a few rows for each key, which one task must get
    */
   record Arrangement(
-      Operator.Spec keying, List<Type> types, List<Integer> keys, List<SortKey> order) {}
+      Operator.Spec keying,
+      List<Type> types,
+      List<Integer> keys,
+      List<SortKey> order,
+      boolean summarizes) {
+    public Arrangement(
+        Operator.Spec keying, List<Type> types, List<Integer> keys, List<SortKey> order) {
+      this(keying, types, keys, order, false);
+    }
+  }
 
   /** What follows the sinks of all a job's destinations. */
   interface LastStage extends Serializable {
-    /** As {@link Destination#after}, with the stage of each sink. */
+    /** As {@link Destination#after}, with the stage of each branch of each. */
     Optional<TaskGraph.Stage> after(List<Integer> writers, List<Integer> keepers);
   }
 

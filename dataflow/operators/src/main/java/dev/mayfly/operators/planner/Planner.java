@@ -143,8 +143,7 @@ public final class Planner {
           way.last().apply(plan, new PlanInputs(listings, previews.get(index), sizes));
       results.add(new Round.Result(Plans.steps(result.plan()), result.destination()));
     }
-    Destination.LastStage last =
-        shared == null ? new Destination.OwnLastStage(results.getFirst().destination()) : shared;
+    Destination.LastStage last = shared == null ? results.getFirst().destination().last() : shared;
     List<TaskGraph.Stage> stages =
         Round.first(new Round.Job(results, last, output.tuning(), costs, scans));
     List<TaskGraph.OutputColumn> columns =

@@ -111,24 +111,23 @@ final class Round implements PlanningTask {
     BiFunction<Integer, Plan.Scan, Scans.Reading> scans = job.scans().inOrder();
     try {
       List<Integer> writers = new ArrayList<>();
-      for (Result result : job.results()) {
-        int number = writers.size();
-        Plan plan = result.plan();
-        RangeSort rangeSort = new RangeSort(plan, stages, exchanges, sizes, job.costs());
-        Flow flow =
+      for (int index = 0; index < job.results().size(); index++) {
+        int number = index;
+        Result result = job.results().get(index);
+        RangeSort rangeSort = new RangeSort(result.plan(), stages, exchanges, sizes, job.costs());
+        Compiler compiler =
             new Compiler(
-                    scan -> scans.apply(number, scan),
-                    sizes,
-                    exchanges,
-                    joins,
-                    firstRows,
-                    rangeSort)
-                .compile(plan);
-        if (flow.isForked()) {
-          throw new IllegalStateException("The last stage lacks the rows that left its flow");
+                scan -> scans.apply(number, scan), sizes, exchanges, joins, firstRows, rangeSort);
+        for (Destination.Branch branch : result.destination().branches(result.plan())) {
+          Flow flow = compiler.compile(branch.rows());
+          if (flow.isForked()) {
+            throw new IllegalStateException("The last stage lacks the rows that left its flow");
+          }
+          writers.add(
+              new Writers(stages, exchanges, sizes).close(flow, branch.rows(), branch.to()));
         }
-        writers.add(new Writers(stages, exchanges, sizes).close(flow, plan, result.destination()));
       }
+
       job.last().after(writers, stages.keepers()).ifPresent(stages::add);
     } catch (Stages.Pause pause) {
       stages.handOver(unread -> new Round(job, history, unread, expectedWidth, plainStages));

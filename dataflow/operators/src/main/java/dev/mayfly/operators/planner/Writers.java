@@ -8,6 +8,9 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
   /** A key's rows are shared among tasks only in pieces of this weight, so that files are large. */
   private static final long LEAST_PIECE = 64 << 20;
 
+  /** A summary is guessed to take this part of its rows' bytes. */
+  private static final int SUMMARY_PARTS = 64;
+
   /** Returns the number of the sink's stage. */
   int close(Flow rows, Plan plan, Destination destination) {
     Flow flow = destination.arrangement().map(wanted -> arrange(rows, plan, wanted)).orElse(rows);
@@ -33,12 +36,21 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
         .spreadOver(2 * sizes.slots(), LEAST_PIECE);
   }
 
-  /** The flow stays splittable, since a split costs only one more file for some keys. */
+  /**
+   * Unless it is a summary, the flow stays splittable: a split costs only one more file for some
+   * keys.
+   */
   private Flow arrange(Flow rows, Plan plan, Destination.Arrangement wanted) {
     Flow flow = rows.then(wanted.keying(), wanted.types());
-    if (!wanted.keys().isEmpty() && !sizes.staysInOneTask(flow)) {
+    if (wanted.summarizes()) {
+      var shuffle = new Exchanges.Shuffle(wanted.keys(), sizes.bytes(plan) / SUMMARY_PARTS, null);
+      flow =
+          sizes.staysInOneTask(flow) ? flow : exchanges.shuffle(flow, shuffle, Measured::heapBytes);
+      flow.unsplittable();
+    } else if (!wanted.keys().isEmpty() && !sizes.staysInOneTask(flow)) {
       flow = exchange(flow, new Exchanges.Shuffle(wanted.keys(), sizes.bytes(plan), null));
     }
+
     return flow.then(
             new Sort.Spec(wanted.types(), wanted.order(), 0, Plan.Sort.NO_LIMIT), wanted.types())
         .named("sort");
