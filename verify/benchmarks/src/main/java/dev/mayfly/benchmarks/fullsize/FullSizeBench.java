@@ -174,7 +174,7 @@ public final class FullSizeBench implements Callable<Integer> {
       return;
     }
     Format format = clicks.format();
-    Ideal ideal = Ideal.of(shape, clicks, slots, store.readShare(slots));
+    Ideal ideal = Ideal.of(shape, clicks, slots, store.readShare(slots), bed.platform().profile());
     Report.progress(
         "%s: %.1f GB in %,d %s files on %d workers; the ideal is %.1f s",
         shape, (double) clicks.bytes() / 1e9, clicks.files(), format, slots, ideal.seconds());

@@ -10,21 +10,28 @@ import dev.mayfly.storage.server.faults.S3Limits;
  * to its last.
  */
 record Ideal(double seconds, double dollars) {
-  private static final double LINK_BYTES_PER_SECOND = Profile.AWS.bandwidthMbit() * 1e6 / 8;
   private static final double WORKER_GB = Profile.AWS.memoryMb() / 1024.0;
 
-  /** The time is never less than one read of each file at its prefix's rate. */
-  static Ideal of(Shape shape, ClickTable clicks, int workers, double readShare) {
-    double work = workSeconds(shape, clicks, workers);
+  /**
+   * The time is never less than one read of each file at its prefix's rate. A link with no cap
+   * counts as Lambda's.
+   */
+  static Ideal of(Shape shape, ClickTable clicks, int workers, double readShare, Profile actual) {
+    double work =
+        workSeconds(shape, clicks, workers, actual.bandwidthMbit() > 0 ? actual : Profile.AWS);
     return new Ideal(
         Math.max(work / workers, (double) clicks.files() / (readShare * S3Limits.READS_PER_SECOND)),
         Prices.ofWorkers(work * WORKER_GB, 0) + Prices.ofRequests(clicks.files(), 0));
   }
 
-  /** Of all workers together. */
+  /** Of all workers together, on Lambda's links. */
   static double workSeconds(Shape shape, ClickTable clicks, int workers) {
+    return workSeconds(shape, clicks, workers, Profile.AWS);
+  }
+
+  private static double workSeconds(Shape shape, ClickTable clicks, int workers, Profile links) {
     return Math.max(
-        shape.leastBytes(clicks, workers) / LINK_BYTES_PER_SECOND,
+        shape.leastBytes(clicks, workers) / (links.bandwidthMbit() * 1e6 / 8),
         (double) clicks.rows() / clicks.referenceRowsPerSecond());
   }
 }

@@ -130,7 +130,7 @@ final class Nights {
 
   private Bill time(String label, int night, DailyClicks mustRead, Run.Submit submit, Report report)
       throws IOException, InterruptedException {
-    Ideal ideal = Ideal.of(Shape.NIGHTLY, mustRead, slots, 1);
+    Ideal ideal = Ideal.of(Shape.NIGHTLY, mustRead, slots, 1, bed.platform().profile());
     Report.progress(
         "%s: %.1f GB are new; the ideal is %.1f s",
         label, (double) mustRead.bytes() / 1e9, ideal.seconds());

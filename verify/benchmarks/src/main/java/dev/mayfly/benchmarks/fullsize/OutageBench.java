@@ -9,6 +9,7 @@ import dev.mayfly.benchmarks.harness.Run;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +83,8 @@ public final class OutageBench implements Callable<Integer> {
     Totals answer = new Totals(workload.shape, clicks);
     Outcome calm = run(clicks, answer, null, Duration.ZERO);
     int scan = calm.timeline().busiestStageAfter(-1);
-    report.figure("ideal seconds", Ideal.of(workload.shape, clicks, workers, 1).seconds());
+    report.figure(
+        "ideal seconds", Ideal.of(workload.shape, clicks, workers, 1, Profile.AWS).seconds());
     add(report, "calm", calm);
     for (Outages.Moment moment : moments) {
       Outcome hit = run(clicks, answer, moment, calm.timeline().span(scan));
