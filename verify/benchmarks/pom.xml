@@ -79,6 +79,12 @@
       <version>2.53.0</version>
       <scope>provided</scope>
     </dependency>
+    <!-- Thousands of simulated workers share a few cores for their TLS handshakes. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -18,6 +18,8 @@ import dev.mayfly.scheduler.api.JobStatus;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -28,7 +30,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ public final class SimulatedCluster implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8), NioIoHandler.newFactory());
   private final HttpServer lambda;
-  private final @Nullable SSLContext tls;
+  private final @Nullable SslContext tls;
 
   /** Invokes with events, since an open call would take a second descriptor for each worker. */
   SimulatedCluster(Options options, ClusterSpec.Builder spec) throws IOException {
@@ -86,10 +87,17 @@ public final class SimulatedCluster implements AutoCloseable {
                   .schedulerOption("invocation-type", type)
                   .schedulerOption("idle-timeout", idleTimeout));
     }
-    tls = bed.tls().serverContext();
+    tls =
+        options.usesTls()
+            ? SslContextBuilder.forClient()
+                .trustManager(bed.tls().trustManagers())
+                .endpointIdentificationAlgorithm(null)
+                .build()
+            : null;
     lambda =
         HttpServer.start(
-            HttpServer.Options.of("lambda", "127.0.0.1", port).withTls(tls), this::invoked);
+            HttpServer.Options.of("lambda", "127.0.0.1", port).withTls(bed.tls().serverContext()),
+            this::invoked);
   }
 
   private void invoked(Exchange call) {

@@ -29,6 +29,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,12 +38,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +51,7 @@ final class SimulatedWorker {
   private static final Duration LIFETIME = Duration.ofHours(1);
 
   private final EventLoop loop;
-  private final @Nullable SSLContext tls;
+  private final @Nullable SslContext tls;
   private final Tally tally;
   private final Runnable ended;
   private final LeaseKeeper keeper;
@@ -72,7 +70,7 @@ final class SimulatedWorker {
   SimulatedWorker(
       Invocation invocation,
       EventLoop loop,
-      @Nullable SSLContext tls,
+      @Nullable SslContext tls,
       Tally tally,
       SimulatedHosts hosts,
       Runnable ended) {
@@ -212,7 +210,8 @@ final class SimulatedWorker {
                   protected void initChannel(Channel channel) {
                     connections.put(id, channel);
                     if (tls != null) {
-                      channel.pipeline().addLast(newHandshake(tls));
+                      // It names no peer, so it can't resume another worker's session.
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                     }
                     channel
                         .pipeline()
@@ -238,16 +237,6 @@ final class SimulatedWorker {
                     keeper.closed(id, String.valueOf(outcome.cause()), now);
                   }
                 }));
-  }
-
-  /**
-   * It names no peer, so that it can't resume the session of another simulated worker. Each real
-   * worker has a core for its own handshake, so these must not hold up the others' heartbeats.
-   */
-  private static SslHandler newHandshake(SSLContext tls) {
-    SSLEngine engine = tls.createSSLEngine();
-    engine.setUseClientMode(true);
-    return new SslHandler(engine, ForkJoinPool.commonPool());
   }
 
   private static void send(@Nullable Channel channel, FromWorker message) {
