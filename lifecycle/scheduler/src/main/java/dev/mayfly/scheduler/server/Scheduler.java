@@ -37,6 +37,7 @@ import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.http.ClearText;
 import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.minio.NodeWatch;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -256,9 +257,10 @@ final class Scheduler implements AutoCloseable {
     int maxConnections = 4 * settings.slots() + 1024;
     Duration silence =
         Collections.max(List.of(options.silenceTimeout, settings.lease().multipliedBy(3)));
+    KeyManagerFactory keys = tls.keyManagers();
     return new WorkerPort.Options(
         new InetSocketAddress(options.bind, options.self().workerPort()),
-        tls.serverContext(),
+        keys == null ? null : SslContextBuilder.forServer(keys).build(),
         maxConnections,
         options.helloTimeout,
         silence);

@@ -14,6 +14,8 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -25,7 +27,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts workers' connections. */
@@ -49,7 +50,7 @@ public final class WorkerPort implements AutoCloseable {
    */
   public record Options(
       InetSocketAddress address,
-      @Nullable SSLContext tls,
+      @Nullable SslContext tls,
       int maxConnections,
       Duration helloTimeout,
       Duration silenceTimeout) {}
@@ -68,11 +69,8 @@ public final class WorkerPort implements AutoCloseable {
   /** Apart, so that heartbeats never hold up accepting. */
   private final EventLoopGroup acceptor = threads("accept", 1);
 
-  private final int cores = Runtime.getRuntime().availableProcessors();
-  private final EventLoopGroup connections = threads("workers", Math.min(cores, MAX_THREADS));
-
-  /** They leave a core to the loop and the log. */
-  private final Handshakes handshakes = new Handshakes(Math.max(1, cores - 1));
+  private final EventLoopGroup connections =
+      threads("workers", Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS));
 
   private WorkerPort(Options options, Services services) {
     this.options = options;
@@ -130,7 +128,9 @@ public final class WorkerPort implements AutoCloseable {
     }
     if (options.tls() != null) {
       // The deadline for the Hello covers the handshake.
-      channel.pipeline().addLast(handshakes.handlerFor(channel, options.tls()));
+      SslHandler secured = options.tls().newHandler(channel.alloc());
+      secured.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addLast(secured);
     }
     channel
         .pipeline()
@@ -150,6 +150,5 @@ public final class WorkerPort implements AutoCloseable {
     for (EventLoopGroup group : new EventLoopGroup[] {acceptor, connections}) {
       group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
-    handshakes.close();
   }
 }
