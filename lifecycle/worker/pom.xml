@@ -48,7 +48,6 @@
       <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-tables</artifactId>
       <version>${project.version}</version>
-      <scope>runtime</scope>
       <optional>true</optional>
       <exclusions>
         <exclusion>

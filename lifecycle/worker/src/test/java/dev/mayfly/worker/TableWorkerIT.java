@@ -10,6 +10,7 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.CommitAhead;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.TableBase;
@@ -57,6 +58,42 @@ class TableWorkerIT {
       assertThat(commit(job, written, stand, peer).getStaged().getRows()).isEqualTo(1);
       assertThat(Files.readString(loaded)).contains("org.apache.iceberg");
       assertThat(stand.printed()).noneMatch(line -> line.contains("SLF4J"));
+    }
+  }
+
+  @Test
+  void aWorkerThatIsToldOfACommitRehearsesItAndSaysSoWhenItDialsAgain() throws Exception {
+    Path loaded = scratch.resolve("classes");
+    try (Stand stand =
+        new Stand(
+            scratch,
+            Map.of(),
+            "@" + Stand.TARGET.resolve("worker.args"),
+            "-Xlog:class+load:file=" + loaded,
+            "-jar",
+            JAR.toString())) {
+      try (Peer peer = stand.invoke(Duration.ofMinutes(5))) {
+        assertThat(peer.hello().getCommitter()).isFalse();
+        TaskGraph.Stage stage = insertion().stages().getFirst();
+        peer.grant(
+            stand
+                .grants
+                .of(stage.code(), 0, 1)
+                .setPayload(stand.grants.stored(stage.tasks().getFirst().payload()))
+                .setCommitAhead(CommitAhead.getDefaultInstance()));
+        peer.commit();
+        peer.dismiss();
+        stand.api.result();
+      }
+      try (Peer peer = stand.invoke(Duration.ofMinutes(5))) {
+        assertThat(peer.hello().getCommitter()).isTrue();
+        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        // The rehearsal's last step.
+        while (!Files.readString(loaded).contains("dev.mayfly.tables.scan.FileChoice ")) {
+          assertThat(System.nanoTime() - deadline).isNegative();
+          Thread.sleep(100);
+        }
+      }
     }
   }
 

@@ -16,7 +16,7 @@ public interface LibraryCommit extends TableCommit {
   @Override
   default Result commit(TaskContext context, List<Base> bases) throws Exception {
     if (!LibraryLoader.isLoaded()) {
-      return LibraryLoader.run(this, context, bases);
+      return LibraryLoader.<TableCommit, Result>run(this, copy -> copy.commit(context, bases));
     }
     try {
       return withLibrary(context, bases);

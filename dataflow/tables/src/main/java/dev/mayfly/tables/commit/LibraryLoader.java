@@ -1,10 +1,9 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.api.task.TableCommit;
-import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.row.Closures;
 import java.io.IOException;
+import java.io.Serializable;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -34,28 +33,34 @@ final class LibraryLoader extends URLClassLoader {
     return OWN.getResource("org/apache/iceberg/TableMetadata.class") != null;
   }
 
-  /** Runs a copy of a commit that is made of classes that can. */
-  static TableCommit.Result run(
-      TableCommit commit, TaskContext context, List<TableCommit.Base> bases) throws Exception {
-    TableCommit copy = copy(commit);
+  /** What is done with a copy. */
+  interface Use<T, R> {
+    R of(T copy) throws Exception;
+  }
+
+  /**
+   * Uses a copy of an object that is made of classes that can. No class of this module may be T.
+   */
+  @SuppressWarnings("unchecked") // The copy has the same supertypes outside this module.
+  static <T, R> R run(T original, Use<T, R> use) throws Exception {
+    T copy = (T) copy((Serializable) original);
     Thread thread = Thread.currentThread();
     ClassLoader before = thread.getContextClassLoader();
     // The library looks up some of its own classes by name.
     thread.setContextClassLoader(copy.getClass().getClassLoader());
     try {
-      return copy.commit(context, bases);
+      return use.of(copy);
     } finally {
       thread.setContextClassLoader(before);
     }
   }
 
-  private static synchronized TableCommit copy(TableCommit commit) throws Exception {
+  private static synchronized Object copy(Serializable original) throws Exception {
     if (opened == null) {
       opened = new LibraryLoader(jarsBesideThisOne());
     }
-    return (TableCommit)
-        Objects.requireNonNull(
-            Closures.deserialize(Closures.serialize(commit, "The commit"), opened));
+    return Objects.requireNonNull(
+        Closures.deserialize(Closures.serialize(original, "The commit"), opened));
   }
 
   private static URL[] jarsBesideThisOne() throws IOException, URISyntaxException {

@@ -187,6 +187,11 @@ final class NextHead {
   private void apply(SnapshotUpdate<?> update, long version) {
     readAheadOfMerging();
     update.set(Commit.VERSION, Long.toString(version));
+    commit(update);
+  }
+
+  /** Has the library apply an update to its draft. */
+  static void commit(SnapshotUpdate<?> update) {
     // The library waits for a pool in naps of 10 ms, so only an update that reads manifests has
     // one.
     // Its own has a thread for each core, and these only wait for storage.

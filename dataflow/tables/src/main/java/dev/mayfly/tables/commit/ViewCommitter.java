@@ -105,7 +105,7 @@ final class ViewCommitter {
               empty.spec(),
               commit.bucket()));
     }
-    append.set(Commit.VERSION, Long.toString(version)).commit();
+    NextHead.commit(append.set(Commit.VERSION, Long.toString(version)));
     return draft.current();
   }
 

@@ -57,6 +57,7 @@ public final class LeaseKeeper {
   /** The job whose own code this process has been granted, or empty. */
   private String dedicatedTo = "";
 
+  private boolean committer;
   private boolean askedToStayWarm;
   private boolean askedToRestart;
   private boolean interrupted;
@@ -93,6 +94,7 @@ public final class LeaseKeeper {
               .setMemoryMb(identity.memoryMb())
               .setStartedAtMs(identity.startedAtMs())
               .setDedicatedTo(dedicatedTo)
+              .setCommitter(committer)
               .setTimeLeftMs(timeLeft(now).toMillis());
       if (lease != null) {
         hello.setLease(lease.ref());
@@ -302,6 +304,11 @@ public final class LeaseKeeper {
   /** Takes over an earlier invocation's {@link #dedicatedTo}. Call it before the first tick. */
   public void inheritDedication(String earlierJob) {
     dedicatedTo = earlierJob;
+  }
+
+  /** Notes that the process has the library for commit stages loaded. */
+  public void becomeCommitter() {
+    committer = true;
   }
 
   /** The job whose own code may have run in this process, or empty. */

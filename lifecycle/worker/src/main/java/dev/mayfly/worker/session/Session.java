@@ -72,6 +72,9 @@ final class Session implements ControlConnection.Listener, AttemptListener {
     books = new Bookkeeper(equipment.processor());
     keeper = new LeaseKeeper(identity, lifetime, random, this::perform);
     keeper.inheritDedication(dedicatedTo);
+    if (equipment.sandbox().isCommitter()) {
+      keeper.becomeCommitter();
+    }
   }
 
   synchronized String dedicatedTo() {

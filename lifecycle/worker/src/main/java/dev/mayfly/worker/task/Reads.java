@@ -17,6 +17,7 @@ import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.ReadDeniedException;
 import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.worker.task.Deliveries.Delivery;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -76,6 +77,9 @@ final class Reads {
 
   private boolean severalInputs;
 
+  /** For a commit stage, what its worker has read ahead. */
+  volatile @Nullable CommitPreparation prepared;
+
   Reads(ObjectStore store, String jobFolder, Activity activity) {
     this.store = store;
     this.jobFolder = jobFolder;
@@ -84,6 +88,12 @@ final class Reads {
 
   InputStream open(InputFile file, long offset, long length) throws IOException {
     noteInput(file);
+    CommitPreparation ahead = prepared;
+    byte[] bytes =
+        ahead == null || offset > 0 || length < file.size() ? null : ahead.take(file, activity);
+    if (bytes != null) {
+      return new ByteArrayInputStream(bytes);
+    }
     var _ = blockBytes(file);
     return inputs.read(file, offset, length);
   }

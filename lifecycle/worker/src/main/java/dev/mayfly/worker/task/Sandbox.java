@@ -25,6 +25,8 @@ public final class Sandbox implements AutoCloseable {
   private volatile String bundledJob = "";
   private @Nullable WarmStage stage;
   private @Nullable NextInput next;
+  private @Nullable CommitPreparation preparation;
+  private volatile boolean committer;
 
   /**
    * Creates an empty sandbox.
@@ -126,6 +128,38 @@ public final class Sandbox implements AutoCloseable {
       stage = new WarmStage(grant);
     }
     return stage;
+  }
+
+  /** Whether it has run a commit stage, or has begun to prepare for one. */
+  public boolean isCommitter() {
+    return committer;
+  }
+
+  /** Begins what the grant asks for, unless that is under way. */
+  synchronized void prepareForCommit(Grant grant, Activity payer) {
+    if (preparation == null || !preparation.isAskedBy(grant)) {
+      endPreparation();
+      preparation = new CommitPreparation(this, grant, /* rehearses= */ !committer, payer);
+      committer = true;
+    }
+  }
+
+  /** Returns what has been read for this commit stage, if anything. */
+  synchronized @Nullable CommitPreparation beginCommit(Grant grant) {
+    committer = true;
+    CommitPreparation own = preparation;
+    if (own == null || !own.isForJobOf(grant)) {
+      return null;
+    }
+    endPreparation();
+    return own;
+  }
+
+  private void endPreparation() {
+    if (preparation != null) {
+      preparation.beginNoMore();
+      preparation = null;
+    }
   }
 
   synchronized void expect(NextInput input) {

@@ -82,6 +82,9 @@ public final class TaskAttempt implements AutoCloseable {
   /** Fetches the task and restores it. Makes the job's loader this thread's context loader. */
   public void restore() throws Exception {
     repliesBefore = sandbox.store().diskSeen().replies();
+    if (grant.hasCommitAhead()) {
+      sandbox.prepareForCommit(grant, activity);
+    }
     relay.awaitInherited();
     WarmStage stage = sandbox.stage(grant);
     CompletableFuture<byte[]> code = fetch(grant.getCode());
@@ -105,6 +108,7 @@ public final class TaskAttempt implements AutoCloseable {
     task = (ResumableTask) Objects.requireNonNull(Closures.deserialize(codeBytes, loader));
     if (task instanceof CommitTask commit) {
       commit.baseOn(StagedCommits.basesOf(grant));
+      reads.prepared = sandbox.beginCommit(grant);
     }
     Optional<DataInputStream> saved =
         grant.hasHead()

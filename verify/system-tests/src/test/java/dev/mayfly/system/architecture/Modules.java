@@ -25,7 +25,7 @@ final class Modules {
           module("operators", "api", "formats"),
           module("sql", "api", "formats", "operators"),
           module("tables", "api", "formats", "operators"),
-          module("worker", "api", "protocol", "storage", "formats", "operators"),
+          module("worker", "api", "protocol", "storage", "formats", "operators", "tables"),
           module("scheduler-core", "protocol", "scheduler-api"),
           module(
               "scheduler",

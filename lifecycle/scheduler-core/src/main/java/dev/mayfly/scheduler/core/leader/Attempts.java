@@ -75,7 +75,7 @@ final class Attempts {
     this.placement = placement;
     this.budgets = budgets;
     writes = new WriteAdmission(context);
-    grants = new Grants(context, stages, queue, writes, transactions);
+    grants = new Grants(context, stages, queue, writes, placement.committers, transactions);
     recalls = new Recalls(context, executors);
     decision =
         new Decision(context, executors, placement, writes, grants::meanTimeToLossMs, actions);

@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.placement.Committers;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
@@ -21,6 +22,7 @@ record Grants(
     StageOpener stages,
     FairQueue queue,
     WriteAdmission writes,
+    Committers committers,
     Transactions transactions) {
   /** Until a job has lost a worker, assume that one lasts this long. */
   private static final long ASSUMED_TIME_TO_LOSS_MS = 3_600_000;
@@ -63,6 +65,7 @@ record Grants(
           .basesOf(task.job())
           .forEach(base -> grant.addBases(base.toBuilder().setNowMs(nowMs)));
     }
+    committers.hint(proxy, task).ifPresent(grant::setCommitAhead);
     Bundling.tellIfDue(context, task.job(), proxy);
     proxy.sendGrant(grant);
   }

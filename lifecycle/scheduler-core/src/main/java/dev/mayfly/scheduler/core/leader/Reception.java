@@ -78,6 +78,9 @@ record Reception(
     if (!hello.getDedicatedTo().isEmpty()) {
       proxy.dedicateTo(hello.getDedicatedTo());
     }
+    if (hello.getCommitter()) {
+      proxy.becomeCommitter();
+    }
     budgets.seen(proxy.host());
     boolean late = !known && fleet.isOverdue(dial.invocation());
     if (!known) {

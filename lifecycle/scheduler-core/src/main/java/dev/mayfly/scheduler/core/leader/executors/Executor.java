@@ -25,6 +25,14 @@ public interface Executor {
   /** By how much word from it is overdue. Zero or less while it is not. */
   long silenceMs();
 
+  /** Whether it could take a task now, or after its present one. */
+  boolean serves();
+
+  /** Whether it has the library for commit stages loaded, or has been told to load it. */
+  boolean isCommitter();
+
+  void becomeCommitter();
+
   /** Whether it could take a task now. */
   boolean available();
 

@@ -86,6 +86,7 @@ public final class ExecutorProxy implements Executor {
   private long releasedToken;
 
   private boolean keepsSandbox;
+  private boolean committer;
 
   ExecutorProxy(
       LeaderContext context,
@@ -250,6 +251,21 @@ public final class ExecutorProxy implements Executor {
   @Override
   public boolean available() {
     return worksFor() == null && connected() && hasTimeForTask();
+  }
+
+  @Override
+  public boolean serves() {
+    return responsive() && hasTimeForTask();
+  }
+
+  @Override
+  public boolean isCommitter() {
+    return committer;
+  }
+
+  @Override
+  public void becomeCommitter() {
+    committer = true;
   }
 
   @Override

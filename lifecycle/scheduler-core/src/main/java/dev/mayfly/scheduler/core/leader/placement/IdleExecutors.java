@@ -2,15 +2,12 @@ package dev.mayfly.scheduler.core.leader.placement;
 
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +20,6 @@ final class IdleExecutors {
 
   private final Map<WorkerClass, SequencedSet<Executor>> shared = new HashMap<>();
   private final Map<Dedication, SequencedSet<Executor>> dedicated = new LinkedHashMap<>();
-
-  /**
-   * Those that have been given a commit stage, idle or not. It is only asked, never gone through.
-   */
-  private final Set<Executor> committers = Collections.newSetFromMap(new WeakHashMap<>());
 
   private final SequencedSet<Executor> idleCommitters = new LinkedHashSet<>();
 
@@ -45,7 +37,7 @@ final class IdleExecutors {
       shared(executor.workerClass()).remove(executor);
       dedicated.computeIfAbsent(Dedication.of(executor), _ -> new LinkedHashSet<>()).add(executor);
     }
-    if (committers.contains(executor)) {
+    if (executor.isCommitter()) {
       idleCommitters.add(executor);
     }
     all.putIfAbsent(executor, nowMs);
@@ -59,18 +51,11 @@ final class IdleExecutors {
         Dedication.of(executor), (_, own) -> own.remove(executor) && own.isEmpty() ? null : own);
   }
 
-  void noteCommitter(Executor executor) {
-    committers.add(executor);
-  }
-
-  /**
-   * A worker's first commit takes a second longer than its later ones, which find the library
-   * loaded.
-   */
-  SequencedSet<Executor> committersIfAny(SequencedSet<Executor> candidates) {
+  /** One that is silent may be frozen, which would cost more than loading the library. */
+  SequencedSet<Executor> committersAmong(SequencedSet<Executor> candidates) {
     SequencedSet<Executor> warm = new LinkedHashSet<>(idleCommitters);
-    warm.retainAll(candidates);
-    return warm.isEmpty() ? candidates : warm;
+    warm.removeIf(executor -> !candidates.contains(executor) || executor.silenceMs() > 0);
+    return warm;
   }
 
   int size(WorkerClass workerClass) {

@@ -37,6 +37,7 @@ public final class Placement {
 
   public final ReadBudget reads;
   public final FleetMix mix;
+  public final Committers committers;
 
   private final LeaderContext context;
   private final FairQueue queue;
@@ -72,6 +73,7 @@ public final class Placement {
     this.hosts = hosts;
     reads = new ReadBudget(context);
     mix = new FleetMix(queue);
+    committers = new Committers(context);
   }
 
   public int idle() {
@@ -258,13 +260,13 @@ public final class Placement {
     if (!(stages.placeable(task) || toBackUp.remove(task.lease())) || !hold(task)) {
       return;
     }
-    boolean isFirstCommit = task.stage().commits() && task.lease() == null && !next.retry();
-    SequencedSet<Executor> preferred =
-        isFirstCommit ? idle.committersIfAny(candidates) : candidates;
+    SequencedSet<Executor> warm =
+        task.lease() == null && !next.retry() && committers.areWantedFor(task)
+            ? committers.bestOf(idle.committersAmong(candidates), task)
+            : candidates;
+    SequencedSet<Executor> preferred = warm.isEmpty() ? candidates : warm;
     Executor executor = task.equals(hinted) ? newest : executorFor(task, preferred).orElse(newest);
-    if (task.stage().commits()) {
-      idle.noteCommitter(executor);
-    }
+
     if (task.equals(hinted)) {
       context.count(Metric.HINTS, "granted");
     }
@@ -332,7 +334,11 @@ public final class Placement {
 
     long spare =
         Math.min(idle.size() - reserve - standby, Math.max(overdue, idle.size() - wantedSoon));
-    Stream<Executor> unneeded = idle.idleBy(context.nowMs() - timeoutMs).limit(Math.max(0, spare));
+    Set<Executor> awaited = spare > 0 ? committers.awaited() : Set.of();
+    Stream<Executor> unneeded =
+        idle.idleBy(context.nowMs() - timeoutMs)
+            .filter(executor -> !awaited.contains(executor))
+            .limit(Math.max(0, spare));
     return Stream.concat(
             unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
         .filter(executor -> !executor.engaged())
@@ -341,5 +347,6 @@ public final class Placement {
 
   public void jobEnded(Job job) {
     pending.removeIf(task -> task.job().equals(job));
+    committers.jobEnded(job);
   }
 }
