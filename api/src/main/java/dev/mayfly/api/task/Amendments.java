@@ -36,6 +36,11 @@ public record Amendments(
     this(location, "", partition, names, defaults, deletes);
   }
 
+  /** For a file that has all its fields, with their ids, and of which some rows are deleted. */
+  public static Amendments deleting(String location, Deletes rows) {
+    return new Amendments(location, Map.of(), null, Map.of(), List.of(rows));
+  }
+
   /**
    * The id of a stored field.
    *

@@ -57,6 +57,9 @@ public sealed interface Finding {
   /** Some rows lack a column. The job fails with the message unless some task finds it. */
   record ColumnAbsent(String table, String column, String message) implements Finding {}
 
+  /** Something to tell the job's user when it has succeeded. A job keeps only its last. */
+  record Notice(String text) implements Finding {}
+
   /** Some input has a column. */
   record ColumnFound(String table, String column) implements Finding, Serializable {}
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     #BLOCK_BYTES} of it, and of what is left. Empty for a user's own file.
  * @param folder the folder that users see it in. For a published file, that is the output's path.
  * @param written for a published file, what its manifest says of it
- * @param amendments for a file of another engine's table, what that table says of its rows
+ * @param amendments for a file of a table, how that table's rows differ from those that it holds
  * @param run set if this stands for several files. Its key is then that of the first, its size
  *     their total and its ETag their digest, so it can't be read
  */

@@ -42,7 +42,8 @@ final class Samples {
         new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         cost,
         new CommitStatus(CommitStatus.Outcome.COMMITTED, "job", 1L, 1),
-        new JobStatus.Resume("job", 1, 1, "job", true));
+        new JobStatus.Resume("job", 1, 1, "job", true),
+        null);
   }
 
   static ClusterStatus cluster() {

@@ -50,7 +50,7 @@ public final class FakeMember implements AutoCloseable {
   public static JobStatus job(JobState state) {
     return new JobStatus(
         "j1", "n", "a", "out", state, false, 0, 0, 0, null, null, List.of(), null, null, null, null,
-        null, false, false, false, null, null, null, null);
+        null, false, false, false, null, null, null, null, null);
   }
 
   public static SchedulerApi api(WaitLimits limits, Consumer<String> notices, URI... members)

@@ -87,6 +87,7 @@ public final class Definitions {
     properties.put(TableProperties.PARQUET_COMPRESSION, "snappy");
     // A scan of one partition decodes a whole manifest, which by default may have 8 MiB.
     properties.put(TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(2 << 20));
+    properties.putAll(definition.settings());
     if (definition.comment() != null) {
       properties.put(COMMENT, definition.comment());
     }
@@ -142,6 +143,8 @@ public final class Definitions {
         var properties = draft.table().updateProperties();
         (text == null ? properties.remove(COMMENT) : properties.set(COMMENT, text)).commit();
       }
+      case TableChange.SetProperty(String property, String value) ->
+          draft.table().updateProperties().set(property, value).commit();
       case TableChange.SetPartitioning(List<String> fields) ->
           repartition(draft, Layouts.parsePartitioning(fields, schema));
       case TableChange.SetSortedBy(List<String> fields) ->

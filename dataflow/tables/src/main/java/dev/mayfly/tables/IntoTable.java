@@ -1,29 +1,44 @@
 package dev.mayfly.tables;
 
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.planner.Destination;
+import dev.mayfly.tables.commit.Commit;
+import dev.mayfly.tables.commit.JointCommit;
+import dev.mayfly.tables.commit.StatementsCommit;
 import dev.mayfly.tables.write.DataFileSink;
-import dev.mayfly.tables.write.TallySink;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a plan's rows to a table's writers, and their files to its commit stage.
  *
- * @param hasTallies whether some rows are no data, but name the files that the others replace
+ * @param changed set if the rows are changes, of which only the new rows go to these writers
  */
-record IntoTable(DataFileSink.Spec files, boolean hasTallies, TableCommit commit)
+record IntoTable(DataFileSink.Spec sink, @Nullable ChangedFiles changed, TableCommit commit)
     implements Destination {
   @Override
-  public Sink.Spec sink() {
-    return hasTallies ? new TallySink.Spec(files) : files;
+  public Optional<Arrangement> arrangement() {
+    return sink.layout().arrangementOf(sink.rows());
   }
 
   @Override
-  public Optional<Arrangement> arrangement() {
-    return files.layout().arrangementOf(files.rows());
+  public List<Branch> branches(Plan rows) {
+    return changed == null ? Destination.super.branches(rows) : changed.branches(rows, this);
+  }
+
+  @Override
+  public LastStage last() {
+    if (changed == null) {
+      return Destination.super.last();
+    }
+    return new Ending(
+        commit instanceof Commit only
+            ? new JointCommit(List.of(new JointCommit.Written(only, List.of(0), List.of())), 0)
+            : (StatementsCommit) commit,
+        List.of(changed));
   }
 
   @Override

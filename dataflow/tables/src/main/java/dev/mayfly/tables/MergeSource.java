@@ -20,7 +20,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Finds the join of a MERGE, and adds what measures its source's keys.
+ * Finds the join of a MERGE, and adds what measures its source's keys, and what drops the table's
+ * other rows as they are scanned.
  *
  * @param changes the same rows as before, from a source that is computed once
  * @param keys at most one row, from {@link SourceKeys}
@@ -53,6 +54,15 @@ record MergeSource(Plan changes, Plan keys) {
     };
   }
 
+  /** The changes, and one row more whose path is the condition on the keys. */
+  Plan changesAndKeys() {
+    List<Expr> row = new ArrayList<>();
+    changes.schema().types().forEach(type -> row.add(new Expr.Literal(null, type)));
+    row.set(0, Exprs.column(keys.schema(), 0));
+    return new Plan.UnionAll(
+        List.of(changes, new Plan.Project(keys, row, Plans.names(changes.schema()))));
+  }
+
   private static Optional<MergeSource> ofJoin(Plan.Join join) {
     List<Key> keys =
         equalities(join)
@@ -65,6 +75,7 @@ record MergeSource(Plan changes, Plan keys) {
       return Optional.empty();
     }
     Plan source = Planner.computedOnce(filteredSource(join));
+
     List<Aggregation> bounds = new ArrayList<>();
     for (Key key : keys) {
       bounds.add(Aggregation.of(Aggregation.Function.MIN, key.left()));
@@ -73,13 +84,49 @@ record MergeSource(Plan changes, Plan keys) {
     return Optional.of(
         new MergeSource(
             new Plan.Join(
-                source, join.right(), join.kind(), join.keys(), join.condition(), join.strategy()),
+                source,
+                matchedBy(source, join),
+                join.kind(),
+                join.keys(),
+                join.condition(),
+                join.strategy()),
             new Plan.FlatMap(
                 new Plan.Aggregate(
                     source, List.of(), bounds, Collections.nCopies(bounds.size(), "bound")),
                 new SourceKeys(
                     target.values(), keys.stream().map(key -> key.left().type()).toList()),
                 Schema.of(new Schema.Column("condition", Type.VARCHAR)))));
+  }
+
+  /**
+   * The table's rows that have the keys of some row of the source. A join that keeps every row of
+   * the source builds its table from the other side, and would otherwise store all of that.
+   */
+  private static Plan matchedBy(Plan source, Plan.Join join) {
+    List<Key> keys =
+        equalities(join)
+            .filter(key -> Plans.cannotFail(key.left()) && Plans.cannotFail(key.right()))
+            .toList();
+    if (join.kind() == Plan.JoinKind.INNER || keys.isEmpty()) {
+      return join.right();
+    }
+    int width = join.right().schema().size();
+    List<Expr> same =
+        keys.stream()
+            .<Expr>map(
+                key ->
+                    new Expr.Compare(
+                        Expr.Comparison.EQUAL,
+                        key.right(),
+                        Plans.renumber(key.left(), at -> at + width)))
+            .toList();
+    return new Plan.Join(
+        join.right(),
+        source,
+        Plan.JoinKind.SEMI,
+        List.of(),
+        Exprs.and(same),
+        Plan.JoinStrategy.AUTO);
   }
 
   private static Stream<Key> equalities(Plan.Join join) {

@@ -5,9 +5,11 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Wanted;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -25,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Partitioning;
 import org.apache.iceberg.Snapshot;
@@ -120,16 +123,18 @@ final class MetadataTables {
         current == null
             ? 0
             : Long.parseLong(
-                current.summary().getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0"));
+                    current.summary().getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0"))
+                + Long.parseLong(
+                    current.summary().getOrDefault(SnapshotSummary.TOTAL_DELETE_FILES_PROP, "0"));
     refuseOver(count);
-    List<Column<DataFile>> columns = new ArrayList<>();
+    List<Column<ContentFile<?>>> columns = new ArrayList<>();
     columns.add(new Column<>("content", Type.INTEGER, file -> file.content().id()));
-    columns.add(new Column<>("file_path", Type.VARCHAR, DataFile::location));
+    columns.add(new Column<>("file_path", Type.VARCHAR, ContentFile::location));
     columns.add(new Column<>("file_format", Type.VARCHAR, file -> file.format().name()));
-    columns.add(new Column<>("spec_id", Type.INTEGER, DataFile::specId));
+    columns.add(new Column<>("spec_id", Type.INTEGER, ContentFile::specId));
     columns.addAll(partitionColumn(this::partitionOf));
-    columns.add(new Column<>("record_count", Type.BIGINT, DataFile::recordCount));
-    columns.add(new Column<>("file_size_in_bytes", Type.BIGINT, DataFile::fileSizeInBytes));
+    columns.add(new Column<>("record_count", Type.BIGINT, ContentFile::recordCount));
+    columns.add(new Column<>("file_size_in_bytes", Type.BIGINT, ContentFile::fileSizeInBytes));
     columns.add(new Column<>("column_sizes", COUNTS, file -> sorted(file.columnSizes())));
     columns.add(new Column<>("value_counts", COUNTS, file -> sorted(file.valueCounts())));
     columns.add(new Column<>("null_value_counts", COUNTS, file -> sorted(file.nullValueCounts())));
@@ -138,7 +143,9 @@ final class MetadataTables {
     columns.add(new Column<>("upper_bounds", BOUNDS, file -> spelled(file.upperBounds())));
     columns.add(
         new Column<>(
-            "split_offsets", Type.array(Type.BIGINT), file -> List.copyOf(file.splitOffsets())));
+            "split_offsets",
+            Type.array(Type.BIGINT),
+            file -> file.splitOffsets() == null ? null : List.copyOf(file.splitOffsets())));
     return new MetadataTable(
         schemaOf(columns),
         read -> {
@@ -152,7 +159,12 @@ final class MetadataTables {
                 "The maps that this reads in $files of %s would have over %d entries. Select fewer of them."
                     .formatted(table.name, MOST_ENTRIES));
           }
-          return new Plan.Values(schemaOf(columns), all(file -> rowOf(file, columns, read)));
+          FileChoice every = table.holding(List.of(Wanted.EVERYTHING));
+          return new Plan.Values(
+              schemaOf(columns),
+              Plans.concat(
+                  all(file -> rowOf(file, columns, read)),
+                  every.deletesIn(every.manifestsOf(current), file -> rowOf(file, columns, read))));
         });
   }
 
@@ -168,7 +180,8 @@ final class MetadataTables {
   }
 
   private <T> List<T> all(Function<DataFile, T> wanted) {
-    return table.holding(List.of(Wanted.EVERYTHING)).in(metadata.currentSnapshot(), wanted);
+    FileChoice every = table.holding(List.of(Wanted.EVERYTHING));
+    return every.dataIn(every.manifestsOf(metadata.currentSnapshot()), wanted);
   }
 
   private <T> List<Column<T>> partitionColumn(Value<T> value) {
@@ -177,7 +190,7 @@ final class MetadataTables {
         : List.of(new Column<>("partition", IcebergTypes.toMayfly(partitionType), value));
   }
 
-  private Row partitionOf(DataFile file) {
+  private Row partitionOf(ContentFile<?> file) {
     StructLike stored =
         PartitionUtil.coercePartition(
             partitionType, metadata.spec(file.specId()), file.partition());

@@ -54,7 +54,11 @@ public record PrivateTable(
   /** The same, with the head that a {@link dev.mayfly.tables.commit.PrivateCommit} has made. */
   public PrivateTable at(byte[] head, Catalog storage) {
     return new PrivateTable(
-        first, Table.parse(now.name, head, now.bucket, storage), alterations, true, reads);
+        first,
+        Table.parse(now.name, head, now.bucket, storage).atLevel(now.level),
+        alterations,
+        true,
+        reads);
   }
 
   /** The same, for the planning of a later phase. */

@@ -14,11 +14,11 @@ import dev.mayfly.tables.commit.KeptCommits;
 import dev.mayfly.tables.commit.PrivateCommit;
 import dev.mayfly.tables.commit.SameRows;
 import dev.mayfly.tables.metadata.Draft;
-import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.Stamps;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.SnapshotIndex;
@@ -52,15 +52,29 @@ public final class Table implements Snapshots {
   public static final Schema ROW_ID =
       Schema.of(new Schema.Column("$path", Type.VARCHAR), new Schema.Column("$pos", Type.BIGINT));
 
+  /**
+   * The level from which a table may have {@link TableDefinition#settings}, and its files tell
+   * their order.
+   */
+  public static final int SETTINGS_LEVEL = 7;
+
   final String name;
   final String bucket;
   final TableMetadata metadata;
   final FileIO storage;
 
+  /** The cluster's, or zero if that is not known. */
+  final int level;
+
   /** Whether a plan may depend on all its files, without a scan that says so. */
   volatile boolean isDescribedInAPlan;
 
   private Table(String name, String bucket, TableMetadata metadata, FileIO storage) {
+    this(name, bucket, metadata, storage, 0);
+  }
+
+  private Table(String name, String bucket, TableMetadata metadata, FileIO storage, int level) {
+    this.level = level;
     this.name = name;
     this.bucket = bucket;
     this.metadata = metadata;
@@ -95,7 +109,7 @@ public final class Table implements Snapshots {
 
   /** The same table, with a head that lists all its snapshots and not just the latest. */
   public Table withHistory() {
-    return new Table(name, bucket, History.whole(metadata, storage), storage);
+    return new Table(name, bucket, History.whole(metadata, storage), storage, level);
   }
 
   /** Reads the bytes of a head that is not stored. */
@@ -109,7 +123,16 @@ public final class Table implements Snapshots {
 
   /** The same table, as it finds its files in the planning of a later phase. */
   Table in(Catalog later) {
-    return new Table(name, bucket, metadata, MetadataFiles.readFrom(later::read));
+    return new Table(name, bucket, metadata, MetadataFiles.readFrom(later::read), level);
+  }
+
+  /** The same table, in a cluster whose level says which formats may be written. */
+  public Table atLevel(int clusters) {
+    return new Table(name, bucket, metadata, storage, clusters);
+  }
+
+  boolean hasNewFormats() {
+    return level >= SETTINGS_LEVEL;
   }
 
   /**
@@ -164,7 +187,8 @@ public final class Table implements Snapshots {
         name,
         bucket,
         Stamps.changing(metadata, head -> Definitions.alter(name, head, change, storage)),
-        storage);
+        storage,
+        level);
   }
 
   /** The bytes of its head, whose key must end in {@code .metadata.json}. */
@@ -190,7 +214,8 @@ public final class Table implements Snapshots {
             .toList(),
         layout.partitioning().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
         layout.order().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
-        metadata.properties().get(Definitions.COMMENT));
+        metadata.properties().get(Definitions.COMMENT),
+        TableSettings.of(metadata.properties()));
   }
 
   FileLayout layout() {
@@ -199,7 +224,8 @@ public final class Table implements Snapshots {
         schema(),
         IcebergTypes.fieldsOf(metadata.schema().columns()),
         Layouts.transforms(metadata),
-        Layouts.order(metadata));
+        Layouts.order(metadata),
+        hasNewFormats() ? metadata.defaultSortOrderId() : 0);
   }
 
   @Override
@@ -250,11 +276,10 @@ public final class Table implements Snapshots {
         new SnapshotIndex(
             new SnapshotIndex.Identity(
                 metadata.uuid(), snapshot == null ? null : snapshot.snapshotId(), fields, ""),
-            rows == null ? null : Long.valueOf(rows),
+            rows == null ? null : Long.parseLong(rows) - TableFile.hiddenRowsIn(snapshot),
             List.copyOf(metadata.spec().identitySourceIds()),
-            wanted -> holding(List.of(wanted)).in(snapshot, FileEntries::inputOf),
-            wanted ->
-                holding(List.of(wanted)).withWholePartitionsIn(snapshot, FileEntries::inputOf));
+            wanted -> holding(List.of(wanted)).in(snapshot, TableFile::input),
+            wanted -> holding(List.of(wanted)).withWholePartitionsIn(snapshot, TableFile::input));
     return new Plan.Scan(name, schema, Map.of()).withIndex(index);
   }
 

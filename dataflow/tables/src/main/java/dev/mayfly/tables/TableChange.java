@@ -37,6 +37,12 @@ public sealed interface TableChange extends Serializable {
   /** For the files that are written from now on. */
   record SetSortedBy(List<String> fields) implements TableChange {}
 
+  /**
+   * Gives one of the {@link TableSettings} a value, for the statements that are planned from now
+   * on.
+   */
+  record SetProperty(String property, String value) implements TableChange {}
+
   /** Makes an ancestor of the current snapshot the current one, and brings back its columns. */
   record RollBack(long snapshotId) implements TableChange {}
 }

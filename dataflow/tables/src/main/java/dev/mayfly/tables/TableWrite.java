@@ -16,6 +16,7 @@ import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.Removals;
 import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.DataFileSink;
 import dev.mayfly.tables.write.WrittenFile;
@@ -24,45 +25,42 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.jspecify.annotations.Nullable;
 
 /** A way to change a table's rows. It plans a job that ends in the commit stage. */
 public final class TableWrite {
-  private enum Input {
-    ROWS,
-    ROW_IDS,
-    CHANGES
-  }
-
   private final Table table;
-  private final Input input;
-  private final Commit.Removal replaced;
 
+  /** Null if it takes only new rows. */
+  private final @Nullable RowChange change;
+
+  private final Commit.Removal replaced;
   private final Commit.Terms terms;
 
-  private TableWrite(Table table, Input input, Commit.Removal replaced) {
-    this(table, input, replaced, Commit.Terms.NONE);
+  private TableWrite(Table table, @Nullable RowChange change, Commit.Removal replaced) {
+    this(table, change, replaced, Commit.Terms.NONE);
   }
 
-  private TableWrite(Table table, Input input, Commit.Removal replaced, Commit.Terms terms) {
+  private TableWrite(
+      Table table, @Nullable RowChange change, Commit.Removal replaced, Commit.Terms terms) {
     this.terms = terms;
     this.table = table;
-    this.input = input;
+    this.change = change;
     this.replaced = replaced;
   }
 
   /** Adds rows that have exactly the table's types. */
   public static TableWrite append(Table table) {
-    return new TableWrite(table, Input.ROWS, new Commit.Nothing());
+    return new TableWrite(table, null, new Commit.Nothing());
   }
 
   /** Such rows replace the partitions that they fall in, or all of a table that has none. */
   public static TableWrite overwritePartitions(Table table) {
     return table.metadata.spec().isPartitioned()
-        ? new TableWrite(table, Input.ROWS, new Commit.WrittenPartitions())
+        ? new TableWrite(table, null, new Commit.WrittenPartitions())
         : overwriteWhere(table, Exprs.TRUE);
   }
 
@@ -72,17 +70,17 @@ public final class TableWrite {
    */
   public static TableWrite overwriteWhere(Table table, Expr condition) {
     return new TableWrite(
-        table, Input.ROWS, new Commit.Replaced(new Wanted(table.layout().fields(), condition)));
+        table, null, new Commit.Replaced(new Wanted(table.layout().fields(), condition)));
   }
 
   /** Takes no rows. The changes are made in the table's turn, to the head that it has then. */
   public static TableWrite alter(Table table, List<TableChange> changes) {
-    return new TableWrite(table, Input.ROWS, new Commit.Altered(List.copyOf(changes)));
+    return new TableWrite(table, null, new Commit.Altered(List.copyOf(changes)));
   }
 
   /** Takes the {@link Table#ROW_ID} of each row to delete. */
   public static TableWrite delete(Table table) {
-    return new TableWrite(table, Input.ROW_IDS, new Commit.Nothing());
+    return new TableWrite(table, RowChange.DELETE, new Commit.Nothing());
   }
 
   /**
@@ -90,11 +88,16 @@ public final class TableWrite {
    * whether there is a new row; and then that row.
    */
   public static TableWrite merge(Table table) {
-    return new TableWrite(table, Input.CHANGES, new Commit.Nothing());
+    return new TableWrite(table, RowChange.MERGE, new Commit.Nothing());
+  }
+
+  /** The same, for an UPDATE. */
+  public static TableWrite update(Table table) {
+    return new TableWrite(table, RowChange.UPDATE, new Commit.Nothing());
   }
 
   public TableWrite under(Commit.Terms other) {
-    return new TableWrite(table, input, replaced, other);
+    return new TableWrite(table, change, replaced, other);
   }
 
   /** What it changes, if it was made by {@link #alter}. */
@@ -116,7 +119,8 @@ public final class TableWrite {
   /** The same, for workers and a store with other costs. */
   public TaskGraph plan(Stream<Plan> ways, Tuning tuning, Catalog catalog, Costs costs)
       throws IOException {
-    return Planner.planDelivery(ways.map(rows -> delivery(rows, tuning)), catalog, costs);
+    return Planner.planDelivery(
+        ways.map(rows -> delivery(rows, tuning, catalog.slots())), catalog, costs);
   }
 
   String tableId() {
@@ -128,24 +132,26 @@ public final class TableWrite {
   }
 
   public boolean isAppend() {
-    return input == Input.ROWS && replaced instanceof Commit.Nothing;
+    return change == null && replaced instanceof Commit.Nothing;
   }
 
-  Planner.Delivery delivery(Plan query, Tuning tuning) {
+  Planner.Delivery delivery(Plan query, Tuning tuning, int slots) {
     Plan given = inStoredTypes(query);
     requireTypes(given);
     List<Wanted> reads = readsOf(given);
-    Commit.Removal removal = input == Input.ROW_IDS ? RowChanges.wholeFilesOf(given) : replaced;
-    List<DataFile> unread =
+    Commit.Removal removal = change == RowChange.DELETE ? RowChanges.wholeFilesOf(given) : replaced;
+    List<TableFile> unread =
         new Removals(table.name, table.metadata, table.storage, removal).files(List.of());
-    Plan rows =
-        switch (input) {
-          case ROWS -> given;
-          case ROW_IDS -> new RowChanges(table, reads, unread).deleting(given);
-          case CHANGES -> new RowChanges(table, reads, unread).merging(given);
-        };
-    DataFileSink.Spec files = new DataFileSink.Spec(table.layout(), rows.schema().types());
-    Destination destination = new IntoTable(files, input != Input.ROWS, commit(reads, removal));
+    Plan rows = given;
+    ChangedFiles changed = null;
+    if (change != null) {
+      RowChanges changes = new RowChanges(table, reads, unread);
+      rows = changes.planOf(change, given);
+      changed = changes.filesOf(change, slots, tuning);
+    }
+    DataFileSink.Spec files = new DataFileSink.Spec(table.layout(), table.schema().types());
+    Destination destination = new IntoTable(files, changed, commit(reads, removal));
+
     return new Planner.Delivery(new Output(rows, WrittenFile.EXTENSION).tuned(tuning), destination);
   }
 
@@ -160,9 +166,12 @@ public final class TableWrite {
   }
 
   private void requireTypes(Plan given) {
-    List<Type> types = new ArrayList<>(input == Input.ROWS ? List.of() : Table.ROW_ID.types());
-    types.addAll(input == Input.CHANGES ? List.of(Type.BOOLEAN) : List.of());
-    types.addAll(input == Input.ROW_IDS ? List.of() : table.schema().types());
+    List<Type> types = new ArrayList<>(change == null ? List.of() : Table.ROW_ID.types());
+    if (change != RowChange.DELETE) {
+      types.addAll(change == null ? List.of() : List.of(Type.BOOLEAN));
+      types.addAll(table.schema().types());
+    }
+
     if (!types.equals(given.schema().types())) {
       throw new BadInputException(
           "Rows for %s must have the types %s, and not %s."

@@ -3,15 +3,14 @@ package dev.mayfly.tables;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
-import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
-import dev.mayfly.operators.planner.Destination;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.JointCommit;
 import dev.mayfly.tables.commit.PrivateCommit;
+import dev.mayfly.tables.commit.StatementsCommit;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
@@ -22,12 +21,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadataParser;
+import org.jspecify.annotations.Nullable;
 
 /** Plans one job for the writes of several statements. They all read the tables as they are now. */
 public final class TableWrites {
@@ -90,7 +89,7 @@ public final class TableWrites {
   public static TaskGraph planLast(
       List<Rows> all, List<Committed> tables, long earlierRows, Catalog catalog)
       throws IOException {
-    Function<List<JointCommit.Written>, TableCommit> ending =
+    Function<List<JointCommit.Written>, StatementsCommit> ending =
         parts -> {
           Map<String, JointCommit.Written> written =
               parts.stream()
@@ -107,7 +106,7 @@ public final class TableWrites {
 
   private static TaskGraph plan(
       List<Rows> all,
-      Function<List<JointCommit.Written>, TableCommit> ending,
+      Function<List<JointCommit.Written>, StatementsCommit> ending,
       Tuning tuning,
       Catalog catalog,
       Costs costs)
@@ -115,7 +114,9 @@ public final class TableWrites {
     if (all.size() == 1) {
       TableWrite only = all.getFirst().write();
       return Planner.planDelivery(
-          all.getFirst().ways().map(rows -> ended(only.delivery(rows, tuning), ending)),
+          all.getFirst()
+              .ways()
+              .map(rows -> ended(only.delivery(rows, tuning, catalog.slots()), ending)),
           catalog,
           costs);
     }
@@ -126,7 +127,7 @@ public final class TableWrites {
     Map<String, BitSet> readers = readersByTable(plans);
     for (int index = 0; index < all.size(); index++) {
       TableWrite write = writes.get(index);
-      Planner.Delivery delivery = write.delivery(plans.get(index), tuning);
+      Planner.Delivery delivery = write.delivery(plans.get(index), tuning, catalog.slots());
       deliveries.add(delivery);
       JointCommit.Written part = tables.get(write.tableId());
       if (part == null) {
@@ -147,17 +148,21 @@ public final class TableWrites {
       }
       part.inputs().add(index);
     }
-    TableCommit commit = ending.apply(List.copyOf(tables.values()));
-    return Planner.planTogether(deliveries, new Committing(commit), catalog, costs);
+    Ending last =
+        new Ending(
+            ending.apply(List.copyOf(tables.values())),
+            deliveries.stream()
+                .<@Nullable ChangedFiles>map(each -> ((IntoTable) each.destination()).changed())
+                .toList());
+    return Planner.planTogether(deliveries, last, catalog, costs);
   }
 
   private static Planner.Delivery ended(
-      Planner.Delivery plain, Function<List<JointCommit.Written>, TableCommit> ending) {
+      Planner.Delivery plain, Function<List<JointCommit.Written>, StatementsCommit> ending) {
     IntoTable into = (IntoTable) plain.destination();
     var part = new JointCommit.Written((Commit) into.commit(), List.of(0), List.of());
     return new Planner.Delivery(
-        plain.output(),
-        new IntoTable(into.files(), into.hasTallies(), ending.apply(List.of(part))));
+        plain.output(), new IntoTable(into.sink(), into.changed(), ending.apply(List.of(part))));
   }
 
   /** For each table's id, the places of the plans that scan it. */
@@ -171,12 +176,5 @@ public final class TableWrites {
       }
     }
     return readers;
-  }
-
-  private record Committing(TableCommit commit) implements Destination.LastStage {
-    @Override
-    public Optional<TaskGraph.Stage> after(List<Integer> writers, List<Integer> keepers) {
-      return Optional.of(commit.asStage(writers));
-    }
   }
 }

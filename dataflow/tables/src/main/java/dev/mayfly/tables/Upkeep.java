@@ -2,10 +2,10 @@ package dev.mayfly.tables;
 
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
@@ -14,40 +14,56 @@ import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.CompactionCommit;
 import dev.mayfly.tables.commit.ExpiryCommit;
 import dev.mayfly.tables.commit.Retention;
-import dev.mayfly.tables.metadata.FileEntries;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.DataFileSink;
+import dev.mayfly.tables.write.Rewriting;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.util.PartitionMap;
 
 /** Plans the jobs that tidy a table, and change none of its rows. */
 public final class Upkeep {
-  /** A task writes at least one file, so it gets enough for a large one however many slots idle. */
-  private static final long BYTES_PER_WRITER = 128 << 20;
 
-  private record Candidate(DataFile entry, InputFile input) {}
+  /** Files get no smaller than this, however many slots idle. */
+  private static final long LEAST_PIECE_BYTES = 64 << 20;
 
   private Upkeep() {}
 
-  /** The job that takes away a table's other snapshots, and releases what only they need. */
-  public static TaskGraph expire(Table table, Retention kept) {
-    return new TaskGraph(
-        List.of(new ExpiryCommit(table.bucket, kept).asStage(List.of())),
-        WrittenFile.EXTENSION,
-        List.of());
+  /**
+   * The job that takes away a table's other snapshots, and releases what only they need. If it
+   * erases, it first writes again the files that hide rows.
+   */
+  public static TaskGraph expire(Table table, Retention kept, Catalog catalog) throws IOException {
+    if (!readsToExpire(table, kept)) {
+      return graphOf(new ExpiryCommit(table.name, table.bucket, kept, null).asStage(List.of()));
+    }
+    List<Wanted> all = List.of(Wanted.EVERYTHING);
+    List<FoundFile> hiding =
+        FoundFile.in(table, all).stream().filter(each -> each.file().deletes() != null).toList();
+    return rewriting(
+        table,
+        hiding,
+        new ExpiryCommit(table.name, table.bucket, kept, commitOf(table, all, hiding)),
+        catalog);
+  }
+
+  /** Whether that job reads any of the table's rows. */
+  public static boolean readsToExpire(Table table, Retention kept) {
+    return kept.erases() && TableFile.hiddenRowsIn(table.metadata.currentSnapshot()) > 0;
   }
 
   /**
-   * The job that joins a table's small files, and moves old files into its present partitioning.
-   * There is none if no file would gain.
+   * The job that joins a table's small files, leaves out its hidden rows, and gives old files its
+   * present partitioning and order. There is none if no file would gain.
    *
    * @param rows a filter of the table. A file that may hold such a row is written again whole
    * @param smallBytes the size from which a file is large enough
@@ -60,68 +76,75 @@ public final class Upkeep {
                 .orElseThrow(
                     () -> new BadInputException("The WHERE of optimize can't have a subquery."))
                 .rows());
-    List<Candidate> chosen = choose(table, wanted, smallBytes);
-    if (chosen.isEmpty()) {
-      return Optional.empty();
+    Rewriting rewriting = rewritingOf(table, catalog);
+    Predicate<FoundFile> isOutdated =
+        each ->
+            each.file().deletes() != null
+                || !isInPlace(each, table)
+                || (rewriting.layout().orderId() != 0
+                    && !Objects.equals(
+                        each.file().data().sortOrderId(), rewriting.layout().orderId()));
+    List<FoundFile> chosen =
+        byPartition(
+                FoundFile.in(table, wanted).stream()
+                    .filter(isOutdated.or(each -> each.input().size() < smallBytes))
+                    .toList())
+            .values()
+            .stream()
+            .filter(
+                files ->
+                    files.stream().anyMatch(isOutdated)
+                        || files.size() > rewriting.mostPieces(inputsOf(files)))
+            .flatMap(List::stream)
+            .toList();
+    return chosen.isEmpty()
+        ? Optional.empty()
+        : Optional.of(rewriting(table, chosen, commitOf(table, wanted, chosen), catalog));
+  }
+
+  private static CompactionCommit commitOf(Table table, List<Wanted> rows, List<FoundFile> files) {
+    SortedMap<String, String> identities = new TreeMap<>();
+    files.forEach(each -> identities.put(each.file().key(), each.file().identity()));
+    return new CompactionCommit(
+        TableWrite.append(table).commit(rows, new Commit.Nothing()),
+        identities,
+        files.stream().allMatch(file -> isInPlace(file, table)));
+  }
+
+  /** Only rows that must be divided among new partitions go through an exchange. */
+  private static TaskGraph rewriting(
+      Table table, List<FoundFile> files, TableCommit commit, Catalog catalog) throws IOException {
+    SortedMap<String, List<InputFile>> partitions = new TreeMap<>();
+    byPartition(files).forEach((partition, own) -> partitions.put(partition, inputsOf(own)));
+    if (!partitions.containsKey(Rewriting.MISPLACED)) {
+      return graphOf(rewritingOf(table, catalog).stageOf(partitions), commit.asStage(List.of(0)));
     }
-    List<InputFile> files = chosen.stream().map(Candidate::input).toList();
-    TableCommit commit =
-        new CompactionCommit(
-            TableWrite.append(table).commit(wanted, new Commit.Nothing()),
-            files.stream().map(InputFile::key).collect(Collectors.toSet()),
-            chosen.stream().allMatch(file -> isInPlace(file, table)));
-    long bytes = files.stream().mapToLong(InputFile::size).sum();
-    int writers = Math.clamp(bytes / BYTES_PER_WRITER, 1, Math.max(1, catalog.slots()));
     Planner.Delivery delivery =
         new Planner.Delivery(
             new Output(RowChanges.only(files, table.scan(), table), WrittenFile.EXTENSION),
             new IntoTable(
-                new DataFileSink.Spec(table.layout(), table.schema().types()), false, commit));
-    return Optional.of(
-        Planner.planDelivery(
-            Stream.of(delivery), new FewSlots(catalog, writers), Costs.of(catalog.speeds())));
+                new DataFileSink.Spec(table.layout(), table.schema().types()), null, commit));
+    return Planner.planDelivery(Stream.of(delivery), catalog, Costs.of(catalog.speeds()));
   }
 
-  /** Those of one partition follow one another. */
-  private static List<Candidate> choose(Table table, List<Wanted> rows, long smallBytes) {
-    PartitionMap<List<Candidate>> partitions = PartitionMap.create(table.metadata.specsById());
-    for (Candidate file :
-        table
-            .holding(rows)
-            .in(
-                table.metadata.currentSnapshot(),
-                entry -> new Candidate(entry.copyWithoutStats(), FileEntries.inputOf(entry)))) {
-      if (file.input().size() < smallBytes || !isInPlace(file, table)) {
-        partitions
-            .computeIfAbsent(file.entry().specId(), file.entry().partition(), ArrayList::new)
-            .add(file);
-      }
-    }
-    return partitions.values().stream()
-        .filter(files -> files.size() > 1 || !isInPlace(files.getFirst(), table))
-        .flatMap(List::stream)
-        .toList();
+  private static Rewriting rewritingOf(Table table, Catalog catalog) {
+    return new Rewriting(table.layout(), catalog.slots(), Tuning.AUTOMATIC, LEAST_PIECE_BYTES);
   }
 
-  private static boolean isInPlace(Candidate file, Table table) {
-    return file.entry().specId() == table.metadata.defaultSpecId();
+  private static TaskGraph graphOf(TaskGraph.Stage... stages) {
+    return new TaskGraph(List.of(stages), WrittenFile.EXTENSION, List.of());
   }
 
-  /** Has a job planned for no more than so many workers. */
-  private record FewSlots(Catalog storage, int slots) implements Catalog {
-    @Override
-    public List<InputFile> resolve(String location) throws IOException {
-      return storage.resolve(location);
-    }
+  private static Map<String, List<FoundFile>> byPartition(List<FoundFile> files) {
+    return files.stream()
+        .collect(Collectors.groupingBy(FoundFile::partition, TreeMap::new, Collectors.toList()));
+  }
 
-    @Override
-    public InputStream read(InputFile file, long offset, long length) throws IOException {
-      return storage.read(file, offset, length);
-    }
+  private static List<InputFile> inputsOf(List<FoundFile> files) {
+    return files.stream().map(FoundFile::input).toList();
+  }
 
-    @Override
-    public Speeds speeds() {
-      return storage.speeds();
-    }
+  private static boolean isInPlace(FoundFile found, Table table) {
+    return found.file().data().specId() == table.metadata.defaultSpecId();
   }
 }

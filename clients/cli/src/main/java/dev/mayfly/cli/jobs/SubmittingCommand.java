@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -301,6 +302,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
     JobStatus ended = await(client, job.id());
     if (ended.state() == JobState.SUCCEEDED) {
       noteBadRecords(job.id(), ended.counts().badRecords());
+      Optional.ofNullable(ended.notice()).ifPresent(terminal()::note);
     }
     return ended;
   }

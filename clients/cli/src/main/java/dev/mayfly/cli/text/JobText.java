@@ -230,6 +230,7 @@ public final class JobText {
       String where = job.manifest() == null ? "" : "; `mayfly get --bad-records` lists them";
       lines.add("set aside: " + count(job.counts().badRecords(), "bad record") + where);
     }
+    Optional.ofNullable(job.notice()).ifPresent(text -> lines.add("notice: " + text));
     waited(job.waited()).ifPresent(lines::add);
     lines.add(lifecycle(job.counts()));
     lines.add(cost(job.cost()));

@@ -1,5 +1,6 @@
 package dev.mayfly.gateway.flow;
 
+
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
@@ -248,7 +249,8 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
                 commit == null ? null : commit.job(),
                 (outcome == CommitStatus.Outcome.REPEAT || cursor.origin().hasJoined())
                     && (commit == null || !isItsOwn(user, cursor.origin(), commit)))
-            .withBadRecords(job.counts().badRecords()));
+            .withBadRecords(job.counts().badRecords())
+            .withNotice(job.notice()));
     return Optional.empty();
   }
 

@@ -60,6 +60,11 @@ public record Content(
     return count == 0 ? this : warning("Bad records of the input that were left out: " + count);
   }
 
+  /** The same, with a warning if its job has left a notice. */
+  public Content withNotice(@Nullable String notice) {
+    return notice == null ? this : warning(notice);
+  }
+
   private Content warning(String text) {
     List<String> all = Stream.concat(warnings.stream(), Stream.of(text)).toList();
     return new Content(columns, rows, updateType, updateCount, headers, all);

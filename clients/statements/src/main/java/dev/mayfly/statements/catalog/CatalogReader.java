@@ -149,12 +149,12 @@ public final class CatalogReader implements CatalogSource {
 
   /** A table that is not stored yet. */
   public Table define(TableName name, TableDefinition definition) {
-    return Table.define(name.toString(), definition, bucket);
+    return Table.define(name.toString(), definition, bucket).atLevel(level);
   }
 
   /** One whose head is not stored. */
   public Table parse(CatalogEntry entry, byte[] head) {
-    return Table.parse(nameOf(entry).toString(), head, bucket, storage);
+    return Table.parse(nameOf(entry).toString(), head, bucket, storage).atLevel(level);
   }
 
   public Table table(CatalogEntry entry) throws IOException {
@@ -173,10 +173,11 @@ public final class CatalogReader implements CatalogSource {
     }
     Head head = Objects.requireNonNull(entry.head());
     return Table.open(
-        nameOf(entry).toString(),
-        new StoredObject(head.key(), head.size(), head.crc32c(), 0),
-        bucket,
-        storage);
+            nameOf(entry).toString(),
+            new StoredObject(head.key(), head.size(), head.crc32c(), 0),
+            bucket,
+            storage)
+        .atLevel(level);
   }
 
   /** All that this planning has been shown. */

@@ -106,7 +106,7 @@ final class Alterations {
       case Alteration.DropNotNull drop ->
           making.apply(new TableChange.DropNotNull(existing(drop.column(), table)));
       case Alteration.SetProperties set ->
-          changing(entry, table, TableProperties.of(set.properties()).changes());
+          changing(entry, table, TableProperties.of(set.properties()).changes(catalog.level()));
       case Alteration.Execute _ -> throw new IllegalStateException("planned above");
     };
   }

@@ -86,6 +86,9 @@ final class CreateText {
     return "\nWITH (\n   format = 'PARQUET',\n   format_version = 2"
         + array("partitioning", table.partitioning())
         + array("sorted_by", table.sortedBy())
+        + table.settings().entrySet().stream()
+            .map(each -> ",\n   " + quoteName(each.getKey()) + " = " + quoteText(each.getValue()))
+            .collect(Collectors.joining())
         + "\n)";
   }
 

@@ -92,7 +92,8 @@ final class Creations {
     }
     List<TableColumn> columns = create.columns().stream().map(Creations::column).toList();
     return Draft.storing(
-        define(create.target(), properties.define(columns, create.comment())), vacancy::fill);
+        define(create.target(), properties.define(columns, create.comment(), catalog.level())),
+        vacancy::fill);
   }
 
   static TableColumn column(Statement.Column column) {
@@ -117,7 +118,8 @@ final class Creations {
         isDeclared
             ? create.columns().stream().map(Creations::column).toList()
             : optional(NewColumns.of(ways.best().schema(), create.names(), place));
-    Table table = define(create.target(), properties.define(columns, create.comment()));
+    Table table =
+        define(create.target(), properties.define(columns, create.comment(), catalog.level()));
     NewRows rows = NewRows.ofSql(table, script.settings().dialect());
     UnaryOperator<Plan> shape =
         way -> isDeclared ? rows.inserted(way, List.of(), Map.of(), place) : way;
@@ -199,7 +201,9 @@ final class Creations {
     return Draft.ofRows(
         vacancy.fill(null).byCommitStage().reading(binder.entryNames(query.tables())),
         refreshes.first(
-            define(create.target(), properties.define(optional(columns), create.comment())),
+            define(
+                create.target(),
+                properties.define(optional(columns), create.comment(), catalog.level())),
             StoredDefinition.ofView(columns, null, create.text(), script.settings()),
             ways.all()));
   }

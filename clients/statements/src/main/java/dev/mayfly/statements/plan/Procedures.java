@@ -54,7 +54,10 @@ final class Procedures {
     Identifier procedure = call.procedure();
     // Whether there is anything to compact tells of the rows, so it takes the right to read them.
     List<TableReference> read =
-        procedure.name().equals("optimize") ? chosenRows().tables() : List.of();
+        procedure.name().equals("optimize")
+                || (procedure.name().equals("expire_snapshots") && retention().erases())
+            ? chosenRows().tables()
+            : List.of();
     ResolvedNames names = binder.resolve(List.of(statement.target()), read);
     if (statement.ifExists() && names.find(statement.target()) == null) {
       return Draft.NOTHING;
@@ -87,16 +90,24 @@ final class Procedures {
         ChangeQueries.of(new Statement.Delete(table, table.name().table(), call.where())));
   }
 
-  private Draft expire(CatalogEntry entry, Table table) {
+  private Draft expire(CatalogEntry entry, Table table) throws IOException {
+    if (Upkeep.readsToExpire(table, retention())) {
+      // A read pins the files that the job is to write again.
+      var _ = binder.plans(chosenRows()).findFirst();
+    }
+    return Draft.ofRows(
+        Write.commit(entry, List.of()), Upkeep.expire(table, retention(), catalog.storage()));
+  }
+
+  private Retention retention() {
+
     allow("retention_threshold", "retain_last");
     Duration age = Duration.ofMillis(amount("retention_threshold", "7d", MILLISECONDS));
     String last = argument("retain_last", "1");
     if (!last.matches("[1-9]\\d{0,8}")) {
       throw wrong("a retain_last of 1 or more");
     }
-    return Draft.ofRows(
-        Write.commit(entry, List.of()),
-        Upkeep.expire(table, new Retention(age, Integer.parseInt(last))));
+    return new Retention(age, Integer.parseInt(last));
   }
 
   private Draft rollBack(CatalogEntry entry, Table table) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -59,8 +60,10 @@ final class RowWrites {
       case Statement.Update update ->
           merge(
               bind(target, ChangeQueries.of(update)),
+              TableWrite::update,
               List.of(Statement.MergeCase.setting(null, update.assignments())));
-      case Statement.Merge merge -> merge(bind(target, ChangeQueries.of(merge)), merge.cases());
+      case Statement.Merge merge ->
+          merge(bind(target, ChangeQueries.of(merge)), TableWrite::merge, merge.cases());
     };
   }
 
@@ -136,10 +139,11 @@ final class RowWrites {
         .error(Code.NOT_SUPPORTED, "A partition is named by constants that need no rounding");
   }
 
-  private Draft merge(Bound bound, List<Statement.MergeCase> cases) {
+  private Draft merge(
+      Bound bound, Function<Table, TableWrite> how, List<Statement.MergeCase> cases) {
     return write(
         bound,
-        TableWrite.merge(bound.table()),
+        how.apply(bound.table()),
         rows ->
             bound
                 .rows()

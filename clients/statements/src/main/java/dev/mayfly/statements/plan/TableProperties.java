@@ -2,30 +2,67 @@ package dev.mayfly.statements.plan;
 
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
+import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
+import dev.mayfly.tables.TableSettings;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The properties that a statement gives a table. Those that it does not give are null. */
-record TableProperties(@Nullable List<String> partitioning, @Nullable List<String> sortedBy) {
+record TableProperties(
+    @Nullable List<String> partitioning,
+    @Nullable List<String> sortedBy,
+    List<Statement.Property> settings) {
   static TableProperties of(List<Statement.Property> given) {
     List<String> partitioning = null;
     List<String> sortedBy = null;
+    List<Statement.Property> settings = new ArrayList<>();
     for (Statement.Property property : given) {
       switch (property.name().name()) {
         case "partitioning" -> partitioning = property.values();
         case "sorted_by" -> sortedBy = property.values();
         case "format" -> requireValue(property, "PARQUET");
         case "format_version" -> requireValue(property, "2");
-        default ->
-            throw refusal(property, "is not supported; a table takes partitioning and sorted_by");
+        default -> settings.add(checked(property));
       }
     }
-    return new TableProperties(partitioning, sortedBy);
+    return new TableProperties(partitioning, sortedBy, settings);
+  }
+
+  private static Statement.Property checked(Statement.Property setting) {
+    List<String> allowed = TableSettings.valuesOf(setting.name().name());
+    if (allowed.isEmpty()) {
+      throw refusal(
+          setting,
+          "is not supported; a table takes partitioning and sorted_by, and in double quotes "
+              + String.join(", ", TableSettings.names()));
+    } else if (!allowed.contains(valueOf(setting))) {
+      throw refusal(setting, "can only be " + String.join(" or ", allowed));
+    }
+    return setting;
+  }
+
+  private static String valueOf(Statement.Property setting) {
+    return String.join(",", setting.values()).toLowerCase(Locale.ROOT);
+  }
+
+  private Map<String, String> settingsAt(int level) {
+    Map<String, String> values = new TreeMap<>();
+    for (Statement.Property setting : settings) {
+      if (level < Table.SETTINGS_LEVEL) {
+        throw refusal(setting, "needs the cluster to be at level " + Table.SETTINGS_LEVEL);
+      }
+      values.put(setting.name().name(), valueOf(setting));
+    }
+    return values;
   }
 
   private static void requireValue(Statement.Property property, String only) {
@@ -43,18 +80,21 @@ record TableProperties(@Nullable List<String> partitioning, @Nullable List<Strin
             "The property " + property.name().name() + " " + problem);
   }
 
-  TableDefinition define(List<TableColumn> columns, @Nullable String comment) {
+  TableDefinition define(List<TableColumn> columns, @Nullable String comment, int level) {
     return new TableDefinition(
         columns,
         Objects.requireNonNullElse(partitioning, List.of()),
         Objects.requireNonNullElse(sortedBy, List.of()),
-        comment);
+        comment,
+        settingsAt(level));
   }
 
-  List<TableChange> changes() {
-    return Stream.<TableChange>concat(
-            Stream.ofNullable(partitioning).map(TableChange.SetPartitioning::new),
-            Stream.ofNullable(sortedBy).map(TableChange.SetSortedBy::new))
-        .toList();
+  List<TableChange> changes(int level) {
+    List<TableChange> changes = new ArrayList<>();
+    Stream.ofNullable(partitioning).map(TableChange.SetPartitioning::new).forEach(changes::add);
+    Stream.ofNullable(sortedBy).map(TableChange.SetSortedBy::new).forEach(changes::add);
+    settingsAt(level)
+        .forEach((name, value) -> changes.add(new TableChange.SetProperty(name, value)));
+    return changes;
   }
 }

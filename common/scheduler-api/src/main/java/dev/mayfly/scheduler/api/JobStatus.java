@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeat whether this answers a submit whose key had already started the job
  * @param commit what came of its transaction, once it has committed, repeated or been rejected
  * @param resume null unless it can be resumed, has been, or resumes another job
+ * @param notice what its statement has to tell its user, such as a cheaper way to do the same
  */
 public record JobStatus(
     String id,
@@ -46,7 +47,8 @@ public record JobStatus(
     Counts counts,
     Cost cost,
     @Nullable CommitStatus commit,
-    @Nullable Resume resume) {
+    @Nullable Resume resume,
+    @Nullable String notice) {
 
   /** Who cancels a gateway's query whose client has gone. No user has this name. */
   public static final String CLIENT_TIMEOUT = "the client timeout";
@@ -114,7 +116,8 @@ public record JobStatus(
         counts,
         cost,
         made,
-        resume);
+        resume,
+        notice);
   }
 
   /** Whether it has failed, and its committed work is still kept. */
@@ -167,8 +170,8 @@ public record JobStatus(
         commit,
         resume == null
             ? null
-            : new Resume(
-                resume.from(), 0, resume.keptUntil(), resume.by(), resume.bySameRequest()));
+            : new Resume(resume.from(), 0, resume.keptUntil(), resume.by(), resume.bySameRequest()),
+        notice);
   }
 
   private JobStatus with(@Nullable String reason, boolean isRepeat) {
@@ -196,7 +199,8 @@ public record JobStatus(
         counts,
         cost,
         commit,
-        resume);
+        resume,
+        notice);
   }
 
   /**

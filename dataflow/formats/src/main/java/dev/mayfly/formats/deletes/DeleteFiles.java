@@ -38,7 +38,7 @@ record DeleteFiles(FileSource source) {
           OtherScans.NONE,
           List.of());
 
-  private static final int VECTOR_MAGIC = 0xD1D33964;
+  static final int VECTOR_MAGIC = 0xD1D33964;
 
   interface Rows {
     void accept(String file, Batch batch) throws IOException;
@@ -59,7 +59,7 @@ record DeleteFiles(FileSource source) {
     }
   }
 
-  /** A vector is a length, a magic number, a bitmap, and the CRC-32 of the last two. */
+  /** Reads what {@link DeleteFileWriter#vectorOf} gives. */
   Roaring64NavigableMap read(DeletionVector vector) throws IOException {
     if (vector.offset() < 0
         || vector.length() < 3 * Integer.BYTES

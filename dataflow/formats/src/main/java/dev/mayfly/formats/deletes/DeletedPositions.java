@@ -2,11 +2,14 @@ package dev.mayfly.formats.deletes;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.FileSource;
 import dev.mayfly.formats.TableFormat;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +17,9 @@ import java.util.Objects;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** The deleted positions in one scan's files. A delete file that several share is read once. */
-final class DeletedPositions {
+public final class DeletedPositions {
   /** Iceberg reserves the ids. */
-  private static final TableFormat COLUMNS =
+  static final TableFormat COLUMNS =
       new KeyColumns(
               DeleteFiles.NO_COLUMNS,
               List.of(
@@ -47,6 +50,11 @@ final class DeletedPositions {
     }
   }
 
+  /** Those of one file that is not being scanned. */
+  public static Roaring64NavigableMap of(Amendments data, FileSource source) throws IOException {
+    return new DeletedPositions(new DeleteFiles(source), List.of(data)).take(data);
+  }
+
   private static List<InputFile> positionFiles(Amendments data) {
     return data.deletes().stream()
         .filter(Amendments.Positions.class::isInstance)
@@ -72,15 +80,25 @@ final class DeletedPositions {
 
   private void note(String deleteFile, Batch rows) {
     Map<String, Roaring64NavigableMap> targets = Objects.requireNonNull(unread.get(deleteFile));
+    Vector paths = rows.column(0);
+    Roaring64NavigableMap positions = null;
     for (int row = 0; row < rows.size(); row++) {
       if (rows.column(0).isNull(row) || rows.column(1).isNull(row)) {
         throw new BadInputException(
             deleteFile + ": is damaged. A position delete needs a file_path and a pos.");
       }
-      Roaring64NavigableMap positions = targets.get(rows.column(0).getString(row));
+      if (row == 0 || !repeats(paths, row)) {
+        positions = targets.get(paths.getString(row));
+      }
       if (positions != null) {
         positions.addLong(rows.column(1).getLong(row));
       }
     }
+  }
+
+  private static boolean repeats(Vector paths, int row) {
+    int[] ends = paths.offsets();
+    return Arrays.equals(
+        paths.bytes(), ends[row - 1], ends[row], paths.bytes(), ends[row], ends[row + 1]);
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
+import org.roaringbitmap.longlong.LongIterator;
 
 /**
  * Leaves the deleted rows out of one scan. Cursors and positions still count every stored row, and
@@ -63,7 +63,11 @@ public final class LiveRows {
     private final Amendments file;
     private final KeyColumns columns;
     private final Batch all;
-    private @Nullable Roaring64NavigableMap deleted;
+
+    /** The deleted positions after {@link #nextDeleted}, in order. */
+    private @Nullable LongIterator deleted;
+
+    private long nextDeleted = -1;
     private List<DeletedKeys.Test> tests = List.of();
     private int[] kept = {};
 
@@ -84,7 +88,7 @@ public final class LiveRows {
     private void loadDeletes() throws IOException {
       if (deleted == null) {
         tests = keys.testsFor(data, keyFiles(file), columns);
-        deleted = positions.take(file);
+        deleted = positions.take(file).getLongIterator();
       }
     }
 
@@ -120,7 +124,11 @@ public final class LiveRows {
           return true;
         }
       }
-      return Objects.requireNonNull(deleted).contains(position);
+      LongIterator later = Objects.requireNonNull(deleted);
+      while (nextDeleted < position) {
+        nextDeleted = later.hasNext() ? later.next() : Long.MAX_VALUE;
+      }
+      return nextDeleted == position;
     }
 
     @Override

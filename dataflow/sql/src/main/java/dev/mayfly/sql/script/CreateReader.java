@@ -5,6 +5,7 @@ import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.Statement.IfExists;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CREATE, and the columns and properties that ALTER also has. */
@@ -167,14 +168,33 @@ final class CreateReader {
   /** Reads names and their values, with these symbols between the two. */
   List<Statement.Property> properties(String... symbols) {
     List<Statement.Property> properties =
-        tokens.list(
-            () -> {
-              Identifier name = names.identifier("a name");
-              tokens.expect(symbols);
-              return new Statement.Property(name, values());
-            });
+        tokens.list(() -> property(symbols)).stream().flatMap(List::stream).toList();
+
     Identifier.requireDistinct(properties.stream().map(Statement.Property::name).toList());
     return properties;
+  }
+
+  /** Trino's {@code extra_properties} stands for the properties in its map. */
+  private List<Statement.Property> property(String... symbols) {
+    Identifier name = names.identifier("a name");
+    tokens.expect(symbols);
+    if (!name.name().equals("extra_properties")) {
+      return List.of(new Statement.Property(name, values()));
+    }
+    tokens.expect("MAP", "(");
+    List<String> keys = values();
+    tokens.expect(",");
+    List<String> values = values();
+    if (keys.size() != values.size()) {
+      throw tokens.expected("as many values as names");
+    }
+    tokens.expect(")");
+    return IntStream.range(0, keys.size())
+        .mapToObj(
+            at ->
+                new Statement.Property(
+                    new Identifier(keys.get(at), name.place()), List.of(values.get(at))))
+        .toList();
   }
 
   List<String> values() {

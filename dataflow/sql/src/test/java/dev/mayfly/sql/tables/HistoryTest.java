@@ -13,7 +13,6 @@ import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.TableWrites;
-import dev.mayfly.tables.Upkeep;
 import dev.mayfly.tables.commit.Retention;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,7 +46,7 @@ class HistoryTest {
   }
 
   private void expireAllBut(int last) throws IOException {
-    lake.commit("t", Upkeep.expire(lake.table("t"), new Retention(Duration.ZERO, last)));
+    lake.commit("t", lake.expiring("t", new Retention(Duration.ZERO, last)));
   }
 
   private void add(String column, Type type) throws IOException {

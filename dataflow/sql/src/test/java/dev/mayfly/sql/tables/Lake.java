@@ -8,6 +8,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
@@ -19,11 +20,14 @@ import dev.mayfly.sql.script.SqlSettings;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableReference;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.tables.RowChange;
 import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
 import dev.mayfly.tables.TableWrite;
+import dev.mayfly.tables.Upkeep;
+import dev.mayfly.tables.commit.Retention;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
@@ -47,6 +51,7 @@ final class Lake {
   JobTester tester = new JobTester(store);
   Tuning tuning = Tuning.AUTOMATIC;
   Costs costs = Costs.CLOUD;
+  int level = Table.SETTINGS_LEVEL;
   JobOutput lastJob;
 
   /** The keys that commits have added and not released, but for heads. */
@@ -107,7 +112,7 @@ final class Lake {
   }
 
   Table table(String name) throws IOException {
-    return Table.open(name, head(name), BUCKET, tester.catalog());
+    return Table.open(name, head(name), BUCKET, tester.catalog()).atLevel(level);
   }
 
   Plan query(String sql) throws IOException {
@@ -135,6 +140,20 @@ final class Lake {
     return plan(
         TableWrite.delete(table(name)),
         query("SELECT \"$path\", \"$pos\" FROM " + name + "_ids WHERE " + condition));
+  }
+
+  TaskGraph expiring(String name, Retention kept) throws IOException {
+    return Upkeep.expire(table(name), kept, tester.catalog());
+  }
+
+  /** Has all three kinds of change write delete files, or none. */
+  void mergeOnRead(String name, boolean wanted) throws IOException {
+    for (RowChange change : RowChange.values()) {
+      alter(
+          name,
+          new TableChange.SetProperty(
+              change.property(), wanted ? RowChange.MERGE_ON_READ : RowChange.COPY_ON_WRITE));
+    }
   }
 
   long insert(String name, String sql) throws IOException {
@@ -194,6 +213,20 @@ final class Lake {
 
   List<String> rows(String sql) throws IOException {
     return rows(query(sql));
+  }
+
+  /** The keys of the data files and delete files that some snapshot has. */
+  Set<String> filesOfSnapshots(String name) throws IOException {
+    Set<String> keys = new HashSet<>();
+    for (Row snapshot : described(name, "snapshots")) {
+      for (InputFile file :
+          table(name).scanVersion(snapshot.getLong("snapshot_id")).index().files(List.of())) {
+        keys.add(file.key());
+        Stream.ofNullable(file.amendments())
+            .forEach(own -> keys.add(own.deletes().getFirst().file().key()));
+      }
+    }
+    return keys;
   }
 
   /** As sorted lines of CSV. */

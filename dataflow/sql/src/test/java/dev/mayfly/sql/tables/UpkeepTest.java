@@ -17,7 +17,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +42,7 @@ class UpkeepTest {
   }
 
   private void expire(Duration age, int last) throws IOException {
-    lake.commit("t", Upkeep.expire(lake.table("t"), new Retention(age, last)));
+    lake.commit("t", lake.expiring("t", new Retention(age, last)));
   }
 
   private List<String> rows() throws IOException {
@@ -75,7 +74,7 @@ class UpkeepTest {
     lake.store("t", aged.getBytes(StandardCharsets.ISO_8859_1));
     List<String> files = lake.owned.stream().filter(key -> key.endsWith(".parquet")).toList();
 
-    lake.commit("t", Upkeep.expire(lake.table("t"), Retention.ALL));
+    lake.commit("t", lake.expiring("t", Retention.ALL));
 
     assertThat(files).hasSize(6).isSubsetOf(lake.owned);
   }
@@ -87,7 +86,7 @@ class UpkeepTest {
     createWithSixFiles();
     long nowMs = System.currentTimeMillis() + Duration.ofDays(daysLater).toMillis();
     var base = new TableCommit.Base("t", 3, lake.head("t"), true, List.of(), nowMs);
-    TaskGraph expiry = Upkeep.expire(lake.table("t"), new Retention(Duration.ofDays(7), 1));
+    TaskGraph expiry = lake.expiring("t", new Retention(Duration.ofDays(7), 1));
 
     var heads = (TableCommit.NewHeads) lake.tester.commit(expiry, List.of(base)).result();
 
@@ -139,8 +138,7 @@ class UpkeepTest {
   }
 
   private TableCommit.Survivors survivors(int last) throws IOException {
-    var result =
-        lake.attempt("t", Upkeep.expire(lake.table("t"), new Retention(Duration.ZERO, last)));
+    var result = lake.attempt("t", lake.expiring("t", new Retention(Duration.ZERO, last)));
     return ((TableCommit.NewHeads) result).tables().getFirst().survivors();
   }
 
@@ -319,15 +317,8 @@ class UpkeepTest {
   }
 
   private void assertOwnsExactlyWhatItsSnapshotsHave() throws IOException {
-    Set<String> files = new HashSet<>();
-    Table table = lake.table("t");
-    for (Row snapshot : lake.described("t", "snapshots")) {
-      table
-          .scanVersion(snapshot.getLong("snapshot_id"))
-          .index()
-          .files(List.of())
-          .forEach(file -> files.add(file.key()));
-    }
+    Set<String> files = lake.filesOfSnapshots("t");
+
     assertThat(lake.owned)
         .filteredOn(key -> key.endsWith(".parquet"))
         .containsExactlyInAnyOrderElementsOf(files);

@@ -22,7 +22,7 @@ import java.util.Optional;
  */
 record Append(Commit.Planned planned, String used, List<File> files) {
   /** A worker of another release leaves the offer to its own job. */
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /** A data file, and what its writer noted of it. */
   record File(StoredObject object, ByteBuffer note) {}

@@ -1,7 +1,7 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Wanted;
 import java.util.HashSet;
@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 
 /** Judges what has been committed to a table since a transaction was planned. */
 record CatchUp(Commit commit, NextHead next, long baseVersion) {
@@ -42,10 +41,7 @@ record CatchUp(Commit commit, NextHead next, long baseVersion) {
       return Optional.of(CHANGED);
     }
     Set<String> needed = new HashSet<>(rewritten);
-    replaced.stream()
-        .flatMap(since::compactedAmong)
-        .map(MetadataFiles::keyOfFile)
-        .forEach(needed::add);
+    replaced.stream().flatMap(since::compactedAmong).map(TableFile::key).forEach(needed::add);
     return needed.isEmpty() || undoCompactions(since, needed)
         ? Optional.empty()
         : Optional.of(CHANGED);
@@ -54,12 +50,12 @@ record CatchUp(Commit commit, NextHead next, long baseVersion) {
   private boolean undoCompactions(Conflicts since, Set<String> needed) {
     List<Wanted> all = List.of(Wanted.EVERYTHING);
     Change undone = since.compactionsOf(needed, next.holding(all));
-    if (!keysOf(next.find(keysOf(undone.all()), all).stream())
-        .equals(keysOf(undone.added().stream()))) {
+    if (!identitiesOf(next.find(keysOf(undone.all()), all)).equals(identitiesOf(undone.added()))) {
       return false;
     } else if (!undone.isEmpty()) {
-      next.replace(new Change(/* removed= */ undone.added(), /* added= */ undone.removed()));
+      next.replace(undone.undone());
     }
+
     return true;
   }
 
@@ -74,7 +70,11 @@ record CatchUp(Commit commit, NextHead next, long baseVersion) {
     }
   }
 
-  static Set<String> keysOf(Stream<DataFile> files) {
-    return files.map(MetadataFiles::keyOfFile).collect(Collectors.toSet());
+  private static Set<String> identitiesOf(List<TableFile> files) {
+    return files.stream().map(TableFile::identity).collect(Collectors.toSet());
+  }
+
+  static Set<String> keysOf(Stream<TableFile> files) {
+    return files.map(TableFile::key).collect(Collectors.toSet());
   }
 }

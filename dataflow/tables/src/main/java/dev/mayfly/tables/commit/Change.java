@@ -1,5 +1,6 @@
 package dev.mayfly.tables.commit;
 
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,55 +9,94 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.PartitionMap;
 import org.jspecify.annotations.Nullable;
 
-/** Files that leave a table, and those that come in their place. */
-record Change(List<DataFile> removed, List<DataFile> added) {
+/**
+ * Files that leave a table, and those that come in their place. A data file that gets another
+ * delete file does both.
+ */
+record Change(List<TableFile> removed, List<TableFile> added) {
+  static final Change NONE = new Change(List.of(), List.of());
+
+  /** One that only adds these. */
+  static Change adding(List<DataFile> files) {
+    return new Change(List.of(), files.stream().map(TableFile::of).toList());
+  }
+
   /** What a commit did to some files. */
   static Change between(@Nullable Snapshot parent, Snapshot commit, FileChoice files) {
-    List<ManifestFile> before = files.manifestsOf(parent);
-    List<ManifestFile> after = files.manifestsOf(commit);
-    return new Change(inOnly(before, after, files), inOnly(after, before, files)).net();
+    List<ManifestFile> before =
+        without(files.manifestsOf(parent), files.manifestsOf(commit), each -> each);
+    List<ManifestFile> after =
+        without(files.manifestsOf(commit), files.manifestsOf(parent), each -> each);
+    List<DataFile> earlier = files.dataIn(before, DataFile::copy);
+    List<DataFile> later = files.dataIn(after, DataFile::copy);
+    List<DeleteFile> hid = files.deletesIn(before, DeleteFile::copy);
+    List<DeleteFile> hide = files.deletesIn(after, DeleteFile::copy);
+    Map<String, DeleteFile> dropped =
+        FileChoice.byDataFile(without(hid, hide, DeleteFile::location));
+    Map<String, DeleteFile> gained =
+        FileChoice.byDataFile(without(hide, hid, DeleteFile::location));
+    List<DataFile> left = without(earlier, later, DataFile::location);
+    List<DataFile> came = without(later, earlier, DataFile::location);
+
+    Set<String> amended = new HashSet<>(dropped.keySet());
+    amended.addAll(gained.keySet());
+    Stream.concat(left.stream(), came.stream()).forEach(file -> amended.remove(file.location()));
+    List<DataFile> stayed =
+        files
+            .dataIn(
+                amended.isEmpty() ? List.of() : files.manifestsOf(commit),
+                file ->
+                    Optional.of(file)
+                        .filter(_ -> amended.contains(file.location()))
+                        .map(DataFile::copy))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList();
+    return new Change(paired(left, stayed, dropped), paired(came, stayed, gained));
   }
 
-  private static List<DataFile> inOnly(
-      List<ManifestFile> manifests, List<ManifestFile> others, FileChoice files) {
-    Set<ManifestFile> shared = new HashSet<>(others);
-    return files.in(
-        manifests.stream().filter(each -> !shared.contains(each)).toList(), DataFile::copy);
+  private static List<TableFile> paired(
+      List<DataFile> some, List<DataFile> more, Map<String, DeleteFile> deletes) {
+    return Stream.concat(some.stream(), more.stream())
+        .map(file -> new TableFile(file, deletes.get(file.location())))
+        .toList();
   }
 
-  /** All of them as one. */
+  private static <T> List<T> without(List<T> all, List<T> others, Function<T, ?> identity) {
+    Set<?> shared = others.stream().map(identity).collect(Collectors.toSet());
+    return all.stream().filter(each -> !shared.contains(identity.apply(each))).toList();
+  }
+
+  /** All of them as one, without the files that come as often as they leave. */
   static Change sum(Collection<Change> changes) {
-    return new Change(
-            changes.stream().flatMap(each -> each.removed.stream()).toList(),
-            changes.stream().flatMap(each -> each.added.stream()).toList())
-        .net();
-  }
-
-  /** Without the files that come as often as they leave. */
-  private Change net() {
-    Map<String, DataFile> files = new LinkedHashMap<>();
+    Map<String, TableFile> files = new LinkedHashMap<>();
     Map<String, Integer> gains = new HashMap<>();
-    all().forEach(file -> files.put(file.location(), file));
-    added.forEach(file -> gains.merge(file.location(), 1, Integer::sum));
-    removed.forEach(file -> gains.merge(file.location(), -1, Integer::sum));
+    for (Change change : changes) {
+      change.all().forEach(file -> files.put(file.identity(), file));
+      change.added.forEach(file -> gains.merge(file.identity(), 1, Integer::sum));
+      change.removed.forEach(file -> gains.merge(file.identity(), -1, Integer::sum));
+    }
     return new Change(
-        files.values().stream().filter(file -> gains.getOrDefault(file.location(), 0) < 0).toList(),
+        files.values().stream().filter(file -> gains.getOrDefault(file.identity(), 0) < 0).toList(),
         files.values().stream()
-            .filter(file -> gains.getOrDefault(file.location(), 0) > 0)
+            .filter(file -> gains.getOrDefault(file.identity(), 0) > 0)
             .toList());
   }
 
-  Stream<DataFile> all() {
+  Stream<TableFile> all() {
     return Stream.concat(removed.stream(), added.stream());
   }
 
@@ -64,11 +104,24 @@ record Change(List<DataFile> removed, List<DataFile> added) {
     return removed.isEmpty() && added.isEmpty();
   }
 
+  Change undone() {
+    return new Change(/* removed= */ added, /* added= */ removed);
+  }
+
+  /** The data files that come, and were not there before. */
+  List<DataFile> addedData() {
+    return without(added, removed, TableFile::key).stream().map(TableFile::data).toList();
+  }
+
+  List<DeleteFile> addedDeletes() {
+    return added.stream().flatMap(file -> Stream.ofNullable(file.deletes())).toList();
+  }
+
   /**
    * Divides a compaction into parts that each keep their rows: its partitions, if it kept those.
    */
   Collection<Change> byPartition(TableMetadata table) {
-    if (all().map(DataFile::specId).distinct().count() > 1) {
+    if (all().map(file -> file.data().specId()).distinct().count() > 1) {
       return List.of(this);
     }
     PartitionMap<Change> parts = PartitionMap.create(table.specsById());
@@ -78,8 +131,8 @@ record Change(List<DataFile> removed, List<DataFile> added) {
                 file.specId(),
                 file.partition(),
                 () -> new Change(new ArrayList<>(), new ArrayList<>()));
-    removed.forEach(file -> partOf.apply(file).removed.add(file));
-    added.forEach(file -> partOf.apply(file).added.add(file));
+    removed.forEach(file -> partOf.apply(file.data()).removed.add(file));
+    added.forEach(file -> partOf.apply(file.data()).added.add(file));
     return parts.values();
   }
 }

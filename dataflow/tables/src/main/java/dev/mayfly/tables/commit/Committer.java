@@ -1,15 +1,18 @@
 package dev.mayfly.tables.commit;
 
+import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.TableChange;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.Tally;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 
 /** One run of a {@link Commit} on one base. */
@@ -37,56 +41,49 @@ final class Committer {
 
   /** Commits what the stage's first input has written. */
   TableCommit.Result run() throws IOException {
-    return run(List.of(0), List.of(), earliestMs());
+    return run(new JointCommit.Written(commit, List.of(0), List.of()), earliestMs());
   }
 
   long earliestMs() {
     return next.earliestMs();
   }
 
-  /**
-   * Commits a transaction's work on the table.
-   *
-   * @param inputs that of the commit's own statement, and those of the appends that follow it
-   * @param alsoRead what the other statements read of the table
-   */
-  TableCommit.Result run(List<Integer> inputs, List<Wanted> alsoRead, long timeMs)
-      throws IOException {
+  /** Commits a transaction's work on the table. */
+  TableCommit.Result run(JointCommit.Written part, long timeMs) throws IOException {
+
     Optional<String> conflict = Conflicts.ofDefinition(commit.planned(), next.table());
     if (conflict.isPresent()) {
       return next.conflict(conflict.get());
     }
-    NextHead.Written own = next.read(inputs.getFirst());
+    NextHead.Written own = next.read(part.inputs().getFirst(), part.rewritten());
     RowsUsed used = usedBy(own);
     conflict =
         new CatchUp(commit, next, baseVersion)
             .conflict(
-                List.of(used, new RowsUsed(alsoRead, new Commit.Nothing(), List.of())),
+                List.of(used, new RowsUsed(part.alsoRead(), new Commit.Nothing(), List.of())),
                 rewrittenBy(own));
     if (conflict.isPresent()) {
       return next.conflict(conflict.get());
     }
     if (commit.removal() instanceof Commit.Altered(List<TableChange> changes)) {
       changes.forEach(next::alter);
-      return new TableCommit.NewHeads(List.of(next.store(List.of(), timeMs)), 0, List.of());
+      return new TableCommit.NewHeads(List.of(next.store(Change.NONE, timeMs)), 0, List.of());
     }
-    Work work = workOf(own, used, inputs);
+    Work work = workOf(own, used, part.inputs());
     SortedMap<Integer, Append> taken = takeOffers();
     addSnapshots(work.files(), taken.values());
     return new TableCommit.NewHeads(
-        List.of(next.store(work.files().added(), timeMs)),
-        work.rows(),
-        List.copyOf(taken.keySet()));
+        List.of(next.store(work.files(), timeMs)), work.rows(), List.copyOf(taken.keySet()));
   }
 
   /** A head that only its transaction sees, and the count of rows that its statements report. */
   record PrivateHead(String json, long rows) {}
 
   /** Adds the same work to the commit's own metadata, which no rival can have moved. */
-  PrivateHead runPrivately(List<Integer> inputs) throws IOException {
-    NextHead.Written own = next.read(inputs.getFirst());
+  PrivateHead runPrivately(JointCommit.Written part) throws IOException {
+    NextHead.Written own = next.read(part.inputs().getFirst(), part.rewritten());
     RowsUsed used = usedBy(own);
-    Work work = workOf(own, used, inputs);
+    Work work = workOf(own, used, part.inputs());
     next.change(work.files(), NetCommitter.summaryOf(used));
     return new PrivateHead(next.json(earliestMs()), work.rows());
   }
@@ -108,20 +105,38 @@ final class Committer {
   private Work workOf(NextHead.Written own, RowsUsed used, List<Integer> inputs)
       throws IOException {
     refuseStrayRows(own.files());
-    List<DataFile> unread = next.removals(commit.removal()).files(own.files());
-    Set<String> rewritten = rewrittenBy(own);
-    List<DataFile> removed = new ArrayList<>(next.find(rewritten, used.reads()));
-    if (removed.size() != rewritten.size()) {
-      throw new BadInputException(
-          "The statement changes rows in files that are not those of " + commit.table() + ".");
-    }
-    removed.addAll(unread);
+    List<TableFile> unread = next.removals(commit.removal()).files(own.files());
     List<DataFile> appended = new ArrayList<>();
     for (int input : inputs.subList(1, inputs.size())) {
       appended.addAll(next.read(input).files());
     }
-    List<DataFile> added = Stream.concat(own.files().stream(), appended.stream()).toList();
-    return new Work(new Change(removed, added), count(own, unread) + NextHead.rowsOf(appended));
+    Change files =
+        Change.sum(
+            List.of(
+                tallied(own, used),
+                new Change(unread, List.of()),
+                Change.adding(own.files()),
+                Change.adding(appended)));
+    return new Work(files, count(own, unread) + NextHead.rowsOf(appended));
+  }
+
+  /** Each file that a tally names leaves, or stays with a new delete file. */
+  private Change tallied(NextHead.Written own, RowsUsed used) {
+    Map<String, TableFile> found = new HashMap<>();
+    next.find(rewrittenBy(own), used.reads()).forEach(file -> found.put(file.key(), file));
+    Change change = new Change(new ArrayList<>(), new ArrayList<>());
+    for (Tally tally : own.tallies().stream().filter(Tally::namesFile).toList()) {
+      TableFile file = found.remove(tally.path());
+      if (file == null || file.hiddenRows() + tally.rows() != tally.gone()) {
+        throw new BadInputException(
+            "The statement changes rows in files that are not those of " + commit.table() + ".");
+      }
+      change.removed().add(file);
+      if (tally.positions() instanceof Amendments.Positions deletes) {
+        change.added().add(next.hiding(file, deletes.file(), tally.gone()));
+      }
+    }
+    return change;
   }
 
   /** One for the statement's own change, and one for each offer. */
@@ -131,14 +146,18 @@ final class Committer {
     for (Append append : offered) {
       List<DataFile> files =
           append.files().stream().map(file -> next.entryOf(file.object(), file.note())).toList();
-      addSnapshot(new Change(List.of(), files), append.used(), --later);
+      addSnapshot(Change.adding(files), append.used(), --later);
     }
   }
 
   private void addSnapshot(Change change, String used, int laterInGroup) {
     Map<String, String> summary = new TreeMap<>(Loads.summaryOf(used));
     if (laterInGroup > 0) {
-      summary.putAll(KeptCommits.ofEarlierInGroup(change.added()));
+      summary.putAll(
+          KeptCommits.ofEarlierInGroup(
+              Stream.concat(change.addedData().stream(), change.addedDeletes().stream())
+                  .map(ContentFile::location)
+                  .findFirst()));
     }
     next.change(change, summary);
   }
@@ -165,10 +184,10 @@ final class Committer {
   }
 
   /** The rows that were inserted, or else those that were changed. */
-  private long count(NextHead.Written own, List<DataFile> unread) {
+  private long count(NextHead.Written own, List<TableFile> unread) {
     long changed = own.tallies().stream().mapToLong(Tally::rows).sum();
     if (commit.removal() instanceof Commit.Deleted) {
-      return changed + NextHead.rowsOf(unread);
+      return changed + TableFile.rowsOf(unread);
     }
     return own.tallies().isEmpty() ? NextHead.rowsOf(own.files()) : changed;
   }

@@ -3,15 +3,16 @@ package dev.mayfly.tables.commit;
 import dev.mayfly.api.task.TaskContext;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
+import java.util.SortedMap;
 
 /**
  * The commit stage of {@code optimize}.
  *
- * @param compacted the keys of the files whose rows the job has written again
+ * @param compacted by their keys, the identities of the files whose rows the job has written again
  * @param keepsPartitions whether all of those have the table's present partitioning
  */
-public record CompactionCommit(Commit commit, Set<String> compacted, boolean keepsPartitions)
+public record CompactionCommit(
+    Commit commit, SortedMap<String, String> compacted, boolean keepsPartitions)
     implements LibraryCommit {
   @Override
   public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {

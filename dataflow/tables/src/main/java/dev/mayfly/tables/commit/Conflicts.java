@@ -1,7 +1,7 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.tables.metadata.History;
-import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -118,7 +117,7 @@ final class Conflicts {
   }
 
   /** Those of the chosen files that compactions have removed. */
-  Stream<DataFile> compactedAmong(FileChoice files) {
+  Stream<TableFile> compactedAmong(FileChoice files) {
     return files.isEmpty()
         ? Stream.of()
         : changes(true, files).flatMap(each -> each.removed().stream());
@@ -135,11 +134,9 @@ final class Conflicts {
         .flatMap(compaction -> compaction.byPartition(all.table()).stream())
         .forEachOrdered(
             part -> {
-              if (part.removed().stream()
-                  .map(MetadataFiles::keyOfFile)
-                  .anyMatch(needed::contains)) {
+              if (part.removed().stream().map(TableFile::key).anyMatch(needed::contains)) {
                 parts.add(part);
-                part.added().forEach(file -> needed.add(MetadataFiles.keyOfFile(file)));
+                part.added().forEach(file -> needed.add(file.key()));
               }
             });
     return Change.sum(parts);

@@ -16,10 +16,14 @@ import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expressions;
@@ -102,17 +106,25 @@ final class DeletedEntries {
 
   private List<ManifestFile.PartitionFieldSummary> rangesOfLiveFiles(ManifestFile manifest)
       throws IOException {
-    ManifestWriter<DataFile> summarizer =
-        ManifestFiles.write(
-            table.formatVersion(),
-            table.spec(manifest.partitionSpecId()),
-            new InMemoryOutputFile("unused.avro"),
-            manifest.snapshotId());
+    FileChoice all = new FileChoice(table, storage, Expressions.alwaysTrue());
+    PartitionSpec spec = table.spec(manifest.partitionSpecId());
+    OutputFile unused = new InMemoryOutputFile("unused.avro");
+    return manifest.content() == ManifestContent.DATA
+        ? rangesOf(
+            all.dataIn(List.of(manifest), DataFile::copyWithoutStats),
+            ManifestFiles.write(table.formatVersion(), spec, unused, manifest.snapshotId()))
+        : rangesOf(
+            all.deletesIn(List.of(manifest), DeleteFile::copyWithoutStats),
+            ManifestFiles.writeDeleteManifest(
+                table.formatVersion(), spec, unused, manifest.snapshotId()));
+  }
+
+  private static <F extends ContentFile<F>> List<ManifestFile.PartitionFieldSummary> rangesOf(
+      List<F> files, ManifestWriter<F> summarizer) throws IOException {
     try (summarizer) {
-      new FileChoice(table, storage, Expressions.alwaysTrue())
-          .in(List.of(manifest), DataFile::copyWithoutStats)
-          .forEach(summarizer::add);
+      files.forEach(summarizer::add);
     }
+
     return summarizer.toManifestFile().partitions();
   }
 

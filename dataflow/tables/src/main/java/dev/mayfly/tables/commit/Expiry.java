@@ -1,10 +1,12 @@
 package dev.mayfly.tables.commit;
 
+import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.ReleaseLists;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -45,20 +48,59 @@ final class Expiry {
     this.storage = storage;
   }
 
-  static TableCommit.NewHead ofHead(
-      TaskContext context, String bucket, TableCommit.Base base, Retention retention)
+  static TableCommit.Result commit(ExpiryCommit commit, TaskContext context, TableCommit.Base base)
       throws IOException {
-    MetadataFiles storage = MetadataFiles.writtenBy(context, bucket);
-    TableMetadata head = storage.readHead(Objects.requireNonNull(base.head()), bucket);
+    CompactionCommit unhidden = commit.unhidden();
+    MetadataFiles storage;
+    TableMetadata head;
+    Change files = Change.NONE;
+    if (unhidden == null) {
+      storage = MetadataFiles.writtenBy(context, commit.bucket());
+      head = storage.readHead(Objects.requireNonNull(base.head()), commit.bucket());
+    } else {
+      NextHead next = new NextHead(unhidden.commit(), context, base);
+      if (Conflicts.ofDefinition(unhidden.commit().planned(), next.table()).isEmpty()) {
+        files = Compactor.apply(unhidden, next);
+      }
+      storage = next.storage();
+      head = next.dated(next.earliestMs());
+    }
+    long hidden = TableFile.hiddenRowsIn(head.currentSnapshot());
+    if (hidden > 0 && commit.retention().erases()) {
+      return new TableCommit.Conflict(
+          "while the statement ran, "
+              + commit.table()
+              + " was changed, and hides rows that would remain");
+    } else if (hidden > 0) {
+      context.report(
+          new Finding.Notice(
+              "The files of %s still hold %d rows that delete files hide. To erase them, expire with a retention_threshold of '0s' and no retain_last."
+                  .formatted(commit.table(), hidden)));
+    }
+    return new TableCommit.NewHeads(
+        List.of(ofHead(context, storage, head, files, base, commit.retention())), 0, List.of());
+  }
+
+  /** The head is the base's, after a change of its files. */
+  private static TableCommit.NewHead ofHead(
+      TaskContext context,
+      MetadataFiles storage,
+      TableMetadata head,
+      Change files,
+      TableCommit.Base base,
+      Retention retention)
+      throws IOException {
+
     Set<String> released = new HashSet<>(History.archivesOf(head));
     Expiry expiry = new Expiry(History.whole(head, storage), storage);
     Set<Long> staying = expiry.staying(retention, base.nowMs());
     TableMetadata next = expiry.expire(staying, released);
+    released.removeIf(storage::hasWritten);
     ReleaseLists lists = new ReleaseLists(context);
     for (String location : released) {
       lists.add(MetadataFiles.keyOf(location));
     }
-    return Heads.store(context, storage, next, Heads.newMetadata(next, storage))
+    return Heads.store(context, storage, next, Heads.gains(files, next, storage))
         .releasing(
             lists.finish(),
             new TableCommit.Survivors(
@@ -93,9 +135,15 @@ final class Expiry {
         + (snapshot.operation().equals(DataOperations.REPLACE) ? 1 : 0);
   }
 
-  /** An append and a compaction have all the rows of the snapshot that they follow. */
+  /**
+   * An append and a compaction have all the rows of the snapshot that they follow, unless the
+   * compaction leaves out hidden ones.
+   */
   private boolean keepsAllRows(Set<Long> staying) {
     Set<Long> covered = parentsOf(DataOperations.APPEND, DataOperations.REPLACE);
+    table.snapshots().stream()
+        .filter(each -> each.summary().containsKey(SnapshotSummary.REMOVED_DELETE_FILES_PROP))
+        .forEach(each -> covered.remove(each.parentId()));
     covered.addAll(staying);
     return table.snapshots().stream().map(Snapshot::snapshotId).allMatch(covered::contains);
   }
@@ -183,8 +231,12 @@ final class Expiry {
   private Set<String> filesOnlyIn(List<ManifestFile> manifests, List<ManifestFile> others) {
     FileChoice all = new FileChoice(table, storage, Expressions.alwaysTrue());
     Set<String> files = ConcurrentHashMap.newKeySet();
-    var _ = all.in(manifests, file -> files.add(file.location()));
-    var _ = all.in(files.isEmpty() ? List.of() : others, file -> files.remove(file.location()));
+    var _ = all.dataIn(manifests, file -> files.add(file.location()));
+    var _ = all.deletesIn(manifests, file -> files.add(file.location()));
+    List<ManifestFile> sparing = files.isEmpty() ? List.of() : others;
+    var _ = all.dataIn(sparing, file -> files.remove(file.location()));
+    var _ = all.deletesIn(sparing, file -> files.remove(file.location()));
+
     return files;
   }
 }

@@ -9,6 +9,8 @@ import dev.mayfly.tables.metadata.MetadataFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadata;
 
@@ -32,8 +34,18 @@ public final class Heads {
         head.finish(0), Stream.concat(added.stream(), archive).map(MetadataFiles::keyOf).toList());
   }
 
+  /** The locations of all that a table gains by a change of its files. */
+  static List<String> gains(Change files, TableMetadata table, MetadataFiles storage) {
+    return Stream.of(
+            files.addedData().stream().map(DataFile::location),
+            files.addedDeletes().stream().map(DeleteFile::location),
+            newMetadata(table, storage).stream())
+        .flatMap(each -> each)
+        .toList();
+  }
+
   /** The manifests and lists that a table gains. The library also writes some that it gives up. */
-  static List<String> newMetadata(TableMetadata table, MetadataFiles storage) {
+  private static List<String> newMetadata(TableMetadata table, MetadataFiles storage) {
     return table.snapshots().stream()
         .filter(snapshot -> storage.hasWritten(snapshot.manifestListLocation()))
         .flatMap(

@@ -15,7 +15,7 @@ import java.util.Queue;
  * @param tables one for each base, in order
  * @param earlierRows the count of the statements of earlier phases
  */
-public record JointCommit(List<Part> tables, long earlierRows) implements LibraryCommit {
+public record JointCommit(List<Part> tables, long earlierRows) implements StatementsCommit {
   /** What they do to one table. */
   public sealed interface Part extends Serializable permits Written, NetCommit {}
 
@@ -25,9 +25,28 @@ public record JointCommit(List<Part> tables, long earlierRows) implements Librar
    * @param commit that of the first statement that writes the table
    * @param inputs those from that statement, and from the appends that follow it
    * @param alsoRead what the other statements read of it
+   * @param rewritten what else the first has made
    */
-  public record Written(Commit commit, List<Integer> inputs, List<Wanted> alsoRead)
-      implements Part {}
+  public record Written(
+      Commit commit, List<Integer> inputs, List<Wanted> alsoRead, Rewritten rewritten)
+      implements Part {
+    public Written(Commit commit, List<Integer> inputs, List<Wanted> alsoRead) {
+      this(commit, inputs, alsoRead, Rewritten.NOTHING);
+    }
+
+    Written with(List<Rewritten> byStatement) {
+      return new Written(commit, inputs, alsoRead, byStatement.get(inputs.getFirst()));
+    }
+  }
+
+  @Override
+  public JointCommit with(List<Rewritten> byStatement) {
+    return new JointCommit(
+        tables.stream()
+            .map(part -> part instanceof Written own ? own.with(byStatement) : part)
+            .toList(),
+        earlierRows);
+  }
 
   /** A table's part, once its base has been read. */
   private interface Run {
@@ -44,7 +63,7 @@ public record JointCommit(List<Part> tables, long earlierRows) implements Librar
         case Written written -> {
           var committer = new Committer(written.commit(), context, base);
           timeMs = Math.max(timeMs, committer.earliestMs());
-          runs.add(time -> committer.run(written.inputs(), written.alsoRead(), time));
+          runs.add(time -> committer.run(written, time));
         }
         case NetCommit net -> {
           var committer = new NetCommitter(net, context, base);

@@ -4,7 +4,7 @@ import dev.mayfly.tables.metadata.MetadataFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.DataFile;
+import java.util.Optional;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
@@ -24,12 +24,11 @@ public record KeptCommits(long version, List<String> jobs) {
   /** The place of a job's id in the keys of its files. */
   private static final int JOB_FOLDER = 2;
 
-  static Map<String, String> ofEarlierInGroup(List<DataFile> added) {
+  /** Takes the location of any file that the job adds. */
+  static Map<String, String> ofEarlierInGroup(Optional<String> added) {
     return Map.of(
         GROUPED_JOB,
-        added.isEmpty()
-            ? ""
-            : MetadataFiles.keyOfFile(added.getFirst()).split("/", -1)[JOB_FOLDER]);
+        added.map(file -> MetadataFiles.keyOf(file).split("/", -1)[JOB_FOLDER]).orElse(""));
   }
 
   /**

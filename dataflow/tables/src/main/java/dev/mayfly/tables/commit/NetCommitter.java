@@ -63,7 +63,7 @@ final class NetCommitter {
     }
     Change files =
         Objects.equals(start, last.currentSnapshot())
-            ? new Change(List.of(), List.of())
+            ? Change.NONE
             : Change.between(start, last.currentSnapshot(), lastFiles);
     Optional<String> conflict =
         Conflicts.ofDefinition(commit.planned(), next.table())
@@ -76,7 +76,7 @@ final class NetCommitter {
     } else if (!files.isEmpty()) {
       next.change(files, Loads.summaryOf(Loads.listOf(commit.terms().used())));
     }
-    return headed(next.store(files.added(), timeMs));
+    return headed(next.store(files, timeMs));
   }
 
   private static TableCommit.Result headed(TableCommit.NewHead head) {
@@ -101,7 +101,7 @@ final class NetCommitter {
           noted.reads(),
           noted.removal(),
           noted.removal() instanceof Commit.WrittenPartitions
-              ? Change.between(parentOf(step), step, lastFiles).added()
+              ? Change.between(parentOf(step), step, lastFiles).addedData()
               : List.of());
     } catch (ClassNotFoundException e) {
       throw new IOException(e);
@@ -121,7 +121,10 @@ final class NetCommitter {
         net.alterations().getFirst() instanceof TableChange.RollBack ? Set.of() : removed);
   }
 
-  /** The private files suit the table only if its columns and partitionings get the same ids. */
+  /**
+   * The private files suit the table only if its columns, partitionings and orders get the same
+   * ids.
+   */
   private Optional<String> alter() {
     net.alterations().forEach(next::alter);
     TableMetadata now = next.table();
@@ -131,7 +134,9 @@ final class NetCommitter {
                 .allMatch(
                     spec ->
                         now.spec(spec.specId()) != null
-                            && now.spec(spec.specId()).fields().equals(spec.fields()));
+                            && now.spec(spec.specId()).fields().equals(spec.fields()))
+            && last.sortOrders().stream()
+                .allMatch(order -> order.equals(now.sortOrdersById().get(order.orderId())));
     return suits ? Optional.empty() : Optional.of("had its columns or partitioning changed");
   }
 }

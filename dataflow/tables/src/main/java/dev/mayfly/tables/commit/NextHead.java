@@ -1,6 +1,7 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Segment;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TableCommit;
@@ -12,6 +13,7 @@ import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.Stamps;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.Wanted;
@@ -30,12 +32,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.OverwriteFiles;
-import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.TableMetadata;
@@ -97,14 +99,14 @@ final class NextHead {
   }
 
   /** Those files that have one of these keys, among the ones that may hold some rows. */
-  List<DataFile> find(Set<String> keys, List<Wanted> rows) {
+  List<TableFile> find(Set<String> keys, List<Wanted> rows) {
     return holding(keys.isEmpty() ? List.of() : rows)
         .in(
             table().currentSnapshot(),
             file ->
                 Optional.of(file)
-                    .filter(_ -> keys.contains(MetadataFiles.keyOfFile(file)))
-                    .map(DataFile::copyWithoutStats))
+                    .filter(_ -> keys.contains(file.key()))
+                    .map(TableFile::withoutStats))
         .stream()
         .flatMap(Optional::stream)
         .toList();
@@ -112,16 +114,30 @@ final class NextHead {
 
   /** Call only if the table's definition is still as planned. */
   Written read(int input) throws IOException {
-    Written written = new Written(new ArrayList<>(), new ArrayList<>());
-    for (Segment segment : context.input(input)) {
-      StoredObject object = segment.object();
-      if (object.key().endsWith("." + Tally.EXTENSION)) {
-        written.tallies().addAll(Tally.readAll(context, object));
-      } else {
-        written.files().add(entryOf(object, context.note(segment)));
-      }
-    }
-    return written;
+    return read(input, Rewritten.NOTHING);
+  }
+
+  /** The same, with what the statement's other stages have made. */
+  Written read(int input, Rewritten more) throws IOException {
+    List<Segment> segments = new ArrayList<>(context.input(input));
+    more.inputs().forEach(other -> segments.addAll(context.input(other)));
+    Set<String> absorbed = Set.copyOf(more.absorbed());
+    return new Written(
+        segments.stream()
+            .filter(
+                each ->
+                    WrittenFile.isData(each.object()) && !absorbed.contains(each.object().key()))
+            .map(each -> entryOf(each.object(), context.note(each)))
+            .toList(),
+        Tally.readAll(context, segments));
+  }
+
+  /** A file with another delete file, which hides so many rows. */
+  TableFile hiding(TableFile file, InputFile deletes, long rows) {
+    DataFile data = file.data();
+    return new TableFile(
+        data,
+        FileEntries.entryOf(deletes, rows, data, table().spec(data.specId()), commit.bucket()));
   }
 
   DataFile entryOf(StoredObject object, ByteBuffer note) {
@@ -141,30 +157,43 @@ final class NextHead {
   /** Adds a snapshot with other rows, and with more entries in its summary. */
   void change(Change files, Map<String, String> summary) {
     long stated = baseVersion + 1 - KeptCommits.lagIn(summary);
-    if (files.removed().isEmpty()) {
+    SnapshotUpdate<?> update;
+    if (files.all().anyMatch(file -> file.deletes() != null)) {
+      update = deltaOf(files);
+    } else if (files.removed().isEmpty()) {
       AppendFiles append = draft.table().newAppend();
-      files.added().forEach(append::appendFile);
-      summary.forEach(append::set);
-      apply(append, stated);
+      files.added().forEach(file -> append.appendFile(file.data()));
+      update = append;
     } else {
       OverwriteFiles overwrite = draft.table().newOverwrite();
-      files.added().forEach(overwrite::addFile);
-      files.removed().forEach(overwrite::deleteFile);
-      summary.forEach(overwrite::set);
-      apply(overwrite, stated);
+      files.added().forEach(file -> overwrite.addFile(file.data()));
+      files.removed().forEach(file -> overwrite.deleteFile(file.data()));
+      update = overwrite;
     }
+    summary.forEach(update::set);
+    apply(update, stated);
+  }
+
+  private RowDelta deltaOf(Change files) {
+    RowDelta delta = draft.table().newRowDelta();
+    if (table().currentSnapshot() != null) {
+      delta.validateFromSnapshot(table().currentSnapshot().snapshotId());
+    }
+    files.addedData().forEach(delta::addRows);
+    files.addedDeletes().forEach(delta::addDeletes);
+    files.undone().addedData().forEach(delta::removeRows);
+    files.undone().addedDeletes().forEach(delta::removeDeletes);
+    return delta;
   }
 
   /** Adds a snapshot with the base's rows in other files. */
   void replace(Change files) {
-    if (rowsOf(files.removed()) != rowsOf(files.added())) {
+    if (TableFile.rowsOf(files.removed()) != TableFile.rowsOf(files.added())) {
       throw new IllegalStateException("a compaction would change the rows of " + commit.table());
     }
-    RewriteFiles rewrite =
-        draft.table().newRewrite().validateFromSnapshot(table().currentSnapshot().snapshotId());
-    files.added().forEach(rewrite::addFile);
-    files.removed().forEach(rewrite::deleteFile);
-    apply(rewrite, baseVersion);
+    // The library's own rewrite can't bring hidden rows back, as the undoing of a compaction may.
+    apply(deltaOf(files), baseVersion);
+    draft.commit(table(), History.withOperation(table(), DataOperations.REPLACE));
   }
 
   /** The library merges small manifests once it has enough, and reads them one after the other. */
@@ -216,19 +245,19 @@ final class NextHead {
     }
   }
 
-  /** Stores the head, given the data files that the table gains and the commit's time. */
-  TableCommit.NewHead store(List<DataFile> files, long timeMs) throws IOException {
-    List<String> gains =
-        Stream.concat(
-                files.stream().map(DataFile::location),
-                Heads.newMetadata(table(), storage).stream())
-            .toList();
-    return Heads.store(context, storage, Stamps.restored(table(), start, timeMs), gains);
+  /** Stores the head, given the change of its files and the commit's time. */
+  TableCommit.NewHead store(Change files, long timeMs) throws IOException {
+    return Heads.store(context, storage, dated(timeMs), Heads.gains(files, table(), storage));
+  }
+
+  /** The head as it is so far, with the time of the commit. */
+  TableMetadata dated(long timeMs) {
+    return Stamps.restored(table(), start, timeMs);
   }
 
   /** The head, if it is not to be stored. */
   String json(long timeMs) {
-    return TableMetadataParser.toJson(Stamps.restored(table(), start, timeMs));
+    return TableMetadataParser.toJson(dated(timeMs));
   }
 
   TableCommit.Conflict conflict(String what) {

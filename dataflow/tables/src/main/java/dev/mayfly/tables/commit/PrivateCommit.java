@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tables each has the metadata that it starts from, as if the table were new
  */
-public record PrivateCommit(List<JointCommit.Written> tables) implements LibraryCommit {
+public record PrivateCommit(List<JointCommit.Written> tables) implements StatementsCommit {
   /**
    * In the summary of each private snapshot, and of no other, what its statement read and replaced.
    */
@@ -47,11 +47,16 @@ public record PrivateCommit(List<JointCommit.Written> tables) implements Library
   }
 
   @Override
+  public PrivateCommit with(List<Rewritten> byStatement) {
+    return new PrivateCommit(tables.stream().map(table -> table.with(byStatement)).toList());
+  }
+
+  @Override
   public Result withLibrary(TaskContext context, List<Base> none) throws IOException {
     var base = new Base("", 0, null, true, List.of(), System.currentTimeMillis());
     List<Committer.PrivateHead> heads = new ArrayList<>();
     for (JointCommit.Written table : tables) {
-      heads.add(new Committer(table.commit(), context, base).runPrivately(table.inputs()));
+      heads.add(new Committer(table.commit(), context, base).runPrivately(table));
     }
     ObjectWriter segment = context.createSegment("heads");
     var out = new DataOutputStream(segment);

@@ -1,6 +1,7 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.Wanted;
@@ -37,7 +38,7 @@ public record Removals(String name, TableMetadata table, FileIO storage, Commit.
    *
    * @throws BadInputException if rows that are to be replaced may share a file with others
    */
-  public List<DataFile> files(List<DataFile> added) {
+  public List<TableFile> files(List<DataFile> added) {
     if (removal instanceof Commit.Replaced(Wanted rows)) {
       new NamedPartitions(rows, table).requireWhole(name);
     }
@@ -49,19 +50,20 @@ public record Removals(String name, TableMetadata table, FileIO storage, Commit.
           "%s has files from before its partitioning was changed, so INSERT OVERWRITE can't tell which to replace. Use DELETE and INSERT."
               .formatted(name));
     }
-    List<DataFile> reached = reach.in(current, DataFile::copyWithoutStats);
+    List<TableFile> reached = reach.in(current, TableFile::withoutStats);
     if (removal instanceof Commit.Replaced(Wanted rows)) {
-      return reached.stream().filter(new NamedPartitions(rows, table)::hold).toList();
+      var named = new NamedPartitions(rows, table);
+      return reached.stream().filter(file -> named.hold(file.data())).toList();
     }
     Set<String> staying =
         removal instanceof Commit.Deleted(Wanted rows) ? mixed(reach, rows) : Set.of();
-    return reached.stream().filter(file -> !staying.contains(file.location())).toList();
+    return reached.stream().filter(file -> !staying.contains(file.key())).toList();
   }
 
   /** The files within reach that may hold other rows too. */
   private Set<String> mixed(FileChoice reach, Wanted rows) {
     Expression both = Expressions.and(reach.filter(), Filters.allBut(rows, table));
-    return new HashSet<>(choice(both).in(table.currentSnapshot(), DataFile::location));
+    return new HashSet<>(choice(both).in(table.currentSnapshot(), TableFile::key));
   }
 
   private boolean hasUnclearFiles(ManifestFile manifest) {

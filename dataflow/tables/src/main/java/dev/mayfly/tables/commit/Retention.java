@@ -12,4 +12,9 @@ import java.time.Duration;
 public record Retention(Duration age, int last) implements Serializable {
   /** No count can say this, since a snapshot that was rolled back is no ancestor. */
   public static final Retention ALL = new Retention(Duration.ofDays(36_500), 1);
+
+  /** Whether it leaves no deleted row, not even one that a delete file hides. */
+  public boolean erases() {
+    return age.isZero() && last == 1;
+  }
 }

@@ -1,7 +1,7 @@
 package dev.mayfly.tables.commit;
 
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -33,7 +33,7 @@ public final class SameRows {
     return Conflicts.afterVersion(version, files.table(), files.storage())
         .filter(_ -> !Conflicts.wentBackFrom(version, files.table(), files.storage()))
         .map(since -> !since.touch(files))
-        .orElseGet(() -> files.in(files.table().currentSnapshot(), DataFile::location).isEmpty());
+        .orElseGet(() -> files.in(files.table().currentSnapshot(), TableFile::key).isEmpty());
   }
 
   /** A roll-back records no version, so any may be the newer work. */

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -127,7 +126,7 @@ final class ViewCommitter {
   private List<String> keysOfSnapshot(TableMetadata table) {
     Snapshot snapshot = table.currentSnapshot();
     FileChoice all = new FileChoice(table, storage, Expressions.alwaysTrue());
-    List<String> locations = new ArrayList<>(all.in(snapshot, DataFile::location));
+    List<String> locations = new ArrayList<>(all.in(snapshot, file -> file.data().location()));
     all.manifestsOf(snapshot).forEach(manifest -> locations.add(manifest.path()));
     locations.add(snapshot.manifestListLocation());
     return locations.stream().map(MetadataFiles::keyOf).toList();

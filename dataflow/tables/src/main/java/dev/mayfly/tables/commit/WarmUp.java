@@ -7,6 +7,7 @@ import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.Stamps;
+import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.write.WrittenFile;
 import java.util.List;
@@ -60,7 +61,7 @@ final class WarmUp {
       TableMetadata table = draft.current();
       var _ =
           new FileChoice(table, storage, Expressions.equal("n", 0L))
-              .in(table.currentSnapshot(), DataFile::location);
+              .in(table.currentSnapshot(), TableFile::key);
       var _ = Draft.json(Stamps.restored(table, start, 1));
     }
   }
@@ -73,6 +74,7 @@ final class WarmUp {
             List.of(zero),
             List.of(new ColumnMetrics(1, 1, 0, 0, zero, zero)),
             List.of(0L),
+            0,
             List.of(0)),
         spec,
         BUCKET);

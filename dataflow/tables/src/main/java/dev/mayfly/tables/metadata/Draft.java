@@ -2,7 +2,9 @@ package dev.mayfly.tables.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
@@ -57,8 +59,11 @@ public final class Draft implements TableOperations {
     return name;
   }
 
+  /**
+   * The library asks for one whenever it adds delete files. Mayfly's own writers name all files.
+   */
   @Override
   public LocationProvider locationProvider() {
-    throw new UnsupportedOperationException("Mayfly's own writers name the data files");
+    return LocationProviders.locationsFor(current.location(), Map.of());
   }
 }

@@ -12,9 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
@@ -43,11 +47,45 @@ public final class FileEntries {
             .withFormat(FileFormat.PARQUET)
             .withFileSizeInBytes(object.size())
             .withMetrics(metrics(object.rows(), written, spec))
+            .withSortOrderId(written.orderId())
             .withSplitOffsets(written.groupOffsets());
     if (!spec.fields().isEmpty()) {
       entry.withPartition(partition(written, spec.partitionType()));
     }
     return entry.build();
+  }
+
+  /**
+   * The entry of a file that hides so many rows of one data file. Both bounds of its paths say
+   * which.
+   */
+  public static DeleteFile entryOf(
+      InputFile deletes, long rows, DataFile data, PartitionSpec spec, String bucket) {
+    int paths = MetadataColumns.DELETE_FILE_PATH.fieldId();
+    ByteBuffer path = ByteBuffer.wrap(data.location().getBytes(StandardCharsets.UTF_8));
+    FileMetadata.Builder entry =
+        FileMetadata.deleteFileBuilder(spec)
+            .ofPositionDeletes()
+            .withPath(MetadataFiles.location(bucket, deletes.key()))
+            .withFormat(FileFormat.PARQUET)
+            .withFileSizeInBytes(deletes.size())
+            .withReferencedDataFile(data.location())
+            .withMetrics(
+                new Metrics(
+                    rows,
+                    null,
+                    Map.of(paths, rows),
+                    Map.of(paths, 0L),
+                    null,
+                    Map.of(paths, path, CHECKSUMS_FIELD, encoded(deletes.checksums())),
+                    Map.of(paths, path)));
+    return (spec.fields().isEmpty() ? entry : entry.withPartition(data.partition())).build();
+  }
+
+  private static ByteBuffer encoded(List<Integer> checksums) {
+    ByteBuffer bytes = ByteBuffer.allocate(1 + Integer.BYTES * checksums.size()).put(BLOCK_BITS);
+    checksums.forEach(bytes::putInt);
+    return bytes.flip();
   }
 
   private static PartitionData partition(WrittenFile written, Types.StructType type) {
@@ -85,15 +123,13 @@ public final class FileEntries {
         upper.put(id, ByteBuffer.wrap(column.most()));
       }
     }
-    ByteBuffer checksums =
-        ByteBuffer.allocate(1 + Integer.BYTES * written.checksums().size()).put(BLOCK_BITS);
-    written.checksums().forEach(checksums::putInt);
-    lower.put(CHECKSUMS_FIELD, checksums.flip());
+    lower.put(CHECKSUMS_FIELD, encoded(written.checksums()));
+
     return new Metrics(rows, sizes, values, nulls, nans, lower, upper);
   }
 
   /** The file as a scan reads it. Its checksums pin it, so it has no ETag. */
-  public static InputFile inputOf(DataFile entry) {
+  public static InputFile inputOf(ContentFile<?> entry) {
     String key = MetadataFiles.keyOf(entry.location());
     long blocks = Math.ceilDiv(entry.fileSizeInBytes(), InputFile.BLOCK_BYTES);
     ByteBuffer stored =
@@ -115,7 +151,7 @@ public final class FileEntries {
    * Stands for its partition and then its commit, by which a materialized view cuts a table into
    * parts.
    */
-  private static String folderOf(DataFile entry) {
+  private static String folderOf(ContentFile<?> entry) {
     StringBuilder partition = new StringBuilder().append(entry.specId());
     for (int field = 0; field < entry.partition().size(); field++) {
       partition.append('/').append(entry.partition().get(field, Object.class));

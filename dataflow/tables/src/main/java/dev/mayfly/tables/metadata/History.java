@@ -151,6 +151,15 @@ public final class History {
     return TableMetadataParser.fromJson(table);
   }
 
+  /** The same table, whose current snapshot says that another operation made it. */
+  public static TableMetadata withOperation(TableMetadata head, String operation) {
+    ObjectNode table = treeOf(head);
+    elements(table.path(SNAPSHOTS))
+        .filter(snapshot -> idOf(snapshot) == head.currentSnapshot().snapshotId())
+        .forEach(snapshot -> snapshot.withObjectProperty("summary").put("operation", operation));
+    return TableMetadataParser.fromJson(table);
+  }
+
   /** Returns what it removes. A gap in the log would give some time the wrong snapshot. */
   private static ObjectNode removeAllBut(Set<Long> staying, ObjectNode table) {
     Predicate<JsonNode> stays = each -> staying.contains(idOf(each));

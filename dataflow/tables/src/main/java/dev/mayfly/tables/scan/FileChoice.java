@@ -1,6 +1,7 @@
 package dev.mayfly.tables.scan;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.tables.metadata.TableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -10,7 +11,10 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
@@ -38,55 +42,97 @@ public record FileChoice(
     this(table, storage, filter, null);
   }
 
-  /** A snapshot's manifests, the oldest first. */
+  /** A snapshot's manifests of both kinds, the oldest first. */
   public List<ManifestFile> manifestsOf(@Nullable Snapshot snapshot) {
     if (snapshot == null) {
       return List.of();
     }
     // The library fills a snapshot's lists on first use, with no lock of its own.
     synchronized (snapshot) {
-      if (!snapshot.deleteManifests(storage).isEmpty()) {
-        throw new BadInputException(
-            "The table has delete files, which this version of Mayfly can't read.");
-      }
-      return snapshot.dataManifests(storage).reversed();
+      return snapshot.allManifests(storage).reversed();
     }
   }
 
   /** What is wanted of each chosen file of a snapshot. An entry is large, with all its bounds. */
-  public <T> List<T> in(@Nullable Snapshot snapshot, Function<DataFile, T> wanted) {
-    return isEmpty() ? List.of() : in(manifestsOf(snapshot), wanted);
+  public <T> List<T> in(@Nullable Snapshot snapshot, Function<TableFile, T> wanted) {
+    return isEmpty()
+        ? List.of()
+        : paired(manifestsOf(snapshot), reader -> reader.filterRows(filter), wanted);
   }
 
-  /** The same for some manifests. */
-  public <T> List<T> in(List<ManifestFile> manifests, Function<DataFile, T> wanted) {
-    return in(manifests, reader -> reader.filterRows(filter), wanted);
+  /** The same for every file of the partitions that may pass, whatever its bounds are. */
+  public <T> List<T> withWholePartitionsIn(
+      @Nullable Snapshot snapshot, Function<TableFile, T> wanted) {
+    return paired(manifestsOf(snapshot), this::byPartition, wanted);
   }
 
-  private <T> List<T> in(
+  private <T> List<T> paired(
+      List<ManifestFile> manifests,
+      UnaryOperator<ManifestReader<DataFile>> choice,
+      Function<TableFile, T> wanted) {
+    Map<String, DeleteFile> deletes = byDataFile(deletesIn(manifests, DeleteFile::copy));
+    return dataIn(
+        manifests, choice, data -> wanted.apply(new TableFile(data, deletes.get(data.location()))));
+  }
+
+  /** Some delete files of one of Mayfly's own snapshots, by the locations of their data files. */
+  public static Map<String, DeleteFile> byDataFile(List<DeleteFile> deletes) {
+    Map<String, DeleteFile> found = new HashMap<>();
+    for (DeleteFile file : deletes) {
+      if (file.referencedDataFile() == null || found.put(file.referencedDataFile(), file) != null) {
+        throw new BadInputException(
+            "The table has delete files that this version of Mayfly can't read.");
+      }
+    }
+    return found;
+  }
+
+  /** What is wanted of each chosen data file in some manifests. */
+  public <T> List<T> dataIn(List<ManifestFile> manifests, Function<DataFile, T> wanted) {
+    return dataIn(manifests, reader -> reader.filterRows(filter), wanted);
+  }
+
+  private <T> List<T> dataIn(
       List<ManifestFile> manifests,
       UnaryOperator<ManifestReader<DataFile>> choice,
       Function<DataFile, T> wanted) {
+    return read(
+        manifests,
+        ManifestContent.DATA,
+        each -> choice.apply(ManifestFiles.read(each, storage, table.specsById())),
+        wanted);
+  }
+
+  /** The same for each delete file of the partitions that may pass. */
+  public <T> List<T> deletesIn(List<ManifestFile> manifests, Function<DeleteFile, T> wanted) {
+    return read(
+        manifests,
+        ManifestContent.DELETES,
+        each -> byPartition(ManifestFiles.readDeleteManifest(each, storage, table.specsById())),
+        wanted);
+  }
+
+  private <F extends ContentFile<F>> ManifestReader<F> byPartition(ManifestReader<F> reader) {
+    return reader.filterPartitions(Projections.inclusive(reader.spec()).project(filter));
+  }
+
+  private <F extends ContentFile<F>, T> List<T> read(
+      List<ManifestFile> manifests,
+      ManifestContent content,
+      Function<ManifestFile, ManifestReader<F>> opener,
+      Function<F, T> wanted) {
     Map<Integer, ManifestEvaluator> bySpec = new HashMap<>();
     return manifests.stream()
+        .filter(each -> each.content() == content)
         .filter(each -> each.hasAddedFiles() || each.hasExistingFiles())
         .filter(each -> bySpec.computeIfAbsent(each.partitionSpecId(), this::evaluator).eval(each))
         .filter(
             each ->
                 partitions == null
                     || ManifestFileUtil.canContainAny(each, partitions, table.specsById()))
-        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, each -> read(each, choice, wanted)))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, each -> read(opener.apply(each), wanted)))
         .flatMap(List::stream)
         .toList();
-  }
-
-  /** The same for every file of the partitions that may pass, whatever its bounds are. */
-  public <T> List<T> withWholePartitionsIn(
-      @Nullable Snapshot snapshot, Function<DataFile, T> wanted) {
-    return in(
-        manifestsOf(snapshot),
-        reader -> reader.filterPartitions(Projections.inclusive(reader.spec()).project(filter)),
-        wanted);
   }
 
   /** Whether it chooses nothing, in any snapshot. */
@@ -99,14 +145,11 @@ public record FileChoice(
     return ManifestEvaluator.forRowFilter(filter, table.spec(spec), true);
   }
 
-  private <T> List<T> read(
-      ManifestFile manifest,
-      UnaryOperator<ManifestReader<DataFile>> choice,
-      Function<DataFile, T> wanted) {
-    try (ManifestReader<DataFile> reader =
-        ManifestFiles.read(manifest, storage, table.specsById())) {
+  private <F extends ContentFile<F>, T> List<T> read(
+      ManifestReader<F> reader, Function<F, T> wanted) {
+    try (reader) {
       List<T> found = new ArrayList<>();
-      for (DataFile file : choice.apply(reader)) {
+      for (F file : reader) {
         if (partitions == null || partitions.contains(file.specId(), file.partition())) {
           found.add(wanted.apply(file));
         }

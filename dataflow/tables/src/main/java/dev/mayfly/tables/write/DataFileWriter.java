@@ -62,7 +62,8 @@ final class DataFileWriter {
     List<ColumnMetrics> bounded =
         parquet.metrics().stream().limit(MOST_COLUMNS_WITH_METRICS).map(this::bounded).toList();
     WrittenFile note =
-        new WrittenFile(partition, bounded, parquet.groupOffsets(), stream.checksums());
+        new WrittenFile(
+            partition, bounded, parquet.groupOffsets(), layout.orderId(), stream.checksums());
     context.annotate(object.finish(parquet.rows()), note.encode());
   }
 

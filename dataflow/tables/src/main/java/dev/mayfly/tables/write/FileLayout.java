@@ -17,13 +17,15 @@ import java.util.stream.Stream;
  *
  * @param table its name, for messages
  * @param order that of the rows in a file
+ * @param orderId what a file's entry says of that order
  */
 public record FileLayout(
     String table,
     Schema columns,
     List<StoredField> fields,
     List<Transform> partitioning,
-    List<SortKey> order)
+    List<SortKey> order,
+    int orderId)
     implements Serializable {
   /** How rows must reach a writer, if that matters. They start with the table's columns. */
   public Optional<Destination.Arrangement> arrangementOf(List<Type> rows) {

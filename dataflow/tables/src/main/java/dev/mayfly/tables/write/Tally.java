@@ -1,52 +1,77 @@
 package dev.mayfly.tables.write;
 
-import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.Amendments;
+import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.Segment;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
-import java.io.DataOutput;
+import dev.mayfly.operators.row.Closures;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How many rows of one file a statement changes. The commit removes that file.
+ * How many rows of one file a statement changes, and what is to become of the file.
  *
  * @param path the file's key, or empty for rows that are inserted
+ * @param gone those rows, and the ones that were hidden before
+ * @param positions names all that are gone: a delete file if the file stays, and a vector if its
+ *     other rows are to be written again. Null if the path is no file's
  */
-public record Tally(String path, long rows) {
+public record Tally(String path, long rows, long gone, Amendments.@Nullable Deletes positions)
+    implements Serializable {
   /** The end of the key of a segment of these. */
   public static final String EXTENSION = "tally";
-
-  /**
-   * What follows the table's columns in a row for a {@link TallySink}. The counts are null unless
-   * the row is a tally. They differ if a row was matched twice.
-   */
-  public static final List<Type> COLUMNS = List.of(Type.VARCHAR, Type.BIGINT, Type.BIGINT);
 
   /** What starts a path that is no file's, but tells which rows the statement could match. */
   public static final String CONDITION = "?";
 
+  private static final int CONCURRENT_READS = 32;
+
   public boolean namesFile() {
+    return namesFile(path);
+  }
+
+  static boolean namesFile(String path) {
     return !path.isEmpty() && !path.startsWith(CONDITION);
   }
 
-  void write(DataOutput out) throws IOException {
-    out.writeUTF(path);
-    out.writeLong(rows);
+  static void writeAll(List<Tally> tallies, TaskContext context) throws IOException {
+    ObjectWriter segment = context.createSegment(EXTENSION);
+    segment.write(Closures.serialize(List.copyOf(tallies), "A tally"));
+    var _ = segment.finish(0);
   }
 
-  /** Reads one segment. */
-  public static List<Tally> readAll(TaskContext context, StoredObject segment) throws IOException {
+  /** Those among the segments of a stage. */
+  public static List<Tally> readAll(TaskContext context, List<Segment> segments)
+      throws IOException {
+    try {
+      return segments.stream()
+          .map(Segment::object)
+          .filter(object -> object.key().endsWith("." + EXTENSION))
+          .gather(Gatherers.mapConcurrent(CONCURRENT_READS, object -> read(context, object)))
+          .flatMap(List::stream)
+          .map(Tally.class::cast)
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static List<?> read(TaskContext context, StoredObject segment) {
     try (InputStream stored = context.read(segment, 0, segment.size())) {
-      DataInputStream in = new DataInputStream(new ByteArrayInputStream(stored.readAllBytes()));
-      List<Tally> all = new ArrayList<>();
-      while (in.available() > 0) {
-        all.add(new Tally(in.readUTF(), in.readLong()));
-      }
-      return all;
+      return (List<?>)
+          Objects.requireNonNull(
+              Closures.deserialize(stored.readAllBytes(), Tally.class.getClassLoader()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (ClassNotFoundException e) {
+      throw new IllegalStateException(e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.tables.write;
 
+import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.formats.parquet.ColumnMetrics;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -19,9 +20,16 @@ public record WrittenFile(
     List<byte @Nullable []> partition,
     List<ColumnMetrics> columns,
     List<Long> groupOffsets,
+    int orderId,
     List<Integer> checksums) {
   /** The end of a data file's key. */
   public static final String EXTENSION = "parquet";
+
+  /** Whether a segment of a statement's stages is a data file. */
+  public static boolean isData(StoredObject segment) {
+    return segment.key().endsWith("." + EXTENSION)
+        && !segment.key().endsWith("." + TallySink.DELETES);
+  }
 
   byte[] encode() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -43,6 +51,7 @@ public record WrittenFile(
     for (long offset : groupOffsets) {
       out.writeLong(offset);
     }
+    out.writeInt(orderId);
     for (int checksum : checksums) {
       out.writeInt(checksum);
     }
@@ -69,11 +78,12 @@ public record WrittenFile(
     for (int left = note.getShort(); left > 0; left--) {
       offsets.add(note.getLong());
     }
+    int orderId = note.getInt();
     List<Integer> checksums = new ArrayList<>();
     while (note.hasRemaining()) {
       checksums.add(note.getInt());
     }
-    return new WrittenFile(partition, columns, offsets, checksums);
+    return new WrittenFile(partition, columns, offsets, orderId, checksums);
   }
 
   private static void write(byte @Nullable [] value, DataOutputStream out) throws IOException {

@@ -37,6 +37,8 @@ final class UnsentFindings {
       listsOf(good.part()).count(good.count());
     } else if (finding instanceof Finding.ColumnAbsent absent) {
       addColumn(absent.table(), absent.column(), absent.message());
+    } else if (finding instanceof Finding.Notice notice) {
+      unsent.setNotice(notice.text());
     } else if (finding instanceof Finding.ColumnFound found) {
       addColumn(found.table(), found.column(), "");
     } else if (finding instanceof Finding.ColumnUnit unit) {
@@ -73,7 +75,7 @@ final class UnsentFindings {
     for (BadRecordLists lists : parts.values()) {
       unsent.addSetAside(lists.finish(writes));
     }
-    if (!parts.isEmpty() || !columns.isEmpty()) {
+    if (!parts.isEmpty() || !columns.isEmpty() || !unsent.getNotice().isEmpty()) {
       checkpoint.setFindings(unsent.addAllColumns(columns.values()));
       unsent = Findings.newBuilder();
       parts.clear();

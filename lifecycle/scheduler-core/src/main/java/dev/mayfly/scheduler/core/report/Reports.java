@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.report;
 
+
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.protocol.Layout;
@@ -60,7 +61,8 @@ public final class Reports {
         counts(job),
         JobCosts.of(job, nowMs),
         ApiForms.outcomeOf(job),
-        resume(job, state.job(job.heir())));
+        resume(job, state.job(job.heir())),
+        job.notice().isEmpty() ? null : job.notice());
   }
 
   private static JobStatus.@Nullable Resume resume(Job job, @Nullable Job heir) {

@@ -34,7 +34,7 @@ public final class Footprint {
     // Until then, its files are its tasks' segments.
     bytes += job.state.ended() ? of(job.files) : 0;
     bytes += MESSAGE * (job.tries.size() + job.spec.getOutput().getColumnsCount());
-    bytes += ofParts(job.transaction());
+    bytes += ofParts(job.transaction()) + 2L * job.notice.length();
     if (!job.findings.isEmpty()) {
       bytes += 3 * of(job.findings.toMessage());
     }

@@ -58,6 +58,7 @@ public final class Job {
   boolean pruned;
   JobFindings findings = new JobFindings();
   long badRecords;
+  String notice = "";
   String cancelledBy = "";
   CommitSummary commit = CommitSummary.getDefaultInstance();
   Rejection rejection = Rejection.NOT_REJECTED;
@@ -229,6 +230,11 @@ public final class Job {
   /** How many records of its input have been set aside. */
   public long badRecords() {
     return badRecords;
+  }
+
+  /** The last thing that one of its tasks had to tell its user, or nothing. */
+  public String notice() {
+    return notice;
   }
 
   public @Nullable JobFailure failure() {

@@ -11,6 +11,7 @@ import dev.mayfly.proto.GrantLease;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.SavedMerge;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.Refusal;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -109,6 +110,10 @@ final class LeaseRules {
             task.index(),
             PhaseRules.apart(job, commit.getCheckpoint().getFindings()));
     job.badRecords = job.findings.badRecordCount();
+    String notice = commit.getCheckpoint().getFindings().getNotice();
+    if (!notice.isEmpty() && notice.length() <= Limits.FAILURE_TEXT) {
+      job.notice = notice;
+    }
     if (excess.isPresent()) {
       endings.failKeepingWork(job, excess.get(), at);
     } else if (task.stage().finished()) {

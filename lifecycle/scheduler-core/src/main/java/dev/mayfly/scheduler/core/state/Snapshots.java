@@ -160,6 +160,7 @@ public final class Snapshots {
             .addAllFiles(job.files)
             .setPruned(job.pruned)
             .setBadRecords(job.badRecords)
+            .setNotice(job.notice)
             .setCancelledBy(job.cancelledBy)
             .setCommit(job.commit)
             .setRejection(job.rejection)
@@ -215,6 +216,7 @@ public final class Snapshots {
     job.pruned = saved.getPruned();
     job.findings.load(saved.getFindings());
     job.badRecords = saved.getBadRecords();
+    job.notice = saved.getNotice();
     job.cancelledBy = saved.getCancelledBy();
     job.commit = saved.getCommit();
     job.rejection = saved.getRejection();

@@ -107,6 +107,7 @@ class TimeReportTest {
             new JobStatus.Counts(attempts.size(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 14_000_000_000L),
             free,
             null,
+            null,
             null);
     JobTimes.Requests none = JobTimes.Requests.NONE;
     return TimeReport.of(

@@ -1,0 +1,38 @@
+package dev.mayfly.tables;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Those of Iceberg's table properties that users may set. */
+public final class TableSettings {
+  /** The values that each may have. It has the first unless it is set. */
+  private static final SortedMap<String, List<String>> VALUES = new TreeMap<>();
+
+  static {
+    for (RowChange change : RowChange.values()) {
+      VALUES.put(change.property(), List.of(RowChange.COPY_ON_WRITE, RowChange.MERGE_ON_READ));
+    }
+  }
+
+  private TableSettings() {}
+
+  public static Set<String> names() {
+    return Collections.unmodifiableSet(VALUES.keySet());
+  }
+
+  /** The values that a property may have, or none if it is no setting. */
+  public static List<String> valuesOf(String property) {
+    return VALUES.getOrDefault(property, List.of());
+  }
+
+  /** The settings among a table's properties, but for those that change nothing. */
+  static Map<String, String> of(Map<String, String> properties) {
+    Map<String, String> settings = new TreeMap<>(properties);
+    settings.entrySet().removeIf(each -> valuesOf(each.getKey()).indexOf(each.getValue()) < 1);
+    return settings;
+  }
+}

@@ -1,0 +1,68 @@
+package dev.mayfly.tables.metadata;
+
+import dev.mayfly.api.task.Amendments;
+import dev.mayfly.api.task.InputFile;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data file as one snapshot has it. In Mayfly's tables it has at most one delete file, which
+ * names no other, and which leaves the table with it. So a change of its hidden rows can be judged
+ * as the replacement of one such pair by another.
+ */
+public record TableFile(DataFile data, @Nullable DeleteFile deletes) {
+  /** One that hides no row. */
+  public static TableFile of(DataFile data) {
+    return new TableFile(data, null);
+  }
+
+  /** That of the data file. */
+  public String key() {
+    return MetadataFiles.keyOf(data.location());
+  }
+
+  /** Equal for two of these only if they have the same rows in the same file. */
+  public String identity() {
+    return deletes == null ? key() : key() + " " + MetadataFiles.keyOf(deletes.location());
+  }
+
+  public long hiddenRows() {
+    return deletes == null ? 0 : deletes.recordCount();
+  }
+
+  /** Those that are not hidden. */
+  public long rows() {
+    return data.recordCount() - hiddenRows();
+  }
+
+  public static long rowsOf(List<TableFile> files) {
+    return files.stream().mapToLong(TableFile::rows).sum();
+  }
+
+  /** What a snapshot's delete files hide in all. */
+  public static long hiddenRowsIn(@Nullable Snapshot snapshot) {
+    return snapshot == null
+        ? 0
+        : Long.parseLong(
+            snapshot.summary().getOrDefault(SnapshotSummary.TOTAL_POS_DELETES_PROP, "0"));
+  }
+
+  /** A copy that may be kept, and that lacks the data file's bounds. */
+  public TableFile withoutStats() {
+    return new TableFile(data.copyWithoutStats(), deletes);
+  }
+
+  /** The file as a scan reads it. */
+  public InputFile input() {
+    InputFile whole = FileEntries.inputOf(data);
+    return deletes == null
+        ? whole
+        : whole.amendedBy(
+            Amendments.deleting(
+                data.location(), new Amendments.Positions(FileEntries.inputOf(deletes))));
+  }
+}
