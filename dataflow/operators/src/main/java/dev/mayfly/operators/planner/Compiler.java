@@ -100,7 +100,7 @@ final class Compiler {
           case Plan.Join join when onlyRepeats(join) -> repeat(join, consumer);
           case Plan.Join join -> joins.compile(join, consumer, this::compile);
           case Plan.Aggregate aggregate -> aggregate(aggregate, consumer.preferred());
-          case Plan.UnionAll union -> union(union);
+          case Plan.UnionAll union -> union(union, consumer);
           case Plan.Sort sort when sort.keepsTableOrder() -> firstRows.compile(sort, scans);
           case Plan.Sort sort -> sort.keepsInputOrder() ? limit(sort) : sort(sort);
           case Plan.Fold fold -> fold(fold);
@@ -194,13 +194,22 @@ final class Compiler {
     return shared.isOrdered() ? flow.unsplittable() : flow;
   }
 
-  private Flow union(Plan.UnionAll union) {
-    List<Exchanges.Sent> inputs =
-        branches(union)
-            .map(
-                input -> exchanges.sendAnywhere(compile(input, Consumer.SENDS), sizes.bytes(input)))
-            .toList();
-    return exchanges.share(inputs, sizes.sharers(sizes.bytes(union))).named("union");
+  private Flow union(Plan.UnionAll union, Consumer consumer) {
+    Consumer ofBranches = consumer.withoutColumns();
+    Unions united = new Unions(exchanges, sizes);
+    double all = (double) Math.max(1, sizes.bytes(union));
+    for (Plan branch : branches(union).toList()) {
+      long bytes = sizes.bytes(branch);
+      double part = (double) bytes / all;
+      branch.streamedScan().ifPresent(scan -> sizes.giveSlots(scan, part));
+      united.add(compile(branch, ofBranches), bytes);
+    }
+    Flow flow = united.flow();
+    // Otherwise a few rows would make a file for each branch.
+    return consumer.sends() || !Sizes.isTrivial((long) all / flow.width())
+        ? flow
+        : exchanges.share(
+            List.of(exchanges.sendAnywhere(flow, (long) all)), sizes.sharers((long) all));
   }
 
   /** A union of unions is one union, or each link of a chain would copy all rows before it. */

@@ -420,7 +420,9 @@ final class Exchanges {
               ? stages.decide(() -> readings.foresee(current, step, readers))
               : Foreseen.NOTHING;
       // Every piece of a split merger would be one more segment for each reader to fetch from.
-      sent = send(listed(sent, reading, "merge").unsplittable(), sent.shuffle(), step.buckets());
+      sent =
+          send(
+              listed(sent, reading, "merge").unsplittableOnceCut(), sent.shuffle(), step.buckets());
       if (foreseen.isKnown()) {
         return new Narrowed(sent, foreseen);
       }

@@ -2,26 +2,18 @@ package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
-import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.aggregate.PartialAggregation;
-import dev.mayfly.operators.exchange.Buckets;
-import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.exchange.PartKeeper;
-import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Evaluator;
-import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.Operator;
-import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.row.FlatMap;
 import dev.mayfly.operators.row.Project;
-import dev.mayfly.operators.table.ChosenFiles;
-import dev.mayfly.operators.table.TableSource;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,38 +22,25 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A stage that is still being built: a source and operators, with no sink yet. */
+/**
+ * A stage that is still being built, with no sink yet. It is usually one {@link Pipe}. After a
+ * union it has several, and each of them gets whatever is added.
+ */
 final class Flow {
-  /** A task with this many even shares of an exchange has a hot key, and is cut if it may be. */
-  private static final double HOT_SHARES = 1.25;
-
   /**
    * Where some rows left a flow, to be joined in a later stage.
    *
-   * @param operators how many the flow had once its own rows were joined
+   * @param at how far the flow was once its own rows were joined
    * @param reservedBytes what that later join may set aside
    * @param rest starts the flow of those rows, joined, given the number of the stage that they left
    */
-  private record Fork(
-      int operators, int inputs, int steps, long reservedBytes, IntFunction<Flow> rest) {}
+  private record Fork(Pipe.Mark at, long reservedBytes, IntFunction<Flow> rest) {}
 
-  private Source.Spec source;
-  private final int width;
-  private final Supplier<List<TaskGraph.Task>> tasks;
-  private final List<Operator.Spec> operators = new ArrayList<>();
-  private final List<Integer> inputs = new ArrayList<>();
-  private final List<Integer> consumed = new ArrayList<>();
-  private final List<String> steps = new ArrayList<>();
-  private List<Type> types;
-  private long minSplit;
-  private double leastPart;
-  private int spreadTasks;
-  private long leastSpreadWeight;
+  private final List<Pipe> pipes;
   private @Nullable Fork fork;
-  private Scans.@Nullable Reading table;
 
-  /** The columns whose hash, in this order, chose each row's task; empty if that is not known. */
-  private List<Integer> partitionedBy = List.of();
+  /** Rows that are equal in these columns are in one pipe. It is empty if that is not known. */
+  private List<Integer> apartBy = List.of();
 
   /** Starts a flow of about {@code width} tasks, which are made only if it becomes a new stage. */
   Flow(
@@ -70,102 +49,138 @@ final class Flow {
       int width,
       Supplier<List<TaskGraph.Task>> tasks,
       long minSplit) {
-    this.width = width;
-    this.source = source;
-    this.types = types;
-    this.tasks = tasks;
-    this.minSplit = minSplit;
+    this(List.of(new Pipe(source, types, width, tasks, minSplit)));
+  }
+
+  private Flow(List<Pipe> pipes) {
+    this.pipes = pipes;
+  }
+
+  /** One stage with the tasks of all these flows, in turn. It can be split only if all can. */
+  static Flow together(List<Flow> flows) {
+    if (flows.stream().anyMatch(Flow::isForked)) {
+      throw new IllegalStateException("A stage's diverted rows must all be of one flow");
+    }
+    return new Flow(flows.stream().flatMap(flow -> flow.pipes.stream()).toList());
+  }
+
+  /** A flow for each of its pipes. */
+  List<Flow> branches() {
+    return pipes.stream().map(pipe -> new Flow(List.of(pipe))).toList();
+  }
+
+  /** Notes that rows which are equal in these columns are all in the same branch. */
+  Flow apartBy(List<Integer> columns) {
+    apartBy = columns;
+    return this;
+  }
+
+  List<Integer> apartBy() {
+    return apartBy;
+  }
+
+  /** Whether it has several branches, which a step that works on these keys can take one by one. */
+  boolean isApartBy(List<Integer> keys) {
+    return pipes.size() > 1 && !apartBy.isEmpty() && keys.containsAll(apartBy);
+  }
+
+  /** Another flow whose tasks compute the same rows. It leaves its inputs to be measured. */
+  Flow copy() {
+    return new Flow(List.of(only().copy()));
+  }
+
+  private Pipe only() {
+    if (pipes.size() > 1) {
+      throw new IllegalStateException("The flow has several branches");
+    }
+    return pipes.getFirst();
   }
 
   List<Type> types() {
-    return types;
+    return pipes.getFirst().types();
   }
 
   /** Its number of tasks. If that is one, no stage made from it starts with more. */
   int width() {
-    return width;
+    return pipes.stream().mapToInt(Pipe::width).sum();
   }
 
   /** The most tasks that its stage can start with, once hot ones are cut. */
   long mostTasks() {
-    return readsAnExchange() ? width + (long) (Math.max(width, spreadTasks) / HOT_SHARES) : width;
+    return pipes.stream().mapToLong(Pipe::mostTasks).sum();
   }
 
   /** The stages whose rows it takes. */
   List<Integer> consumed() {
-    return consumed;
+    return pipes.stream().flatMap(pipe -> pipe.consumed().stream()).toList();
   }
 
-  /** The memory that its operators have set aside. */
+  /** The most memory that the operators of one of its tasks have set aside. */
   long reservedBytes() {
-    long own = reservedFrom(0);
+    long own = pipes.stream().mapToLong(pipe -> pipe.reservedFrom(0)).max().orElseThrow();
     return fork == null
         ? own
-        : Math.max(own, fork.reservedBytes() + reservedFrom(fork.operators()));
-  }
-
-  private long reservedFrom(int operator) {
-    return operators.stream().skip(operator).mapToLong(Operator.Spec::reservedBytes).sum();
+        : Math.max(own, fork.reservedBytes() + only().reservedFrom(fork.at().operators()));
   }
 
   /** Notes that its source is all of this table. */
   Flow scanning(Scans.Reading reading) {
-    table = reading;
+    only().scan(reading);
     return this;
   }
 
   /** Has its scan read only the files whose paths an exchange holds. */
   void chooseFiles(String pathColumn, Inlet paths) {
-    source = new ChosenFiles((TableSource.Spec) source, pathColumn, paths);
-    table = null;
+    only().chooseFiles(pathColumn, paths);
   }
 
-  /** The table that its source reads whole. */
+  /** The table that its one source reads whole. */
   Optional<Scans.Reading> scanned() {
-    return Optional.ofNullable(table);
+    return pipes.size() == 1 ? only().scanned() : Optional.empty();
+  }
+
+  /** Whether each of its sources reads a table whole. */
+  boolean onlyScans() {
+    return pipes.stream().allMatch(pipe -> pipe.scanned().isPresent());
+  }
+
+  private Stream<Operator.Spec> operators() {
+    return pipes.stream().flatMap(pipe -> pipe.operators().stream());
   }
 
   /** Whether it filters or totals its rows, with no table of its own and none of a job's code. */
   boolean onlyReduces(Sink.Spec sink) {
-    return operators.stream()
+    return operators()
             .noneMatch(
                 spec ->
                     spec.needsMemory() || spec.reservedBytes() > 0 || spec instanceof FlatMap.Spec)
         && (sink instanceof PartialAggregation.Spec
-            || operators.stream().anyMatch(Filter.Spec.class::isInstance));
+            || operators().anyMatch(Filter.Spec.class::isInstance));
   }
 
   /** The table that streams through it, unless some of those rows have left it. */
   Optional<Scans.Reading> table() {
-    return Optional.ofNullable(fork == null && canBeSplit() ? table : null);
+    return fork == null && canBeSplit() ? scanned() : Optional.empty();
   }
 
   /** Does to the rows of another flow, which has no inputs, all that it does to its source's. */
   Flow repeatOn(Flow other) {
-    return repeatOn(other, 0, 0, steps.size());
+    return repeatOn(other, new Pipe.Mark(0, 0, only().steps().size()));
   }
 
-  private Flow repeatOn(Flow other, int firstOperator, int firstInput, int firstStep) {
-    int places = other.inputs.size() - firstInput;
-    List<Integer> repeated = inputs.subList(firstInput, inputs.size());
-    other.readBesideOthers(repeated);
-    other.consuming(repeated.stream().filter(consumed::contains).toList());
-    other.steps.addAll(steps.subList(firstStep, steps.size()));
-    for (Operator.Spec spec : operators.subList(firstOperator, operators.size())) {
-      other.operators.add(spec instanceof JoinSpec join ? join.movedBy(places) : spec);
-    }
-    other.types = types;
-    return other;
+  private Flow repeatOn(Flow other, Pipe.Mark from) {
+    other.pipes.forEach(pipe -> only().repeatOn(pipe, from));
+    return other.apartBy(List.of());
   }
 
   /** Notes that rows have left it, which must also get whatever it is given from now on. */
   Flow forked(long reservedBytes, IntFunction<Flow> rest) {
-    fork = new Fork(operators.size(), inputs.size(), steps.size(), reservedBytes, rest);
+    fork = new Fork(only().mark(), reservedBytes, rest);
     return this;
   }
 
   boolean keepsParts() {
-    return operators.stream().anyMatch(PartKeeper.Spec.class::isInstance);
+    return operators().anyMatch(PartKeeper.Spec.class::isInstance);
   }
 
   boolean isForked() {
@@ -174,27 +189,39 @@ final class Flow {
 
   /** Once it is this stage, the flow of the rows that left it, which needs the same sink. */
   Flow rest(int stage) {
-    Fork at = Objects.requireNonNull(fork);
-    return repeatOn(at.rest().apply(stage), at.operators(), at.inputs(), at.steps());
+    Fork left = Objects.requireNonNull(fork);
+    return repeatOn(left.rest().apply(stage), left.at());
   }
 
+  /** The columns whose hash, in this order, chose each row's task; empty if that is not known. */
   List<Integer> partitionedBy() {
-    return partitionedBy;
+    return pipes.size() == 1 ? only().partitionedBy() : List.of();
   }
 
+  /** Says so of one pipe. Rows of several are never partitioned. */
   Flow partitionBy(List<Integer> columns) {
-    partitionedBy = columns;
+    pipes.forEach(pipe -> pipe.partitionBy(pipes.size() == 1 ? columns : List.of()));
     return this;
   }
 
   /** Whether rows with equal values in these columns are sure to be in one task. */
   boolean isGroupedBy(List<Integer> columns) {
-    return !partitionedBy.isEmpty() && columns.containsAll(partitionedBy);
+    return !partitionedBy().isEmpty() && columns.containsAll(partitionedBy());
+  }
+
+  /** The order of each task's rows, as far as it is known. */
+  Pipe.Order order() {
+    return pipes.size() == 1 ? only().order() : Pipe.Order.NONE;
+  }
+
+  Flow inOrder(Pipe.Order order) {
+    only().order(order);
+    return this;
   }
 
   /** Adds a word to the stage's name. */
   Flow named(String step) {
-    steps.add(step);
+    pipes.forEach(pipe -> pipe.steps().add(step));
     return this;
   }
 
@@ -205,24 +232,35 @@ final class Flow {
 
   /** The same, where another flow takes their rows, and may need them measured until then. */
   int readBesideOthers(List<Integer> stages) {
-    inputs.addAll(stages);
-    return inputs.size() - stages.size();
+    int first = pipes.stream().mapToInt(pipe -> pipe.inputs().size()).max().orElseThrow();
+    for (Pipe pipe : pipes) {
+      // All get the same operator, so the stages must have the same numbers in each.
+      pipe.inputs().addAll(Collections.nCopies(first - pipe.inputs().size(), stages.getFirst()));
+      pipe.inputs().addAll(stages);
+    }
+    return first;
   }
 
   /** Notes stages whose segments its payloads name. The planning stage between them orders them. */
   Flow consuming(List<Integer> stages) {
-    consumed.addAll(stages);
+    pipes.forEach(pipe -> pipe.consumed().addAll(stages));
     return this;
   }
 
   /** Whether its rows stream through, so that a checkpoint has little else to save. */
   boolean canBeSplit() {
-    return minSplit > 0;
+    return pipes.stream().allMatch(pipe -> pipe.minSplit() > 0);
   }
 
   /** Forbids splits, because an operator must see all of its task's rows. */
   Flow unsplittable() {
-    minSplit = 0;
+    pipes.forEach(pipe -> pipe.forbidSplits(false));
+    return this;
+  }
+
+  /** Forbids splits because they cost too much, though hot tasks still start in pieces. */
+  Flow unsplittableOnceCut() {
+    pipes.forEach(pipe -> pipe.forbidSplits(true));
     return this;
   }
 
@@ -230,7 +268,7 @@ final class Flow {
    * Forbids splits into pieces of less than this part of a task, since each has a cost to start.
    */
   Flow splitsIntoAtLeast(double part) {
-    leastPart = part;
+    pipes.forEach(pipe -> pipe.splitIntoAtLeast(part));
     return this;
   }
 
@@ -239,96 +277,43 @@ final class Flow {
    * weight.
    */
   Flow spreadOver(int slots, long leastWeight) {
-    spreadTasks = Math.min(slots, Buckets.MOST);
-    leastSpreadWeight = leastWeight;
+    pipes.forEach(pipe -> pipe.spreadOver(slots, leastWeight));
     return this;
   }
 
   Flow then(Operator.Spec operator, List<Type> result) {
-    if (operator instanceof Filter.Spec(Expr next)
-        && operators.size() > (fork == null ? 0 : fork.operators())
-        && operators.getLast() instanceof Filter.Spec(Expr last)
-        && goTogether(last, next)) {
-      operators.set(operators.size() - 1, new Filter.Spec(Exprs.and(List.of(last, next))));
-    } else {
-      operators.add(operator);
-    }
-    types = result;
-    return this;
-  }
-
-  /** Such as the two ends of a range, which one pass can test. */
-  private static boolean goTogether(Expr first, Expr second) {
-    return Comparing.isPlain(first)
-        && Comparing.isPlain(second)
-        && Exprs.columns(List.of(first, second)).cardinality() == 1;
+    pipes.forEach(pipe -> pipe.add(operator, result));
+    return apartBy(operator instanceof Filter.Spec ? apartBy : List.of());
   }
 
   Flow project(List<Expr> exprs) {
-    if (exprs.equals(Plans.identity(types))) {
+    if (exprs.equals(Plans.identity(types()))) {
       return this;
     }
     exprs.forEach(Evaluator::check);
-    List<Integer> moved =
-        partitionedBy.stream()
-            .map(column -> exprs.indexOf(new Expr.Column(column, types.get(column))))
-            .toList();
-    partitionedBy = moved.contains(-1) ? List.of() : moved;
-    return then(
-        new Project.Spec(List.copyOf(types), List.copyOf(exprs)),
-        exprs.stream().map(Expr::type).toList());
+    Project.Spec project = new Project.Spec(List.copyOf(types()), List.copyOf(exprs));
+    pipes.forEach(pipe -> pipe.project(project));
+    return apartBy(Pipe.moved(apartBy, project));
   }
 
   /** Appends those of the expressions that are not columns yet, and returns where each one is. */
   List<Integer> addColumns(List<Expr> exprs) {
     List<Expr> all =
-        Stream.concat(Plans.identity(types).stream(), exprs.stream()).distinct().toList();
+        Stream.concat(Plans.identity(types()).stream(), exprs.stream()).distinct().toList();
     project(all);
     return exprs.stream().map(all::indexOf).toList();
   }
 
   TaskGraph.Stage toStage(Sink.Spec sink) {
+    if (pipes.size() > 1) {
+      return BranchedStages.of(pipes, sink);
+    }
+    Pipe pipe = only();
     return new TaskGraph.Stage(
-        String.join(", ", steps),
-        new PipelineTask(finalSource(), operators, sink),
-        inputs,
-        readsAnExchange() && minSplit > 0 ? cutHot(tasks.get()) : tasks.get(),
-        minSplit == 0 ? 0 : Math.max(minSplit, (long) (leastPart * ExchangeSource.SPAN)));
-  }
-
-  /** A join's other side is divided by the payloads' buckets, so the tasks must keep to them. */
-  private Source.Spec finalSource() {
-    return source instanceof ExchangeSource.Spec(var read, int own, _) && inputs.size() > own
-        ? new ExchangeSource.Spec(read, own, false)
-        : source;
-  }
-
-  private boolean readsAnExchange() {
-    return source instanceof ExchangeSource.Spec;
-  }
-
-  private List<TaskGraph.Task> cutHot(List<TaskGraph.Task> whole) {
-    double even = whole.stream().mapToLong(TaskGraph.Task::weight).average().orElseThrow();
-    if (spreadTasks > 0) {
-      even =
-          Math.max(
-              (double) leastSpreadWeight, even * Math.min(1, (double) whole.size() / spreadTasks));
-    }
-    List<TaskGraph.Task> cut = new ArrayList<>();
-    for (TaskGraph.Task task : whole) {
-      long span = task.end() - task.start();
-      long pieces =
-          Math.max(
-              1, Math.min((long) ((double) task.weight() / (HOT_SHARES * even)), span / minSplit));
-      for (long piece = 0; piece < pieces; piece++) {
-        cut.add(
-            new TaskGraph.Task(
-                task.start() + span * piece / pieces,
-                task.start() + span * (piece + 1) / pieces,
-                task.weight() / pieces,
-                task.payload()));
-      }
-    }
-    return cut;
+        String.join(", ", pipe.steps()),
+        pipe.code(sink),
+        pipe.inputs(),
+        pipe.start(),
+        pipe.minSplit());
   }
 }

@@ -24,9 +24,11 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -222,6 +224,7 @@ final class Scans implements Serializable {
 
   private final transient Map<List<?>, TableFiles> tables = new HashMap<>();
 
+  private final transient IdentityHashMap<Plan.Scan, Double> parts = new IdentityHashMap<>();
   private final long bytesPerTask;
   private final int slots;
 
@@ -254,6 +257,13 @@ final class Scans implements Serializable {
     return slots;
   }
 
+  /** The scans of a union share the slots, so that they pass on no more than one scan would. */
+  void giveSlots(Plan.Scan scan, double part) {
+    if (!pinned) {
+      parts.put(scan, part);
+    }
+  }
+
   /** Roughly what a scan yields, as bytes of text. */
   long bytes(Plan.Scan scan) {
     return estimates.computeIfAbsent(
@@ -279,7 +289,7 @@ final class Scans implements Serializable {
         lenient[result].note(scan, number, files(scan).files());
         uses.add(
             new Use(
-                tasks(files(scan)),
+                tasks(files(scan), Objects.requireNonNullElse(parts.remove(scan), 1.0)),
                 previews.get(result).survey(scan, files(scan).files(), listings.files(scan))));
       }
       return new Reading(scan, lenient[result].othersOf(scan, number), uses.get(number), result);
@@ -323,11 +333,13 @@ final class Scans implements Serializable {
   }
 
   /** One long task for each slot, so that what the tasks pass on does not grow with the input. */
-  private List<TaskGraph.Task> tasks(TableFiles files) {
+  private List<TaskGraph.Task> tasks(TableFiles files, double part) {
     if (bytesPerTask == Tuning.TASK_PER_FILE) {
       return files.taskPerFile();
     }
-    return bytesPerTask > 0 ? files.tasks(bytesPerTask) : files.evenTasks(count(files));
+    return bytesPerTask > 0
+        ? files.tasks(bytesPerTask)
+        : files.evenTasks(Math.clamp(Math.round(part * slots), 1, count(files)));
   }
 
   private int count(TableFiles files) {

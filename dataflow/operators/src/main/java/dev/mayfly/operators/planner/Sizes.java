@@ -61,6 +61,11 @@ final class Sizes {
     return scans.slots();
   }
 
+  /** Has a scan that is about to be compiled take only a part of the slots. */
+  void giveSlots(Plan.Scan scan, double part) {
+    scans.giveSlots(scan, part);
+  }
+
   /** Roughly what a plan yields, as bytes of text. */
   long bytes(Plan plan) {
     return switch (plan) {
@@ -111,7 +116,11 @@ final class Sizes {
   }
 
   boolean isTrivial(Plan plan) {
-    return bytes(plan) <= TRIVIAL_BYTES;
+    return isTrivial(bytes(plan));
+  }
+
+  static boolean isTrivial(long bytes) {
+    return bytes <= TRIVIAL_BYTES;
   }
 
   boolean arePartitionsTuned() {

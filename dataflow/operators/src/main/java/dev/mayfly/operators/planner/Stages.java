@@ -109,8 +109,8 @@ final class Stages {
       if (tasks > 0 && tasks + flow.mostTasks() >= mostTasks) {
         throw new Pause();
       }
-      history.size.note(flow, sink);
-      planned.add(history.size.appliedTo(flow.toStage(sink), flow.scanned().isPresent()));
+      flow.branches().forEach(branch -> history.size.note(branch, sink));
+      planned.add(history.size.appliedTo(flow.toStage(sink), flow.onlyScans()));
       tasks += planned.getLast().tasks().size();
       history.numbers.add(history.jobStages++);
       if (merging != null && history.jobStages < LAST_MERGING_STAGE) {

@@ -21,6 +21,11 @@ import java.util.List;
  */
 public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, Inlet sample)
     implements Operator.Spec {
+  /** The same, in a stage where the sample comes this much later among the inputs. */
+  public Ranges movedBy(int places) {
+    return new Ranges(types, keys, partsTies, sample.movedBy(places));
+  }
+
   @Override
   public Operator open(Operator input, Setup setup) throws IOException {
     Batch bounds = sample.readAll(setup, types);
