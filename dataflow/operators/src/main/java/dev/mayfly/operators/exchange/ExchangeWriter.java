@@ -34,7 +34,11 @@ public final class ExchangeWriter implements Sink {
   /** A smaller segment costs its readers more in requests than in bytes. */
   private static final long LEAST_COMPACTED_BYTES = 256 << 10;
 
-  private static final long MAX_STAGED_BYTES = 8 << 20;
+  private static final long MAX_STAGED_BYTES = 64 << 20;
+
+  /** A task that sends less than this spares itself the loading of the library that compresses. */
+  private static final long UNSQUEEZED_BYTES = 2 << 20;
+
   private static final int STAGED_ROWS_PER_BUCKET = 1024;
 
   /**
@@ -42,9 +46,19 @@ public final class ExchangeWriter implements Sink {
    *
    * @param groupKeys the columns whose distinct values the note counts, if any
    * @param sortKeys the columns by which to {@link Compactor compact} each bucket, if any
+   * @param segmentBytes the size at which a segment ends, if memory allows
    */
-  public record Spec(List<Type> types, int[] keys, int buckets, int[] groupKeys, int[] sortKeys)
+  public record Spec(
+      List<Type> types, int[] keys, int buckets, int[] groupKeys, int[] sortKeys, long segmentBytes)
       implements Sink.Spec {
+    public Spec(List<Type> types, int[] keys, int buckets, int[] groupKeys, int[] sortKeys) {
+      this(types, keys, buckets, groupKeys, sortKeys, SEGMENT_BYTES);
+    }
+
+    public Spec withSegmentsOf(long bytes) {
+      return new Spec(types, keys, buckets, groupKeys, sortKeys, bytes);
+    }
+
     @Override
     public Sink open(Setup setup) throws IOException {
       return new ExchangeWriter(this, setup, "rows");
@@ -62,6 +76,7 @@ public final class ExchangeWriter implements Sink {
   private GroupSketch groups = new GroupSketch();
   private long heapBytes;
   private long bytes;
+  private long bytesInAll;
 
   private @Nullable Rehearsal rehearsal;
 
@@ -87,7 +102,8 @@ public final class ExchangeWriter implements Sink {
     if (staged.size() >= spec.buckets() * STAGED_ROWS_PER_BUCKET
         || staged.usedBytes() > Math.min(MAX_STAGED_BYTES, setup.memory() / 4)) {
       encodeStaged();
-      if (bytes > Math.min(SEGMENT_BYTES, setup.memory() / 2) || heapBytes > MOST_HEAP_BYTES) {
+      if (bytes > Math.min(spec.segmentBytes(), setup.memory() / 2)
+          || heapBytes > MOST_HEAP_BYTES) {
         writeSegment();
       }
     }
@@ -108,8 +124,24 @@ public final class ExchangeWriter implements Sink {
       boolean same = Arrays.equals(spec.groupKeys(), spec.keys());
       groups.add(same ? hashes : hasher.hash(staged.select(spec.groupKeys())), staged.size());
     }
-    partitioner.deal(staged, hashes, 0, (bucket, rows) -> hold(codec.encode(rows, bucket)));
+    bytesInAll += staged.usedBytes();
+    boolean compactsLater = spec.sortKeys().length > 0;
+    partitioner.deal(
+        staged,
+        hashes,
+        0,
+        (bucket, rows) -> {
+          byte[] block = codec.encode(rows, bucket);
+          hold(compactsLater ? block : squeezed(block));
+        });
     staged.clear();
+  }
+
+  private byte[] squeezed(byte[] block) {
+    return bytesInAll > Math.min(UNSQUEEZED_BYTES, setup.memory() / 16)
+            && Blocks.paysToSqueeze(setup.context())
+        ? Blocks.squeeze(block)
+        : block;
   }
 
   private void hold(byte[] block) {
@@ -147,8 +179,10 @@ public final class ExchangeWriter implements Sink {
     long offset = 0;
     for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
       List<byte[]> own = byBucket.get(bucket);
-      long end =
-          Blocks.write(out, offset, compactor == null ? own : compactor.compact(own, bucket));
+      if (compactor != null) {
+        own = compactor.compact(own, bucket).stream().map(this::squeezed).toList();
+      }
+      long end = Blocks.write(out, offset, own);
       bucketBytes[bucket] = (int) (end - offset);
       offset = end;
     }

@@ -7,6 +7,7 @@ import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
+import dev.mayfly.operators.state.Failures;
 import dev.mayfly.operators.state.Place;
 import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
@@ -198,12 +199,7 @@ public final class Fetcher implements Closeable {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while fetching a segment");
       } catch (ExecutionException e) {
-        switch (e.getCause()) {
-          case IOException cause -> throw cause;
-          case RuntimeException cause -> throw cause;
-          case Error cause -> throw cause;
-          case null, default -> throw new IOException(e);
-        }
+        throw Failures.ofThread(e);
       }
       whole = true;
       chunk.limit(chunk.capacity());

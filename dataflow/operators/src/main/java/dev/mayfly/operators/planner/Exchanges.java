@@ -46,6 +46,7 @@ final class Exchanges {
   /** A task with more to send than this should not leave it all for its end. */
   private static final long BYTES_WORTH_A_FLUSH = 32 << 20;
 
+  private static final long LEAST_SEGMENT_BYTES = 16 << 20;
   private static final int MOST_LEVELS = 4;
   private static final int MOST_SORTED_COLUMNS = 4;
 
@@ -367,7 +368,8 @@ final class Exchanges {
             shuffle.keys(), shuffle.estimate(), grouping == null ? null : grouping.ofStates());
     boolean large =
         shuffle.estimate() > Math.min(costs.guessedBytes(), BYTES_WORTH_A_FLUSH * flow.width());
-    Sink.Spec sink = sink(shuffle, writer);
+    boolean plain = grouping == null && writer.sortKeys().length == 0;
+    Sink.Spec sink = sink(shuffle, plain ? writer.withSegmentsOf(segmentBytes(buckets)) : writer);
     TaskGraph.Stage merging = large ? merging(types, buckets, again, writer) : null;
     if (!flow.isForked()) {
       int stage = stages.close(flow, sink, flow.canBeSplit() ? merging : null);
@@ -380,6 +382,16 @@ final class Exchanges {
     stages.keepMeasuring(List.of(first));
     return new Sent(
         List.of(first, second), false, flow.width() + rest.width(), types, buckets, again);
+  }
+
+  /**
+   * A segment is sent while the next is made, but a task's last one with its core idle. So they are
+   * small where the fleet leaves requests to spare.
+   */
+  private long segmentBytes(int buckets) {
+    double bytesPerRead = sizes.slots() * costs.perRequest() / costs.perByte();
+    long wanted = (long) (bytesPerRead * Math.clamp(buckets, 64, Math.max(64, 4 * sizes.slots())));
+    return Math.clamp(wanted, LEAST_SEGMENT_BYTES, ExchangeWriter.SEGMENT_BYTES);
   }
 
   private static Sink.Spec sink(Shuffle shuffle, Sink.Spec writer) {

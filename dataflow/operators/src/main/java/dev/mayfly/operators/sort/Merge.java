@@ -94,6 +94,7 @@ final class Merge implements Closeable {
   }
 
   private void enqueue(Run run) {
+    run.rest.readAhead();
     (run.isStarved() ? starved : runs).add(run);
   }
 

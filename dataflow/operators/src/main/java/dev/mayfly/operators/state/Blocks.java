@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.formats.value.Dictionary;
 import dev.mayfly.formats.value.Words;
 import java.io.IOException;
@@ -15,18 +16,27 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one stored form of rows. A block is its length, a checksum of the rest, the columns, a tag
- * and the row count. The tag holds the format's version and the block's bucket. In an object, the
+ * The one stored form of rows. A block is its length, a checksum of the rest, where its texts
+ * start, the columns, those texts, a tag and the row count. The tag holds the format's version,
+ * whether the texts are {@linkplain #squeeze compressed} and the block's bucket. In an object, the
  * checksum also covers the block's {@link Place}.
  */
 public final class Blocks {
   /** For {@link #encodeSorted}, rows must be sorted by so many of their numbers' highest bits. */
   public static final int SORTED_BITS = SortedGroups.SORTED_BITS;
 
-  private static final int VERSION = 7;
+  private static final int VERSION = 8;
   private static final int HEADER = 8;
   private static final int TRAILER = 8;
-  private static final int BUCKET_BITS = 24;
+  private static final int COLUMNS = HEADER + Integer.BYTES;
+  private static final int VERSION_SHIFT = 24;
+
+  /** In the tag, above the bucket. */
+  private static final int SQUEEZED = 1 << 23;
+
+  /** Less text than this saves fewer bytes than a call of the library is worth. */
+  private static final int LEAST_SQUEEZED_BYTES = 512;
+
   private static final int HAS_NULLS = 1;
   private static final int HAS_HIGHS = 2;
 
@@ -45,13 +55,19 @@ public final class Blocks {
   private @Nullable SortedGroups sorted;
   private boolean[] comesLater = {};
   private int[] codes = {};
-  private byte[] scratch = new byte[HEADER + TRAILER];
+  private byte[] scratch = new byte[COLUMNS + TRAILER];
+
+  /** The bytes of all text columns, which compress better with no numbers between them. */
+  private byte[] texts = {};
+
+  private int textAt;
   private long[] lengths = {};
   private int at;
 
   /** Encodes a batch. An instance holds scratch space, so one thread uses it. */
   public byte[] encode(Batch batch, int bucket) {
-    at = HEADER;
+    at = COLUMNS;
+    textAt = 0;
     for (int column = 0; column < batch.width(); column++) {
       encodeColumn(batch.column(column), batch.size(), false);
     }
@@ -60,7 +76,8 @@ public final class Blocks {
 
   /** The same in fewer bytes, for one or more groups that are sorted by a number. */
   public byte[] encodeSorted(Batch batch, int bucket, KeyNumbering keys) {
-    at = HEADER;
+    at = COLUMNS;
+    textAt = 0;
     for (int column = 0; column < batch.width(); column++) {
       Vector vector = batch.column(column);
       encodeColumn(vector, batch.size(), KeyNumbering.isPlain(vector));
@@ -77,11 +94,43 @@ public final class Blocks {
   }
 
   private byte[] finish(int rows, int bucket) {
-    byte[] block = Arrays.copyOf(scratch, at + TRAILER);
+    // The reader copies whole words.
+    int padded = textAt == 0 ? 0 : textAt + Vector.PADDING;
+    byte[] block = new byte[at + padded + TRAILER];
+    System.arraycopy(scratch, 0, block, 0, at);
+    System.arraycopy(texts, 0, block, at, textAt);
+    ByteBuffer.wrap(block).putInt(HEADER, at);
+    return seal(block, VERSION << VERSION_SHIFT | bucket, rows);
+  }
+
+  private static byte[] seal(byte[] block, int tag, int rows) {
     ByteBuffer fields = ByteBuffer.wrap(block);
-    fields.putInt(at, VERSION << BUCKET_BITS | bucket).putInt(at + 4, rows);
+    fields.putInt(block.length - TRAILER, tag).putInt(block.length - Integer.BYTES, rows);
     fields.putInt(0, block.length).putInt(4, checksum(block));
     return block;
+  }
+
+  /** Whether a task's link is so slow that {@link #squeeze} takes less time than it saves. */
+  public static boolean paysToSqueeze(TaskContext task) {
+    return task.speeds().linkBytesPerSecond() < TextSqueezer.BYTES_PER_SECOND
+        || Double.isFinite(task.speeds().storeBytesPerSecond());
+  }
+
+  /** The same rows with their texts compressed, or the same block if that saves little. */
+  public static byte[] squeeze(byte[] block) {
+    int start = textStart(block);
+    int length = block.length - TRAILER - start;
+    if (length < LEAST_SQUEEZED_BYTES || (tag(block) & SQUEEZED) != 0) {
+      return block;
+    }
+    byte[] squeezed = TextSqueezer.squeeze(block, start, length, TRAILER);
+    return block.length - squeezed.length < length / 8
+        ? block
+        : seal(squeezed, tag(block) | SQUEEZED, rows(block));
+  }
+
+  private static int textStart(byte[] block) {
+    return ByteBuffer.wrap(block).getInt(HEADER);
   }
 
   private void encodeColumn(Vector vector, int rows, boolean later) {
@@ -109,8 +158,12 @@ public final class Blocks {
       pack(highs, rows);
     }
     reserve(rows);
-    for (int row = 0; nulls != null && row < rows; row++) {
-      scratch[at++] = (byte) (nulls[row] ? 1 : 0);
+    for (int first = 0; nulls != null && first < rows; first += Byte.SIZE) {
+      int flags = 0;
+      for (int row = first, end = Math.min(rows, first + Byte.SIZE); row < end; row++) {
+        flags |= (nulls[row] ? 1 : 0) << (row - first);
+      }
+      scratch[at++] = (byte) flags;
     }
   }
 
@@ -123,22 +176,19 @@ public final class Blocks {
       sizes[row] = (long) offsets[row + 1] - offsets[row] - shared;
     }
     pack(sizes, rows);
-    reserve(1L + offsets[rows] + Vector.PADDING);
+    reserve(1);
     scratch[at++] = (byte) shared;
-    if (shared == 0) {
-      System.arraycopy(text, 0, scratch, at, offsets[rows]);
-      at += offsets[rows];
-      return;
+    long most = (long) textAt + offsets[rows] + Vector.PADDING;
+    if (texts.length < most) {
+      texts = Arrays.copyOf(texts, Math.toIntExact(most + most / 4));
     }
-    System.arraycopy(text, 0, scratch, at, shared);
-    at += shared;
-    for (int row = 0; row < rows; row++) {
-      Words.copy(text, offsets[row] + shared, scratch, at, (int) sizes[row]);
-      at += (int) sizes[row];
+    int plain = shared == 0 ? offsets[rows] : shared;
+    System.arraycopy(text, 0, texts, textAt, plain);
+    textAt += plain;
+    for (int row = 0; shared > 0 && row < rows; row++) {
+      Words.copy(text, offsets[row] + shared, texts, textAt, (int) sizes[row]);
+      textAt += (int) sizes[row];
     }
-    // The reader copies whole words too.
-    Arrays.fill(scratch, at, at + Vector.PADDING, (byte) 0);
-    at += Vector.PADDING;
   }
 
   /** How many bytes all rows start with, as URLs and paths do, or zero if that saves little. */
@@ -171,13 +221,20 @@ public final class Blocks {
   public void decode(byte[] block, Batch batch) {
     int rows = rows(block);
     batch.clear();
-    at = HEADER;
+    at = COLUMNS;
+    byte[] from = block;
+    textAt = textStart(block);
+    if ((tag(block) & SQUEEZED) != 0) {
+      texts = TextSqueezer.expand(block, textAt, block.length - TRAILER - textAt, texts);
+      from = texts;
+      textAt = 0;
+    }
     comesLater = comesLater.length < batch.width() ? new boolean[batch.width()] : comesLater;
     boolean anyLater = false;
     for (int column = 0; column < batch.width(); column++) {
       comesLater[column] = (block[at] & COMES_LATER) != 0;
       anyLater |= comesLater[column];
-      decodeColumn(block, batch.column(column), rows);
+      decodeColumn(block, from, batch.column(column), rows);
     }
     batch.setSize(rows);
     if (anyLater) {
@@ -185,12 +242,12 @@ public final class Blocks {
     }
   }
 
-  private void decodeColumn(byte[] block, Vector vector, int rows) {
+  private void decodeColumn(byte[] block, byte[] from, Vector vector, int rows) {
     int flags = block[at++];
     if ((flags & IS_CODED) != 0) {
-      decodeCoded(block, vector, rows);
+      decodeCoded(block, from, vector, rows);
     } else if (vector.isText()) {
-      decodeText(block, vector, rows);
+      decodeText(block, from, vector, rows);
     } else {
       vector.resize(rows);
       if ((flags & COMES_LATER) == 0) {
@@ -204,14 +261,28 @@ public final class Blocks {
         vector.setWide(row, highs[row], vector.getLong(row));
       }
     }
-    for (int row = 0; (flags & HAS_NULLS) != 0 && row < rows; row++) {
-      if (block[at++] != 0) {
-        vector.setNull(row);
+    if ((flags & HAS_NULLS) != 0) {
+      decodeNulls(block, vector, rows);
+    }
+  }
+
+  /** A null's value was stored as zero or as empty text. */
+  private void decodeNulls(byte[] block, Vector vector, int rows) {
+    int start = at;
+    at += Math.ceilDiv(rows, Byte.SIZE);
+    int first = start;
+    while (first < at && block[first] == 0) {
+      first++;
+    }
+    if (first < at) {
+      boolean[] nulls = vector.nullFlags();
+      for (int row = Byte.SIZE * (first - start); row < rows; row++) {
+        nulls[row] = ((block[start + (row >>> 3)] >>> (row & 7)) & 1) != 0;
       }
     }
   }
 
-  private void decodeText(byte[] block, Vector vector, int rows) {
+  private void decodeText(byte[] block, byte[] from, Vector vector, int rows) {
     vector.resize(rows);
     long[] sizes = lengths(rows);
     unpack(block, sizes, rows);
@@ -223,25 +294,24 @@ public final class Blocks {
     vector.reserveBytes(offsets[rows]);
     byte[] text = vector.bytes();
     if (shared == 0) {
-      System.arraycopy(block, at, text, 0, offsets[rows]);
-      at += offsets[rows];
+      System.arraycopy(from, textAt, text, 0, offsets[rows]);
+      textAt += offsets[rows];
       return;
     }
-    int start = at;
-    at += shared;
+    int start = textAt;
+    textAt += shared;
     for (int row = 0; row < rows; row++) {
-      Words.copy(block, start, text, offsets[row], shared);
-      Words.copy(block, at, text, offsets[row] + shared, (int) sizes[row]);
-      at += (int) sizes[row];
+      Words.copy(from, start, text, offsets[row], shared);
+      Words.copy(from, textAt, text, offsets[row] + shared, (int) sizes[row]);
+      textAt += (int) sizes[row];
     }
-    at += Vector.PADDING;
   }
 
-  private void decodeCoded(byte[] block, Vector vector, int rows) {
+  private void decodeCoded(byte[] block, byte[] from, Vector vector, int rows) {
     Vector entries = new Vector(vector.type());
     int count = ByteBuffer.wrap(block).getInt(at);
     at += Integer.BYTES;
-    decodeText(block, entries, count);
+    decodeText(block, from, entries, count);
     long[] wide = lengths(rows);
     unpack(block, wide, rows);
     codes = codes.length < rows ? new int[rows] : codes;
@@ -269,7 +339,7 @@ public final class Blocks {
 
   /** The bucket that a block was encoded for. */
   public static int bucket(byte[] block) {
-    return tag(block) & ((1 << BUCKET_BITS) - 1);
+    return tag(block) & (SQUEEZED - 1);
   }
 
   /** Writes blocks one after another from this offset of the object, and returns their end. */
@@ -317,7 +387,7 @@ public final class Blocks {
   }
 
   private static int version(byte[] block) {
-    return tag(block) >>> BUCKET_BITS;
+    return tag(block) >>> VERSION_SHIFT;
   }
 
   private static int tag(byte[] block) {

@@ -10,11 +10,11 @@ import java.util.Arrays;
  * uses it.
  */
 final class FewTexts {
-  private static final int MOST_ENTRIES = 128;
+  private static final int MOST_ENTRIES = 256;
   private static final int SLOTS = 4 * MOST_ENTRIES;
 
   /** With fewer rows than this for each entry, or fewer bytes for each row, little is saved. */
-  private static final int ROWS_PER_ENTRY = 8;
+  private static final int ROWS_PER_ENTRY = 4;
 
   private static final int LEAST_MEAN_BYTES = 2;
 
@@ -29,7 +29,7 @@ final class FewTexts {
 
   /** Returns whether it pays to store the column as {@link #entries} and {@link #codes}. */
   boolean find(Vector text, int rows) {
-    if (rows < ROWS_PER_ENTRY || text.offsets()[rows] < (long) LEAST_MEAN_BYTES * rows) {
+    if (rows < 2 * ROWS_PER_ENTRY || text.offsets()[rows] < (long) LEAST_MEAN_BYTES * rows) {
       return false;
     }
     codes = codes.length < rows ? new long[rows] : codes;

@@ -5,11 +5,11 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +22,16 @@ public final class Spool implements Closeable {
 
   private static final int MAX_PIECE_BYTES = 32 << 20;
 
+  /** A merge reads this many spools at once, and each holds two such parts of its memory. */
+  private static final int PARTS_READ_AHEAD = 128;
+
   private final TaskContext context;
   private final long pieceBytes;
   private final Deque<StoredObject> pieces = new ArrayDeque<>();
   private final Deque<byte[]> tail = new ArrayDeque<>();
   private long tailBytes;
   private long readOffset;
-  private @Nullable InputStream reading;
+  private @Nullable PieceReader reading;
 
   /** An empty spool that holds about {@code memory} bytes on the heap at most. */
   public Spool(TaskContext context, long memory) {
@@ -94,7 +97,8 @@ public final class Spool implements Closeable {
   public void flushOver(long bytes) throws IOException {
     if (tailBytes > bytes) {
       ObjectWriter out = context.createState();
-      Blocks.write(out, 0, tail);
+      boolean squeezes = tailBytes > INLINE_BYTES && Blocks.paysToSqueeze(context);
+      Blocks.write(out, 0, squeezes ? tail.stream().map(Blocks::squeeze).toList() : tail);
       pieces.add(out.finish(0));
       tail.clear();
       tailBytes = 0;
@@ -128,18 +132,21 @@ public final class Spool implements Closeable {
       tailBytes -= block == null ? 0 : block.length;
       return block;
     }
-    if (reading == null) {
-      reading = context.read(piece, readOffset, piece.size() - readOffset);
-    }
-    byte[] block =
-        Blocks.read(reading, piece.size() - readOffset, new Place(piece.key(), readOffset));
+    readAhead();
+    byte[] block = Objects.requireNonNull(reading).next();
     readOffset += block.length;
     if (readOffset == piece.size()) {
-      close();
       pieces.remove();
       readOffset = 0;
     }
     return block;
+  }
+
+  /** Starts to fetch the oldest blocks, so that several spools can wait for the store at once. */
+  public void readAhead() {
+    if (!pieces.isEmpty() && (reading == null || reading.isDone())) {
+      reading = new PieceReader(context, pieces, readOffset, pieceBytes / PARTS_READ_AHEAD);
+    }
   }
 
   /** A spool of the same blocks, to read them without removing them from this one. */
