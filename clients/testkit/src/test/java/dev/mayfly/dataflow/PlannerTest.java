@@ -91,7 +91,7 @@ class PlannerTest {
     for (int day = 1; day < 31; day++) {
       flow = flow.union(tables.random("day" + day + "/", 20, 10, 1, random));
     }
-    assertThat(stages(flow, Tuning.AUTOMATIC)).hasSize(32).endsWith("1 union, write");
+    assertThat(stages(flow, Tuning.AUTOMATIC)).hasSize(2).endsWith("1 write");
     assertThat(tables.check(tables.tester.withFaults(1), flow.plan(), Tuning.AUTOMATIC).rows())
         .isEqualTo(31 * 20);
   }

@@ -113,6 +113,15 @@ public record Contents(StoredObject object, ByteBuffer note) {
     return rows;
   }
 
+  /** The same for only those of the buckets that are in a set. */
+  public long rowsOf(Buckets buckets, BucketSet only) {
+    long rows = 0;
+    for (Buckets run : only.within(buckets.covering(bucketCount()))) {
+      rows += rowsOf(run);
+    }
+    return rows;
+  }
+
   /** The same for one bucket of its {@link #span}. */
   public long rowsOf(int bucket) {
     int entry = ENTRIES + ENTRY_BYTES * (bucket - note.getInt(FIRST_BUCKET));

@@ -18,12 +18,14 @@ import java.util.function.Consumer;
  * @param to the one after the last
  * @param diverted whether it is what a {@link Diversion} wrote, and not the sink
  * @param broadcast whether the task reads all of it, or only what covers its {@link Share}
+ * @param only the buckets that count
  */
-public record Inlet(int from, int to, boolean diverted, boolean broadcast) implements Serializable {
+public record Inlet(int from, int to, boolean diverted, boolean broadcast, BucketSet only)
+    implements Serializable {
   /** Fetches the task's rows. It may get others too, if this exchange has coarser buckets. */
   public Fetcher fetch(Setup setup, Fetcher.Cursor start) throws IOException {
     TaskContext context = setup.context();
-    return new Fetcher(setup, Read.of(segments(context), buckets(context)), start);
+    return new Fetcher(setup, Read.of(segments(context), buckets(context), only), start);
   }
 
   /** All of the task's rows, which must be known to be few. */
@@ -53,14 +55,14 @@ public record Inlet(int from, int to, boolean diverted, boolean broadcast) imple
     Buckets buckets = buckets(setup.context());
     long rows = 0;
     for (Contents segment : segments(setup.context())) {
-      rows += segment.rowsOf(buckets);
+      rows += segment.rowsOf(buckets, only);
     }
     return rows + rows / 7;
   }
 
   /** The same exchange, in a stage where its inputs come this much later. */
   public Inlet movedBy(int places) {
-    return new Inlet(from + places, to + places, diverted, broadcast);
+    return new Inlet(from + places, to + places, diverted, broadcast, only);
   }
 
   private List<Contents> segments(TaskContext context) {

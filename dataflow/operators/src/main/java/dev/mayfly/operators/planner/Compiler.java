@@ -28,13 +28,15 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses operators for a plan, and cuts it into stages wherever rows must change tasks. */
@@ -44,9 +46,13 @@ final class Compiler {
   private final Exchanges exchanges;
   private final Joins joins;
   private final Map<Plan.Shared, Exchanges.Sent> kept = new HashMap<>();
+
+  /** The windows whose rows go on to another of the same keys and order. */
+  private final Set<Plan.Window> followed = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final FirstRows firstRows;
   private final RangeSort rangeSort;
-  private final PercentileStages percentiles;
+  private final GroupStages groupings;
   private final WindowStages windows;
 
   Compiler(
@@ -57,9 +63,10 @@ final class Compiler {
       FirstRows firstRows,
       RangeSort rangeSort) {
     this.rangeSort = rangeSort;
-    this.windows =
-        new WindowStages(rangeSort.stages(), exchanges, sizes, rangeSort.costs(), rangeSort);
-    this.percentiles = new PercentileStages(exchanges, rangeSort.costs());
+    HotBuckets hot = new HotBuckets(rangeSort.stages(), sizes, rangeSort.costs());
+    this.windows = new WindowStages(exchanges, sizes, hot, rangeSort);
+    this.groupings =
+        new GroupStages(exchanges, sizes, hot, new PercentileStages(exchanges, rangeSort.costs()));
     this.firstRows = firstRows;
     this.scans = scans;
     this.sizes = sizes;
@@ -121,7 +128,7 @@ final class Compiler {
       case PartStep.Finish finish -> {
         Grouping grouping = finish.states().grouping();
         Flow flow = compile(plan.input(), Consumer.groupingBy(Plans.identity(grouping.keyTypes())));
-        yield group(
+        yield groupings.group(
             flow.then(finish.states(), grouping.stateTypes()),
             grouping,
             plan,
@@ -226,33 +233,7 @@ final class Compiler {
     Flow flow = compile(aggregate.input(), Consumer.groupingBy(keys)).project(inputs);
     Grouping grouping =
         new Grouping(keys.stream().map(Expr::type).toList(), aggregate.aggregations(), false);
-    return group(flow, grouping, aggregate, preferred);
-  }
-
-  /** Aggregates a flow whose rows are a grouping's input. */
-  private Flow group(Flow rows, Grouping ofRows, Plan aggregate, List<Integer> preferred) {
-    Flow flow = rows;
-    Grouping grouping = ofRows;
-    List<Integer> keyColumns = IntStream.of(grouping.keyColumns()).boxed().toList();
-    if (PercentileStages.areNeededBy(grouping)) {
-      flow = percentiles.find(flow, grouping, sizes.bytes(Plans.inputs(aggregate).getFirst()));
-      grouping = PercentileStages.finishing(grouping);
-    } else if ((grouping.grows() && !grouping.fromStates())
-        || (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keyColumns))) {
-      long bytes = sizes.bytes(aggregate);
-      List<Integer> by =
-          !preferred.isEmpty() && keyColumns.containsAll(preferred) ? preferred : keyColumns;
-      flow =
-          exchanges.shuffle(
-              flow.named("partial aggregate"),
-              new Exchanges.Shuffle(by, bytes, grouping),
-              Measured::tableBytes);
-      grouping = grouping.ofStates();
-    }
-    return flow.partitionBy(flow.isGroupedBy(keyColumns) ? flow.partitionedBy() : List.of())
-        .then(new FinalAggregation.Spec(grouping), aggregate.schema().types())
-        .named("aggregate")
-        .unsplittable();
+    return groupings.group(flow, grouping, aggregate, preferred);
   }
 
   private Flow sort(Plan.Sort sort) {
@@ -309,8 +290,9 @@ final class Compiler {
   }
 
   private Flow window(Plan.Window window, Optional<Operator.Spec> thinning) {
-    return windows.window(
-        compile(window.input(), Consumer.SENDS.preferring(window.keys())), window, thinning);
+    WindowStages.sameOrderBelow(window).ifPresent(followed::add);
+    Flow rows = compile(window.input(), Consumer.SENDS.preferring(window.keys()));
+    return windows.window(rows, window, thinning, followed.contains(window));
   }
 
   private static void requireSerializable(Serializable function) {

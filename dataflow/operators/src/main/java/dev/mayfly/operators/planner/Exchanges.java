@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.PartialAggregation;
+import dev.mayfly.operators.exchange.BucketSet;
 import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.Contents;
 import dev.mayfly.operators.exchange.Diversion;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +47,7 @@ final class Exchanges {
   private static final long BYTES_WORTH_A_FLUSH = 32 << 20;
 
   private static final long LEAST_SEGMENT_BYTES = 16 << 20;
+  private static final int FEW_SEGMENTS = 16;
   private static final int MOST_LEVELS = 4;
   private static final int MOST_SORTED_COLUMNS = 4;
 
@@ -65,6 +66,7 @@ final class Exchanges {
    * @param diverted whether it is the rows that left the flow before its sink
    * @param shuffle the one that a merger would repeat
    * @param stored its segments that an earlier job wrote
+   * @param part the buckets that count. Any but all must be measured to be read
    */
   record Sent(
       List<Integer> stages,
@@ -73,7 +75,8 @@ final class Exchanges {
       List<Type> types,
       int buckets,
       Shuffle shuffle,
-      List<Contents> stored) {
+      List<Contents> stored,
+      BucketSet part) {
     Sent(
         List<Integer> stages,
         boolean diverted,
@@ -81,7 +84,13 @@ final class Exchanges {
         List<Type> types,
         int buckets,
         Shuffle shuffle) {
-      this(stages, diverted, producers, types, buckets, shuffle, List.of());
+      this(stages, diverted, producers, types, buckets, shuffle, List.of(), BucketSet.ALL);
+    }
+
+    /** Its rows in the buckets that cover these. It must be whole. */
+    Sent only(BucketSet some) {
+      return new Sent(
+          stages, diverted, producers, types, buckets, shuffle, stored, some.covering(buckets));
     }
 
     /** The same rows, for one task to read. */
@@ -125,9 +134,14 @@ final class Exchanges {
    * @param heldBytes the memory that those tasks will fill between them
    */
   Flow shuffle(Flow flow, Shuffle shuffle, ToDoubleFunction<Measured> heldBytes) {
+    return shuffleThen(flow, shuffle, sent -> readMeasured(sent, heldBytes, null));
+  }
+
+  /** The same, where the caller reads the exchange if that is worth measuring. */
+  Flow shuffleThen(Flow flow, Shuffle shuffle, Function<Sent, Flow> ifMeasured) {
     boolean cheap = isCheap(flow, shuffle);
     Sent sent = sendByKeys(flow, shuffle, cheap);
-    return measures(!cheap) ? readMeasured(sent, heldBytes, null) : readGuessed(sent);
+    return measures(!cheap) ? ifMeasured.apply(sent) : readGuessed(sent);
   }
 
   /** The same, where the tasks also get the rows that an earlier job wrote by {@link #storing}. */
@@ -141,7 +155,8 @@ final class Exchanges {
             own.types(),
             own.buckets(),
             own.shuffle(),
-            stored.stream().map(StoredSegment::contents).toList());
+            stored.stream().map(StoredSegment::contents).toList(),
+            BucketSet.ALL);
     return measures(!isCheap(sent.producers(), guessReaders(shuffle), shuffle.estimate()))
         ? readMeasured(sent, Measured::tableBytes, null)
         : readGuessed(sent);
@@ -207,19 +222,13 @@ final class Exchanges {
    * @param table a join's right side, if the rows only stream past it and need not stay partitioned
    */
   Flow readMeasured(Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
-    return readersOf(sent, heldBytes, table).get();
-  }
-
-  /** The same, for several flows that divide the rows among their tasks alike. */
-  Supplier<Flow> readersOf(
-      Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
     int tasks = sizes.settles(sent.shuffle().keys()) ? guessReaders(sent.shuffle()) : 0;
     Function<Measured, Levels.Readers> readers =
         size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size), table);
     Narrowed narrowed = narrow(sent, readers, table == null);
     Sent last = narrowed.sent();
     if (narrowed.foreseen().isKnown()) {
-      return () -> readForeseen(last, narrowed.foreseen());
+      return readForeseen(last, narrowed.foreseen());
     }
     Reading reading =
         stages.decide(
@@ -227,9 +236,8 @@ final class Exchanges {
               Measured size = stages.measure(last);
               return readings.of(last, levels.direct(readings.load(last), readers.apply(size)));
             });
-    return () ->
-        listed(last, reading, "read")
-            .partitionBy(reading.groups() == 1 ? sent.shuffle().keys() : List.of());
+    return listed(last, reading, "read")
+        .partitionBy(reading.groups() == 1 ? sent.shuffle().keys() : List.of());
   }
 
   /** Starts a flow of up to this many tasks, which share some buckets of a measured exchange. */
@@ -246,6 +254,46 @@ final class Exchanges {
                   stages.measure(sent).describe());
             });
     return listed(sent, reading, "read");
+  }
+
+  /**
+   * Starts a flow whose tasks each take some rows of one bucket, and which keeps all slots busy
+   * however few the buckets are.
+   */
+  Flow readHot(Sent sent) {
+    List<Buckets> ranges =
+        sent.part().covering(sent.buckets()).chosen().stream()
+            .mapToObj(bucket -> new Buckets(bucket, bucket + 1, sent.buckets()))
+            .toList();
+    long leastWeight = 1 + (long) (costs.perStage() / costs.perByte()) / 4;
+    Reading reading =
+        stages.decide(
+            () -> {
+              Measured size = stages.measure(sent);
+              int segments = Math.max(1, size.segments());
+              long tasks =
+                  Math.min(sizes.slots(), costs.weight(size.bytes(), size.rows()) / leastWeight);
+              int groups = Math.clamp(tasks / ranges.size(), 1, Math.min(segments, Buckets.MOST));
+              return new Reading(ranges, groups, segments / groups, size.describe());
+            });
+    return listed(sent, reading, "read hot buckets").spreadOver(sizes.slots(), leastWeight);
+  }
+
+  /** The same rows in the same buckets, for very many tasks that will each read them. */
+  Sent inFewSegments(Sent sent) {
+    if (sent.producers() <= FEW_SEGMENTS) {
+      return sent;
+    }
+    int writers =
+        stages.decide(
+            () ->
+                Math.clamp(
+                    stages.measure(sent).bytes() / ExchangeWriter.SEGMENT_BYTES,
+                    FEW_SEGMENTS,
+                    Math.max(FEW_SEGMENTS, sizes.slots())));
+    Flow flow = readBuckets(sent, Buckets.ALL, writers).named("gather").unsplittable();
+    Shuffle shuffle = sent.shuffle();
+    return send(flow, new Shuffle(shuffle.keys(), 0, shuffle.grouping()), sent.buckets());
   }
 
   /** The second half of {@link #shuffle}, sized from its estimate. */
@@ -281,6 +329,11 @@ final class Exchanges {
         Math.clamp(buckets, 1, keys.isEmpty() ? 1 : BUCKETS));
   }
 
+  /** The same for a side that is so large that a hot key must show in a bucket of its own. */
+  Sent sendLargeSide(Flow flow, Shuffle shuffle) {
+    return send(flow, shuffle, shuffle.keys().isEmpty() ? 1 : BUCKETS);
+  }
+
   /** Sends a right side again, by other keys. */
   Sent resendSide(Sent side, List<Integer> keys) {
     long estimate = side.shuffle().estimate();
@@ -305,8 +358,13 @@ final class Exchanges {
 
   /** The same for a side that is known to have few enough segments. */
   static Inlet inletAsItIs(Sent side, Flow flow, boolean broadcast) {
-    int first = flow.read(side.stages());
-    return new Inlet(first, first + side.stages().size(), side.diverted(), broadcast);
+    int first = flow.consuming(usedUp(side)).readBesideOthers(side.stages());
+    return new Inlet(first, first + side.stages().size(), side.diverted(), broadcast, side.part());
+  }
+
+  /** The stages that need no measuring once this is read. Another flow may take the other part. */
+  private static List<Integer> usedUp(Sent sent) {
+    return sent.part().isAll() ? sent.stages() : List.of();
   }
 
   /** Ends a flow whose rows may go to any task. */
@@ -454,7 +512,7 @@ final class Exchanges {
             reading.ranges().size() * reading.groups(),
             () -> stages.measure(sent).tasks(reading.ranges(), reading.groups(), costs),
             ExchangeSource.SPAN / reading.readsEach())
-        .consuming(sent.stages())
+        .consuming(usedUp(sent))
         .named(verb + " (" + reading.measure() + ")");
   }
 

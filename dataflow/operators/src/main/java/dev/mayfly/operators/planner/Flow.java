@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,13 +76,19 @@ final class Flow {
     return this;
   }
 
-  List<Integer> apartBy() {
-    return apartBy;
-  }
-
   /** Whether it has several branches, which a step that works on these keys can take one by one. */
   boolean isApartBy(List<Integer> keys) {
     return pipes.size() > 1 && !apartBy.isEmpty() && keys.containsAll(apartBy);
+  }
+
+  /** Has a step take each branch alone. It must leave the columns that part them where they are. */
+  Flow eachBranch(UnaryOperator<Flow> step) {
+    List<Flow> results = branches().stream().map(step).toList();
+    return together(results)
+        .apartBy(
+            Stream.concat(apartBy.stream(), results.stream().flatMap(each -> each.apartBy.stream()))
+                .distinct()
+                .toList());
   }
 
   /** Another flow whose tasks compute the same rows. It leaves its inputs to be measured. */
@@ -207,6 +214,17 @@ final class Flow {
   /** Whether rows with equal values in these columns are sure to be in one task. */
   boolean isGroupedBy(List<Integer> columns) {
     return !partitionedBy().isEmpty() && columns.containsAll(partitionedBy());
+  }
+
+  /** Notes that a hot key has the rows of several tasks, which only a split can share out. */
+  Flow skewed() {
+    pipes.forEach(Pipe::markSkewed);
+    return this;
+  }
+
+  /** Whether a step that can't be split may take each group where it is. */
+  boolean holdsEachGroup(List<Integer> columns) {
+    return isGroupedBy(columns) && !only().isSkewed();
   }
 
   /** The order of each task's rows, as far as it is known. */

@@ -6,10 +6,13 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.StoredField;
+import dev.mayfly.operators.aggregate.Grouping;
+import dev.mayfly.operators.exchange.BucketSet;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.PipelineTask;
+import dev.mayfly.operators.row.Filter;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +22,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Chooses between broadcasting a join's right side and partitioning both, and adds the join. */
 final class JoinStrategies {
@@ -43,6 +47,9 @@ final class JoinStrategies {
    */
   private static final double MEASURED_SHARES = 2.5;
 
+  /** A side is worth thinning, and a look for hot keys, from this part of a cheap exchange. */
+  private static final int LARGE_PARTS = 4;
+
   /** About what a value takes in an exchange. */
   private static final int PACKED_BYTES = 3;
 
@@ -52,6 +59,7 @@ final class JoinStrategies {
   private final Stages stages;
   private final Exchanges exchanges;
   private final HotKeys hotKeys;
+  private final HotBuckets hotBuckets;
   private final Sizes sizes;
   private final Estimates estimates;
   private final Costs costs;
@@ -67,6 +75,7 @@ final class JoinStrategies {
       Costs costs,
       long taskMemory) {
     this.hotKeys = hotKeys;
+    this.hotBuckets = new HotBuckets(stages, sizes, costs);
     this.stages = stages;
     this.exchanges = exchanges;
     this.sizes = sizes;
@@ -105,11 +114,36 @@ final class JoinStrategies {
             && streams(join.left())
             && costs.intake(rows * PACKED_BYTES * right.types().size(), rows) <= costs.perStage();
     if (!exchanges.measures(likelyBroadcast && isWorthMeasuring(join))) {
-      return exchanges.sendSide(right, keys, bytes);
+      return isLarge(join.right())
+          ? exchanges.sendLargeSide(right, withoutNeedlessRows(join, right, keys))
+          : exchanges.sendSide(right, keys, bytes);
     }
     Exchanges.Sent sent = exchanges.send(right, new Exchanges.Shuffle(keys, bytes, null), 1);
     undivided.add(sent);
     return sent;
+  }
+
+  private boolean isLarge(Plan side) {
+    return sizes.bytes(side) > costs.guessedBytes() / LARGE_PARTS;
+  }
+
+  /** Null is often the hottest key, and matches nothing. Where only keys count, one row will do. */
+  private Exchanges.Shuffle withoutNeedlessRows(Plan.Join join, Flow right, List<Integer> keys) {
+    List<Expr> columns = Plans.identity(right.types());
+    List<Expr> known =
+        IntStream.range(0, keys.size())
+            .filter(key -> !join.keys().get(key).nullSafe())
+            .<Expr>mapToObj(key -> new Expr.Not(new Expr.IsNull(columns.get(keys.get(key)))))
+            .toList();
+    if (!known.isEmpty()) {
+      right.then(new Filter.Spec(Exprs.and(known)), right.types());
+    }
+    boolean onlyKeysCount =
+        !keys.isEmpty() && !join.kind().yieldsRight() && join.condition().equals(Exprs.TRUE);
+    return new Exchanges.Shuffle(
+        keys,
+        sizes.bytes(join.right()),
+        onlyKeysCount ? new Grouping(right.types(), List.of(), false) : null);
   }
 
   private static boolean streams(Plan plan) {
@@ -152,9 +186,10 @@ final class JoinStrategies {
     List<Integer> rightKeys = right.sent.shuffle().keys();
     List<Integer> leftKeys = left.addColumns(keys(join, Plan.JoinKey::left));
     HotKeys.Search search = hotKeys.search(join, left, leftKeys, consumer);
-    Choice choice = choose(join, left, left.isGroupedBy(leftKeys), right);
+    boolean grouped = left.isGroupedBy(leftKeys) && !hasAHotKey(join, right);
+    Choice choice = choose(join, left, grouped, right);
     Exchanges.Sent sent = choice.broadcast() ? right.sent : inBuckets(right);
-    if (!choice.broadcast() && !left.isGroupedBy(leftKeys)) {
+    if (!choice.broadcast() && !grouped) {
       return search
           .find(sent, choice.tableBytes())
           .map(hot -> joinHotKeysHere(join, left, leftKeys, hot, choice))
@@ -167,6 +202,17 @@ final class JoinStrategies {
       return probe(join, left, leftKeys, exchanges.resendSide(sent, keys), rightKeys, choice);
     }
     return probe(join, left, leftKeys, sent, rightKeys, choice);
+  }
+
+  private boolean hasAHotKey(Plan.Join join, StoredSide right) {
+    return exchanges.measures(sizes.bytes(join.right()) > costs.guessedBytes())
+        && !hotOnTheRight(join, right.sent).isEmpty();
+  }
+
+  private BucketSet hotOnTheRight(Plan.Join join, Exchanges.Sent right) {
+    return HotRightSides.canTurn(join) && right.shuffle().grouping() == null
+        ? hotBuckets.of(right, HotBuckets.Remedy.ANOTHER_EXCHANGE)
+        : BucketSet.ALL.others();
   }
 
   /** Joins the rows with hot keys in their own flow, and only the others after an exchange. */
@@ -225,7 +271,7 @@ final class JoinStrategies {
     List<Expr> columns = Plans.identity(swapped.schema().types());
     boolean keepsKeys = keys.stream().allMatch(key -> key < join.left().schema().size());
     Flow flow = joinMeasured(swapped, right, choice.tableBytes(), left, leftBytes, streams);
-    boolean whole = !streams || !flow.partitionedBy().isEmpty();
+    boolean whole = !flow.partitionedBy().isEmpty();
     return flow.project(JoinRewrites.swappedColumns(join).stream().map(columns::get).toList())
         .partitionBy(keepsKeys && whole ? keys : List.of());
   }
@@ -238,6 +284,31 @@ final class JoinStrategies {
       long rightBytes,
       boolean streams) {
     // The size of a right side that was not measured is zero.
+    BucketSet hot =
+        rightBytes > 0
+            ? hotOnTheRight(join, right).covering(left.buckets())
+            : BucketSet.ALL.others();
+    if (hot.isEmpty()) {
+      return joinByBuckets(join, left, leftBytes, right, rightBytes, streams);
+    }
+    List<Flow> flows = new ArrayList<>(new HotRightSides(exchanges).join(join, left, right, hot));
+    if (!hot.isAll()) {
+      Exchanges.Sent others = right.only(hot.others());
+      long othersBytes = stages.decide(() -> Math.max(1, tableBytes(others)));
+      flows.add(
+          joinByBuckets(join, left.only(hot.others()), leftBytes, others, othersBytes, streams));
+    }
+    return Flow.together(flows).partitionBy(List.of());
+  }
+
+  private Flow joinByBuckets(
+      Plan.Join join,
+      Exchanges.Sent left,
+      long leftBytes,
+      Exchanges.Sent right,
+      long rightBytes,
+      boolean streams) {
+    boolean skewed = !hotBuckets.of(left, HotBuckets.Remedy.ANOTHER_EXCHANGE).isEmpty();
     Levels.Table table =
         streams && rightBytes > 0 ? stages.decide(() -> stages.measure(right).asTable()) : null;
     Flow flow =
@@ -247,7 +318,7 @@ final class JoinStrategies {
             .splitsIntoAtLeast(Math.min(1, (double) rightBytes / (double) Math.max(1, leftBytes)));
     return probe(
         join,
-        flow,
+        skewed ? flow.skewed() : flow,
         left.shuffle().keys(),
         right,
         right.shuffle().keys(),
@@ -323,6 +394,15 @@ final class JoinStrategies {
         : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS);
   }
 
+  /** For each key, whether null matches null. */
+  static boolean[] nullSafety(Plan.Join join) {
+    boolean[] nullSafe = new boolean[join.keys().size()];
+    for (int key = 0; key < nullSafe.length; key++) {
+      nullSafe[key] = join.keys().get(key).nullSafe();
+    }
+    return nullSafe;
+  }
+
   /** Adds the join itself, and then drops the key columns that were computed for it. */
   private static Flow addJoin(
       Plan.Join join,
@@ -336,10 +416,6 @@ final class JoinStrategies {
     IntUnaryOperator moved = index -> index < width ? index : index - width + left.types().size();
     Expr condition = Plans.renumber(join.condition(), moved);
     Evaluator.check(condition);
-    boolean[] nullSafe = new boolean[join.keys().size()];
-    for (int key = 0; key < nullSafe.length; key++) {
-      nullSafe[key] = join.keys().get(key).nullSafe();
-    }
     List<Type> types = new ArrayList<>(left.types());
     types.addAll(join.kind().yieldsRight() ? right.types() : List.of());
     return flow.then(
@@ -347,7 +423,7 @@ final class JoinStrategies {
                 join.kind(),
                 left,
                 right,
-                nullSafe,
+                nullSafety(join),
                 condition.equals(Exprs.TRUE) ? null : condition,
                 inlet,
                 reservedBytes),

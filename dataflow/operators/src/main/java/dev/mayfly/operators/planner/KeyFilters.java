@@ -211,7 +211,7 @@ final class KeyFilters {
             new JoinSpec.Side(sent.types(), new int[] {filter.stored()}),
             new boolean[1],
             null,
-            new Inlet(first, first + sent.stages().size(), sent.diverted(), true),
+            new Inlet(first, first + sent.stages().size(), sent.diverted(), true, sent.part()),
             Math.max(1, filter.side().measure(stages, estimates).tableBytes()));
     flow.then(semi, flow.types()).named("keep keys of stage " + sent.stages().getLast());
   }

@@ -1,6 +1,7 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.exchange.BucketSet;
 import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.Contents;
 import dev.mayfly.operators.exchange.ExchangeSource;
@@ -12,10 +13,12 @@ import dev.mayfly.operators.join.JoinSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** What a finished stage wrote to its exchange, and ways to share that out. */
 final class Measured {
   private final List<Contents> segments;
+  private final BucketSet only;
   private final GroupSketch groups = new GroupSketch();
   private long bytes;
   private long rows;
@@ -23,15 +26,28 @@ final class Measured {
   private double coverage;
 
   Measured(List<Contents> segments) {
+    this(segments, BucketSet.ALL);
+  }
+
+  /** Only the rows in some buckets count, though the groups are those of all. */
+  Measured(List<Contents> segments, BucketSet only) {
     this.segments = segments;
+    this.only = only;
     for (Contents segment : segments) {
-      bytes += segment.object().size();
-      rows += segment.object().rows();
-      heapBytes += segment.heapBytes();
+      long all = segment.object().rows();
+      long own = only.isAll() ? all : Math.min(all, segment.rowsOf(Buckets.ALL, only));
+      bytes += Read.of(List.of(segment), Buckets.ALL, only).stream().mapToLong(Read::length).sum();
+      rows += own;
+      heapBytes +=
+          (long) ((double) segment.heapBytes() * ((double) own / (double) Math.max(1, all)));
       segment.addGroupsTo(groups);
       Buckets span = segment.span();
       coverage += (double) (span.to() - span.from()) / span.count();
     }
+  }
+
+  int segments() {
+    return segments.size();
   }
 
   long bytes() {
@@ -89,7 +105,8 @@ final class Measured {
         / (double) Math.max(1, Arrays.stream(weights).sum());
   }
 
-  private long[] weights(int buckets, Costs costs) {
+  /** The work in each bucket. */
+  long[] weights(int buckets, Costs costs) {
     long[] weights = new long[buckets];
     for (Contents segment : segments) {
       Buckets span = segment.span();
@@ -98,6 +115,7 @@ final class Measured {
         weights[bucket] += costs.weight(length, segment.rowsOf(bucket));
       }
     }
+    only.covering(buckets).others().chosen().stream().forEach(bucket -> weights[bucket] = 0);
     return weights;
   }
 
@@ -121,15 +139,19 @@ final class Measured {
     List<TaskGraph.Task> tasks = new ArrayList<>();
     for (Buckets range : ranges) {
       List<Read> reads = new ArrayList<>();
-      long[] before = new long[segments.size() + 1];
+      LongStream.Builder sums = LongStream.builder().add(0);
+      long sum = 0;
       for (Contents segment : segments) {
-        for (Read read : Read.of(List.of(segment), range)) {
-          long weight = costs.weight(read.length(), segment.rowsOf(range)) + costs.bytesPerRead();
-          before[reads.size() + 1] = before[reads.size()] + weight;
+        long rowsLeft = segment.rowsOf(range, only);
+        for (Read read : Read.of(List.of(segment), range, only)) {
+          sum += costs.weight(read.length(), rowsLeft) + costs.bytesPerRead();
+          sums.add(sum);
           reads.add(read);
+          rowsLeft = 0;
         }
       }
-      List<Integer> cuts = cuts(Arrays.copyOf(before, reads.size() + 1), groupCount);
+      long[] before = sums.build().toArray();
+      List<Integer> cuts = cuts(before, groupCount);
       for (int index = 1; index < cuts.size(); index++) {
         int from = cuts.get(index - 1);
         int to = cuts.get(index);

@@ -54,6 +54,7 @@ final class Pipe {
   private double leastPart;
   private int spreadTasks;
   private long leastSpreadWeight;
+  private boolean skewed;
   private Order order = Order.NONE;
 
   /** The least piece into which a hot task is cut before it starts, or zero. */
@@ -167,6 +168,14 @@ final class Pipe {
 
   void partitionBy(List<Integer> columns) {
     partitionedBy = columns;
+  }
+
+  boolean isSkewed() {
+    return skewed;
+  }
+
+  void markSkewed() {
+    skewed = true;
   }
 
   Order order() {

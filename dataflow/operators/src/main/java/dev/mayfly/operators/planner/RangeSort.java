@@ -5,13 +5,14 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.planner.Exchanges.Sent;
 import dev.mayfly.operators.planner.Exchanges.Shuffle;
 import dev.mayfly.operators.sort.Ranges;
+import dev.mayfly.operators.sort.Sample;
 import dev.mayfly.operators.sort.Sampling;
 import dev.mayfly.operators.sort.Sort;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Shares a sort among tasks, so that each gets one range of the rows and the ranges are in the
@@ -27,6 +28,9 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
 
   /** A sample has at most this many rows, and about half as many at least. */
   private static final int SAMPLED_ROWS = 8192;
+
+  /** On a large fleet it has this many for each task, so that their ranges are even. */
+  private static final int ROWS_PER_RANGE = 32;
 
   private static final long SAMPLED_BYTES = 8 << 20;
 
@@ -54,53 +58,71 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
 
   /** Ends a flow, and starts one whose tasks need only sort their own rows. */
   Flow divide(Plan.Sort sort, Flow rows) {
-    return divide(sort.keys(), true, sizes.bytes(sort), rows, false).get();
+    return divide(sort.keys(), true, sizes.bytes(sort), rows, false);
   }
 
   /**
-   * The same for any order. If it {@code readsTwice}, both flows that it supplies have the same
-   * rows in the same tasks.
+   * The same for any order. If it {@code readsTwice}, a {@linkplain Flow#copy copy} of the flow has
+   * the same rows in the same tasks.
    */
-  Supplier<Flow> divide(
-      List<SortKey> keys, boolean partsTies, long estimate, Flow rows, boolean readsTwice) {
+  Flow divide(List<SortKey> keys, boolean partsTies, long estimate, Flow rows, boolean readsTwice) {
     List<Type> types = rows.types();
     List<Expr> columns = Plans.identity(types);
-    List<Type> routed = Plans.concat(types, List.of(Type.BIGINT));
-    List<Integer> route = List.of(types.size());
     Sent kept =
         exchanges.send(
-            rows.then(new Sampling(), routed),
-            new Shuffle(route, estimate, null),
+            rows.then(new Sampling(), routed(types)),
+            new Shuffle(List.of(types.size()), estimate, null),
             Sampling.BUCKETS);
     long bytes = stages.decide(() -> bytesToDivide(stages.measure(kept)));
     if (bytes == 0) {
-      return readers(kept.forOneTask(), columns);
+      return exchanges.readMeasured(kept.forOneTask(), Measured::heapBytes, null).project(columns);
     }
-    Sent sample =
-        exchanges.sendAnywhere(
-            exchanges
-                .readBuckets(kept, stages.decide(() -> sampleOf(stages.measure(kept))), 1)
-                .project(columns)
-                .then(new Sort.Spec(types, keys, 0, Plan.Sort.NO_LIMIT), types)
-                .named("sort a sample")
-                .unsplittable(),
-            0);
+    Buckets sampled = stages.decide(() -> sampleOf(stages.measure(kept)));
+    Sent sample = inOrder(exchanges.readBuckets(kept, sampled, 1).project(columns), keys);
     stages.keepMeasuring(kept.stages());
-    Flow dealt = exchanges.readBuckets(kept, Buckets.ALL, sizes.sharers(bytes)).project(columns);
-    dealt
-        .then(
-            new Ranges(types, keys, partsTies, Exchanges.inletAsItIs(sample, dealt, true)), routed)
-        .named("deal into ranges");
-    Shuffle byRange = new Shuffle(route, bytes, null);
-    if (!readsTwice) {
-      return () -> exchanges.shuffle(dealt, byRange, Measured::heapBytes).project(columns);
-    }
-    return readers(exchanges.sendByKeys(dealt, byRange, false), columns);
+    Flow all = exchanges.readBuckets(kept, Buckets.ALL, sizes.sharers(bytes)).project(columns);
+    return deal(all, sample, keys, partsTies, bytes, readsTwice);
   }
 
-  private Supplier<Flow> readers(Sent rows, List<Expr> columns) {
-    Supplier<Flow> readers = exchanges.readersOf(rows, Measured::heapBytes, null);
-    return () -> readers.get().project(columns);
+  /** The same for some columns of a part of an exchange, which will be read twice. */
+  Flow divideStored(Sent part, List<Expr> columns, List<SortKey> keys, boolean partsTies) {
+    long bytes = stages.decide(() -> stages.measure(part).heapBytes());
+    long gap = stages.decide(() -> (long) Math.ceil(Math.max(1, excess(stages.measure(part)))));
+    Flow some = exchanges.readHot(part).project(columns);
+    some.then(new Sample.Spec(some.types(), gap), some.types()).named("sample");
+    Sent sample =
+        inOrder(
+            exchanges.shuffle(some, new Shuffle(List.of(), 0, null), Measured::heapBytes), keys);
+    return deal(exchanges.readHot(part).project(columns), sample, keys, partsTies, bytes, true);
+  }
+
+  private Sent inOrder(Flow sample, List<SortKey> keys) {
+    List<Type> types = sample.types();
+    sample.then(new Sort.Spec(types, keys, 0, Plan.Sort.NO_LIMIT), types).named("sort a sample");
+    return exchanges.sendAnywhere(sample.unsplittable(), 0);
+  }
+
+  private Flow deal(
+      Flow rows,
+      Sent sample,
+      List<SortKey> keys,
+      boolean partsTies,
+      long bytes,
+      boolean readsTwice) {
+    List<Type> types = rows.types();
+    Inlet bounds = Exchanges.inletAsItIs(sample, rows, true);
+    rows.then(new Ranges(types, keys, partsTies, bounds), routed(types)).named("deal into ranges");
+    Shuffle byRange = new Shuffle(List.of(types.size()), bytes, null);
+    Flow ranges =
+        readsTwice
+            ? exchanges.readMeasured(
+                exchanges.sendByKeys(rows, byRange, false), Measured::heapBytes, null)
+            : exchanges.shuffle(rows, byRange, Measured::heapBytes);
+    return ranges.project(Plans.identity(types));
+  }
+
+  private static List<Type> routed(List<Type> types) {
+    return Plans.concat(types, List.of(Type.BIGINT));
   }
 
   /** Their size in memory, or zero if one task had better sort them. */
@@ -113,10 +135,14 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
     return alone - alone / sizes.slots() > STAGES * costs.perStage();
   }
 
-  private static Buckets sampleOf(Measured rows) {
-    double excess =
-        Math.max((double) rows.rows() / SAMPLED_ROWS, (double) rows.heapBytes() / SAMPLED_BYTES);
-    int halvings = Math.clamp(Math.getExponent(excess) + 1L, 0, Sampling.BUCKETS - 1);
+  private Buckets sampleOf(Measured rows) {
+    int halvings = Math.clamp(Math.getExponent(excess(rows)) + 1L, 0, Sampling.BUCKETS - 1);
     return new Buckets(halvings, Sampling.BUCKETS, Sampling.BUCKETS);
+  }
+
+  /** How many times as large as a sample they are. */
+  private double excess(Measured rows) {
+    double most = Math.max(SAMPLED_ROWS, ROWS_PER_RANGE * Math.min(sizes.slots(), Buckets.MOST));
+    return Math.max((double) rows.rows() / most, (double) rows.heapBytes() / SAMPLED_BYTES);
   }
 }

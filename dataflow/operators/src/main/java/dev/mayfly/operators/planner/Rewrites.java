@@ -40,6 +40,7 @@ final class Rewrites {
     Plan plan = withFiltersOnScans(given);
     startFooters(plan);
     plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinOrder(sizes)::apply));
+    plan = Plans.byPieces(plan, new OuterJoins(sizes, costs, this::isParquet)::apply);
     plan = Plans.byPieces(plan, new JoinRewrites(sizes)::apply);
     // This comes late, since no filter moves through a key that an aggregate shows.
     plan = ColumnPruning.apply(ShownKeys.withSignedZeros(plan));

@@ -57,6 +57,10 @@ final class Sizes {
                 shared -> Plans.steps(shared).stream().anyMatch(Plan.Aggregate.class::isInstance));
   }
 
+  boolean keepsParts() {
+    return keepsParts;
+  }
+
   int slots() {
     return scans.slots();
   }

@@ -154,7 +154,7 @@ final class Stages {
       }
       known.stream().filter(each -> each.isDiverted() == sent.diverted()).forEach(segments::add);
     }
-    return new Measured(segments);
+    return new Measured(segments, sent.part());
   }
 
   /** Tells later rounds that a stage has written files, and no exchange. */

@@ -5,7 +5,8 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.plan.WindowCall;
-import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.exchange.BucketSet;
+import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.planner.Exchanges.Sent;
 import dev.mayfly.operators.planner.Exchanges.Shuffle;
@@ -18,20 +19,16 @@ import dev.mayfly.operators.window.Reach;
 import dev.mayfly.operators.window.Window;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Plans the steps that take the rows of each key in an order. A key is usually one task's. If a
- * window has no keys or a hot one, tasks share its rows by ranges instead, where its calls allow
- * that.
+ * Plans the steps that take the rows of each key in an order. A key is usually one task's. Tasks
+ * share the rows of a window with no keys, and those of the buckets with hot keys, by ranges
+ * instead, where its calls allow that.
  */
-record WindowStages(
-    Stages stages, Exchanges exchanges, Sizes sizes, Costs costs, RangeSort rangeSort) {
-  /** Sharing by ranges takes about this many more stages, planning included. */
-  private static final int STAGES = 7;
-
-  /** And every row is read or written this many more times. */
-  private static final int MOVES = 5;
+record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, RangeSort rangeSort) {
+  /** The rows are sampled, dealt into ranges, and read twice. */
+  private static final HotBuckets.Remedy RANGES = new HotBuckets.Remedy(4, 5);
 
   /**
    * A hot key makes a window about this many times as slow as a grouping, so it is measured sooner.
@@ -43,16 +40,48 @@ record WindowStages(
     return sort(byKeys(rows, keys, bytes), sorting(keys, within));
   }
 
-  /** Adds a window's calls to the rows of its input, of which an operator may first drop some. */
-  Flow window(Flow rows, Plan.Window window, Optional<Operator.Spec> thinning) {
+  /** The window whose rows this one takes, if that has the same keys and the same order. */
+  static Optional<Plan.Window> sameOrderBelow(Plan.Window window) {
+    List<SortKey> wanted = sorting(window.keys(), window.order());
+    Plan step = window.input();
+    while (step instanceof Plan.Filter || step instanceof Plan.Project) {
+      if (step instanceof Plan.Project project) {
+        if (!wanted.stream()
+            .allMatch(key -> project.exprs().get(key.column()) instanceof Expr.Column)) {
+          return Optional.empty();
+        }
+        wanted = Plans.renumber(wanted, at -> ((Expr.Column) project.exprs().get(at)).index());
+      }
+      step = Plans.inputs(step).getFirst();
+    }
+    return step instanceof Plan.Window below
+            && !window.order().isEmpty()
+            && wanted.equals(sorting(below.keys(), below.order()))
+        ? Optional.of(below)
+        : Optional.empty();
+  }
+
+  /**
+   * Adds a window's calls to the rows of its input, of which an operator may first drop some.
+   *
+   * @param followed whether a later window will want the same ranges
+   */
+  Flow window(Flow rows, Plan.Window window, Optional<Operator.Spec> thinning, boolean followed) {
+    if (rows.isApartBy(window.keys())) {
+      return rows.eachBranch(branch -> window(branch, window, thinning, followed));
+    }
     List<SortKey> sorting = sorting(window.keys(), Plans.concat(window.order(), window.ties()));
     Window.Spec spec = new Window.Spec(rows.types(), window.keys(), window.order(), window.calls());
-    Optional<Reach> reach = Reach.of(window.calls(), Division.mark(rows.types()));
-    if (thinning.isEmpty()
-        && reach.isPresent()
-        && !isGrouped(rows, window.keys())
-        && isWorthMeasuring(rows, window)) {
-      return dividedIfLong(rows, new Division(spec, sorting, reach.get()), sizes.bytes(window));
+    Optional<Division> division =
+        Reach.of(window.calls(), Division.mark(rows.types()))
+            .map(reach -> new Division(spec, sorting, reach));
+    if (thinning.isEmpty() && division.isPresent() && !isGrouped(rows, window.keys())) {
+      if (rows.order().equals(new Pipe.Order(peerOrder(spec), true))) {
+        return divided(rows, division.get(), true);
+      }
+      if (isWorthMeasuring(rows, window)) {
+        return dividedIfLong(rows, division.get(), sizes.bytes(window), followed);
+      }
     }
     Flow flow = thin(rows, thinning);
     if (!isGrouped(flow, window.keys())) {
@@ -69,56 +98,92 @@ record WindowStages(
                 rows, new Shuffle(window.keys(), DEARER * sizes.bytes(window), null)));
   }
 
-  private Flow dividedIfLong(Flow rows, Division division, long bytes) {
+  private Flow dividedIfLong(Flow rows, Division division, long bytes, boolean followed) {
     Window.Spec window = division.window();
-    Flow flow = rows;
-    if (!window.keys().isEmpty()) {
-      Sent sent = exchanges.sendByKeys(rows, shuffle(rows, window.keys(), bytes), false);
-      List<Expr> columns = Plans.identity(window.types());
-      if (!stages.decide(() -> hasAHotKey(sent))) {
-        return whole(
-            exchanges.readMeasured(sent, Measured::heapBytes, null).project(columns),
-            division.sorting(),
-            window);
-      }
-      flow = exchanges.readBuckets(sent, Buckets.ALL, sizes.slots()).project(columns);
+    boolean keepsPeers = followed || division.reach().needsPeers();
+    List<SortKey> by = keepsPeers ? peerOrder(window) : division.sorting();
+    if (window.keys().isEmpty()) {
+      return divided(rangeSort.divide(by, !keepsPeers, bytes, rows, true), division, keepsPeers);
     }
-    boolean peers = division.reach().needsPeers();
-    List<SortKey> by = peers ? sorting(window.keys(), window.order()) : division.sorting();
-    return divided(rangeSort.divide(by, !peers, bytes, flow, true), division);
+    List<Expr> columns = Plans.identity(window.types());
+    Sent sent = exchanges.sendByKeys(rows, shuffle(rows, window.keys(), bytes), false);
+    BucketSet hot = hotBuckets.of(sent, RANGES);
+    if (hot.isEmpty()) {
+      return whole(read(sent).project(columns), division.sorting(), window);
+    }
+    Flow ranges = rangeSort.divideStored(sent.only(hot), columns, by, !keepsPeers);
+    Flow shared = divided(ranges, division, keepsPeers);
+    Flow others = whole(read(sent.only(hot.others())).project(columns), division.sorting(), window);
+    return Flow.together(List.of(shared, others)).apartBy(window.keys());
   }
 
-  private boolean hasAHotKey(Sent sent) {
-    Measured size = stages.measure(sent);
-    double moving = costs.intake((double) size.bytes(), (double) size.rows());
-    double work = moving + (double) size.rows() * costs.perResult();
-    double shared = (work + MOVES * moving) / sizes.slots() + STAGES * costs.perStage();
-    return work * size.hottestPart(sent.buckets(), costs) > shared;
+  private Flow read(Sent sent) {
+    return exchanges.readMeasured(sent, Measured::heapBytes, null);
   }
 
-  private Flow divided(Supplier<Flow> ranges, Division division) {
-    Flow first = ranges.get();
-    if (first.width() == 1) {
-      return whole(first, division.sorting(), division.window());
+  /** Computes a window whose tasks each have one range of its rows. */
+  private Flow divided(Flow ranges, Division division, boolean keepsPeers) {
+    Window.Spec window = division.window();
+    if (ranges.width() == 1) {
+      return whole(ranges, division.sorting(), window);
     }
-    first.then(new RangeEnds.Spec(division), division.noteTypes()).named("note the ends of ranges");
-    Sent notes = exchanges.sendAnywhere(first.unsplittable(), 0);
-    stages.keepMeasuring(first.consumed());
-    Flow flow = sort(ranges.get(), division.sorting());
+    Flow first = ranges.copy().then(new RangeEnds.Spec(division), division.noteTypes());
+    Sent notes = exchanges.sendAnywhere(first.named("note the ends of ranges").unsplittable(), 0);
+    Flow flow = sortUnlessInOrder(ranges, division.sorting(), window);
     List<Type> marked = Plans.concat(flow.types(), List.of(Type.BOOLEAN));
-    List<Type> types = withCalls(marked, division.window());
+    List<Type> types = withCalls(marked, window);
     Expr.Column mark = Division.mark(flow.types());
     return flow.then(new Neighbours.Spec(division, exchanges.inlet(notes, flow, true)), marked)
         .then(new Neighbours.WindowSpec(), types)
         .then(new Filter.Spec(mark), types)
         .project(Plans.identity(types).stream().filter(column -> !column.equals(mark)).toList())
+        .inOrder(new Pipe.Order(peerOrder(window), keepsPeers))
         .named("window of a range");
   }
 
   private static Flow whole(Flow partitions, List<SortKey> sorting, Window.Spec window) {
-    return sort(partitions, sorting)
+    return sortUnlessInOrder(partitions, sorting, window)
         .then(window, withCalls(window.types(), window))
+        .inOrder(new Pipe.Order(peerOrder(window), false))
         .named("window");
+  }
+
+  /** Each window breaks ties by its own columns, so only one that ignores ties can do without. */
+  private static Flow sortUnlessInOrder(Flow flow, List<SortKey> sorting, Window.Spec window) {
+    List<SortKey> wanted = peerOrder(window);
+    List<SortKey> known = flow.order().keys();
+    boolean inOrder =
+        !known.isEmpty()
+            && known.size() >= wanted.size()
+            && known.subList(0, wanted.size()).equals(wanted);
+    return inOrder && window.calls().stream().allMatch(WindowStages::ignoresTies)
+        ? flow.unsplittable()
+        : sort(flow, sorting);
+  }
+
+  private static boolean ignoresTies(WindowCall call) {
+    return switch (call) {
+      case WindowCall.DenseRank _ -> true;
+      case WindowCall.Size size -> hasWholePeers(size.frame());
+      case WindowCall.Aggregate total ->
+          hasWholePeers(total.frame())
+              && !Canonical.hasSeveralForms(total.aggregation().argument().type());
+      default -> false;
+    };
+  }
+
+  private static boolean hasWholePeers(WindowCall.Frame frame) {
+    return Stream.of(frame.start(), frame.end())
+        .allMatch(
+            edge ->
+                !(edge instanceof WindowCall.Rows)
+                    || edge.equals(WindowCall.Edge.FIRST)
+                    || edge.equals(WindowCall.Edge.LAST));
+  }
+
+  /** The order in which only peers tie. */
+  private static List<SortKey> peerOrder(Window.Spec window) {
+    return sorting(window.keys(), window.order());
   }
 
   private static List<Type> withCalls(List<Type> types, Window.Spec window) {
@@ -126,7 +191,7 @@ record WindowStages(
   }
 
   private boolean isGrouped(Flow rows, List<Integer> keys) {
-    return sizes.staysInOneTask(rows) || rows.isGroupedBy(keys);
+    return sizes.staysInOneTask(rows) || rows.holdsEachGroup(keys);
   }
 
   private Flow byKeys(Flow rows, List<Integer> keys, long bytes) {

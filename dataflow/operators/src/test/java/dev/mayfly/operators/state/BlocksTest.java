@@ -86,7 +86,7 @@ class BlocksTest {
   @Test
   void fewDifferentTextsAreStoredOnce() {
     Schema schema = Schema.parse("s VARCHAR");
-    for (int kinds : List.of(1, 128, 129)) {
+    for (int kinds : List.of(1, 256, 257)) {
       List<Row> rows =
           IntStream.range(0, Batch.ROWS)
               .map(row -> row % kinds)
@@ -98,7 +98,7 @@ class BlocksTest {
       new Blocks().decode(block, batch);
       assertThat(IntStream.range(0, batch.size()).mapToObj(row -> batch.row(schema, row)))
           .isEqualTo(rows);
-      assertThat(block.length < 4 * Batch.ROWS).isEqualTo(kinds <= 128);
+      assertThat(block.length < 4 * Batch.ROWS).isEqualTo(kinds <= 256);
     }
   }
 

@@ -1,0 +1,76 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.aggregate.FinalAggregation;
+import dev.mayfly.operators.aggregate.Grouping;
+import dev.mayfly.operators.exchange.BucketSet;
+import dev.mayfly.operators.planner.Exchanges.Sent;
+import dev.mayfly.operators.planner.Exchanges.Shuffle;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Plans a grouping, with an exchange for those rows whose groups are not yet in one task. */
+record GroupStages(
+    Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, PercentileStages percentiles) {
+  /**
+   * Aggregates a flow whose rows are a grouping's input.
+   *
+   * @param preferred the keys by which the next step would like the groups to be partitioned
+   */
+  Flow group(Flow rows, Grouping grouping, Plan aggregate, List<Integer> preferred) {
+    List<Integer> keys = keysOf(grouping);
+    if (PercentileStages.areNeededBy(grouping)) {
+      return finish(
+          percentiles.find(rows, grouping, sizes.bytes(Plans.inputs(aggregate).getFirst())),
+          PercentileStages.finishing(grouping),
+          aggregate);
+    }
+    boolean needsStates = grouping.grows() && !grouping.fromStates();
+    if (!needsStates && rows.isApartBy(keys)) {
+      return rows.eachBranch(branch -> group(branch, grouping, aggregate, preferred));
+    }
+    if (!needsStates && (sizes.staysInOneTask(rows) || rows.holdsEachGroup(keys))) {
+      return finish(rows, grouping, aggregate);
+    }
+    List<Integer> by = !preferred.isEmpty() && keys.containsAll(preferred) ? preferred : keys;
+    Flow states =
+        exchanges.shuffleThen(
+            rows.named("partial aggregate"),
+            new Shuffle(by, sizes.bytes(aggregate), grouping),
+            sent -> read(sent, grouping.ofStates()));
+    return states.branches().size() == 1
+        ? finish(states, grouping.ofStates(), aggregate)
+        : states.eachBranch(branch -> finish(branch, grouping.ofStates(), aggregate));
+  }
+
+  private static List<Integer> keysOf(Grouping grouping) {
+    return IntStream.of(grouping.keyColumns()).boxed().toList();
+  }
+
+  /** An exchange by only some of the keys can be hot. Those buckets are dealt again, by all. */
+  private Flow read(Sent sent, Grouping ofStates) {
+    List<Integer> by = sent.shuffle().keys();
+    List<Integer> keys = keysOf(ofStates);
+    BucketSet hot =
+        by.containsAll(keys)
+            ? BucketSet.ALL.others()
+            : hotBuckets.of(sent, HotBuckets.Remedy.ANOTHER_EXCHANGE);
+    if (hot.isEmpty()) {
+      return exchanges.readMeasured(sent, Measured::tableBytes, null);
+    }
+    Flow dealt =
+        exchanges.shuffle(
+            exchanges.readHot(sent.only(hot)).named("deal by all keys"),
+            new Shuffle(keys, sent.shuffle().estimate(), ofStates),
+            Measured::tableBytes);
+    Flow others = exchanges.readMeasured(sent.only(hot.others()), Measured::tableBytes, null);
+    return Flow.together(List.of(others, dealt)).apartBy(by);
+  }
+
+  private static Flow finish(Flow flow, Grouping grouping, Plan aggregate) {
+    return flow.partitionBy(flow.isGroupedBy(keysOf(grouping)) ? flow.partitionedBy() : List.of())
+        .then(new FinalAggregation.Spec(grouping), aggregate.schema().types())
+        .named("aggregate")
+        .unsplittable();
+  }
+}
