@@ -2,6 +2,7 @@ package dev.mayfly.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.operators.planner.Costs;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random plans give the reference's rows under faults, whatever the memory and the task sizes. */
 class RandomPlanTest {
@@ -64,6 +66,21 @@ class RandomPlanTest {
     Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, random.nextInt(4) == 0 ? 3 : 0);
     JobTester sized = random.nextBoolean() ? tester : tester.withHeap(256 << 10);
     STAGES.addAll(tables.check(sized, plan, tuning, Costs.AS_IF_LARGE).stages());
+  }
+
+  /** So many segments are worth a level of mergers. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void matchesTheReferenceOnManyFiles(int seed) throws IOException {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    Tables tables = new Tables();
+    Dataflow many = tables.random("many/", 6000, 300, 150, random);
+    List<Plan> leaves =
+        List.of(many.plan(), many.plan(), tables.random("small/", 5, 3, 1, random).plan());
+    Plan plan = new RandomPlans(random, tables, leaves).plan(2);
+    JobTester tester = tables.tester.withFaults(seed).withSlots(32);
+    Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, 0);
+    STAGES.addAll(tables.check(tester, plan, tuning, Costs.AS_IF_LARGE).stages());
   }
 
   @AfterAll

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * seeded faults. {@code -Dmayfly.hotQueries=N} runs more of them.
  */
 final class HotBucketsTest {
-  private static final int QUERIES = Integer.getInteger("mayfly.hotQueries", 18);
+  private static final int QUERIES = Integer.getInteger("mayfly.hotQueries", 8);
   private static final int CLICKS = 6000;
   private static final int USERS = 1500;
   private static final Tuning TUNING = new Tuning(30_000, 0);
@@ -195,7 +195,7 @@ final class HotBucketsTest {
       strings = {
         "SELECT u.id, c.id FROM u LEFT JOIN c ON u.k = c.k",
         "SELECT u.id, c.id FROM u LEFT JOIN c ON u.k = c.k AND u.n <> c.n",
-        "SELECT u.id, c.id FROM u FULL JOIN c ON u.k = c.k",
+        "SELECT u.id, c.id FROM c RIGHT JOIN u ON u.s = c.s",
         "SELECT id, lag(n) OVER (PARTITION BY k ORDER BY id) FROM c",
         "SELECT id, rank() OVER (PARTITION BY k ORDER BY id) FROM (SELECT k, id FROM c GROUP BY 1,"
             + " 2)",

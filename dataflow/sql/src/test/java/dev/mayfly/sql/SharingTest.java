@@ -49,7 +49,7 @@ final class SharingTest {
     JobOutput output =
         engines.assertAnswer(
             query, engines.duck.query(query), false, new Tuning(1000, 0), BYTES_ALONE, 1);
-    return output.stages().stream().filter(stage -> stage.contains("scan t/")).count();
+    return output.stages().stream().mapToLong(stage -> stage.split("scan t/", -1).length - 1).sum();
   }
 
   @Test

@@ -55,7 +55,7 @@ final class BranchedStages {
     for (Pipe pipe : pipes) {
       List<String> steps = pipe.steps().reversed();
       int same = 0;
-      while (same < Math.min(shared, steps.size())
+      while (same < Math.min(shared, steps.size() - 1)
           && steps.get(same).equals(first.reversed().get(same))) {
         same++;
       }

@@ -22,6 +22,11 @@ final class Analyst {
 
   /** Returns the job's id. */
   static String submit(Path cluster, String sql) throws IOException, InterruptedException {
+    return submit(cluster, sql, Run.freshOutput(), "csv");
+  }
+
+  static String submit(Path cluster, String sql, String output, String format)
+      throws IOException, InterruptedException {
     Path file = Files.writeString(Files.createTempFile("full-size", ".sql"), sql);
     try {
       return mayfly(
@@ -30,11 +35,18 @@ final class Analyst {
           "--cluster",
           cluster.toString(),
           "--output",
-          Run.freshOutput(),
+          output,
+          "--format",
+          format,
           "--detach");
     } finally {
       Files.delete(file);
     }
+  }
+
+  /** Waits for a statement that has no output. */
+  static void run(Path cluster, String sql) throws IOException, InterruptedException {
+    var _ = mayfly("sql", sql, "--cluster", cluster.toString());
   }
 
   /** Starts a statement that has no output, and returns its job's id. */

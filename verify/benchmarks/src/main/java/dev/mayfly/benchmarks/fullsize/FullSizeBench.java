@@ -11,9 +11,12 @@ import dev.mayfly.benchmarks.harness.Run;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.ClickTable;
+import dev.mayfly.benchmarks.pool.Events;
 import dev.mayfly.benchmarks.pool.Format;
+import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.platform.admin.FaultReport;
+import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.api.MemorySizes;
 import dev.mayfly.storage.server.faults.S3Limits;
@@ -102,6 +105,8 @@ public final class FullSizeBench implements Callable<Integer> {
     } else if (nights > 0
         && (workload.shape != Shape.NIGHTLY || workload.clicks(workers).format() != Format.CSV)) {
       throw new IllegalArgumentException("--nights takes no --shape, --format or --wide");
+    } else if (nights > 0 && workload.form != null) {
+      throw new IllegalArgumentException("--nights takes no --form");
     } else if (skipPlain && nights == 0) {
       throw new IllegalArgumentException("--skip-plain needs --nights");
     }
@@ -160,6 +165,10 @@ public final class FullSizeBench implements Callable<Integer> {
       throws IOException, InterruptedException {
     int slots = bed.client().api().cluster().slots();
     reportSizes(bed, report);
+    if (workload.form != null) {
+      time(job(workload.form, bed, report, slots), bed, counting, report, slots);
+      return;
+    }
     Shape shape = workload.shape;
     ClickTable clicks = workload.clicks(slots);
     if (nights > 0) {
@@ -178,16 +187,64 @@ public final class FullSizeBench implements Callable<Integer> {
     Report.progress(
         "%s: %.1f GB in %,d %s files on %d workers; the ideal is %.1f s",
         shape, (double) clicks.bytes() / 1e9, clicks.files(), format, slots, ideal.seconds());
+    report.figure("query", shape.toString());
+    report.figure(
+        "input",
+        "%d bytes in %d %s files, %s"
+            .formatted(clicks.bytes(), clicks.files(), format, clicks.origin()));
+    Job job =
+        new Job(
+            shape.tables(clicks),
+            ideal,
+            () -> Analyst.submit(bed.folder(), shape.sql(clicks)),
+            run -> bed.check(run.status().output(), new Totals(shape, clicks)));
+    time(job, bed, counting, report, slots);
+  }
+
+  private Job job(Form form, Testbed bed, Report report, int slots)
+      throws IOException, InterruptedException {
+    Events events = workload.events(form, slots);
+    Profile links = bed.platform().profile();
+    double bytes = (double) form.leastBytes(events);
+    String limit =
+        "the larger of %.1f s for %.1f GB over the links, and %.1f s for DuckDB on as many cores"
+            .formatted(
+                Ideal.linkSeconds(bytes, links) / slots,
+                bytes / 1e9,
+                form.referenceSeconds(events) / slots);
+    Report.progress(
+        "%s: %,d rows on %d workers; the ideal is %s", form, events.allRows(), slots, limit);
+    report.figure("query", form.toString());
+    report.figure(
+        "input",
+        "%d rows, as %d bytes in %d parquet files"
+            .formatted(events.allRows(), events.bytes(), events.files()));
+    report.figure("the ideal", limit);
+    FormRun run = new FormRun(bed, form, events);
+    Ideal ideal = Ideal.of(form, events, slots, store.readShare(slots), links);
+    return new Job(form.tables(events), ideal, run::submit, _ -> run.check());
+  }
+
+  private record Job(List<Table> tables, Ideal ideal, Run.Submit submit, Check check) {}
+
+  /** Returns the result's number of rows, and throws unless it is right. */
+  private interface Check {
+    long of(Run run) throws IOException, InterruptedException;
+  }
+
+  private void time(Job timed, Testbed bed, List<URI> counting, Report report, int slots)
+      throws IOException, InterruptedException {
+    Ideal ideal = timed.ideal();
     setFaults(bed, ideal, 0);
     report.figure("hosts", bed.platform().meter().hosts());
 
     FaultReport faultsBefore = bed.platform().faults();
-    Fronts before = Fronts.ask(counting, bed.tls(), shape.tables(clicks));
+    Fronts before = Fronts.ask(counting, bed.tls(), timed.tables());
     Processors idle = bed.isLocal() ? Processors.of(bed.local()) : null;
     Run run =
         Run.time(
             bed,
-            () -> Analyst.submit(bed.folder(), shape.sql(clicks)),
+            timed.submit(),
             new ProgressLines(Duration.ofSeconds(10)),
             (job, seconds) -> {
               Timeline stages = Timeline.of(bed.client().api(), job, slots);
@@ -197,13 +254,8 @@ public final class FullSizeBench implements Callable<Integer> {
     Bill bill = new Bill(run, before.growth(), slots);
     Report.progress("%.1f s to the manifest; checking the answer", run.seconds());
 
-    report.figure("query", shape.toString());
     report.figure("workers", slots);
     report.figure("store", store.toString());
-    report.figure(
-        "input",
-        "%d bytes in %d %s files, %s"
-            .formatted(clicks.bytes(), clicks.files(), format, clicks.origin()));
     if (idle != null) {
       Map<String, Long> used = Processors.of(bed.local()).since(idle);
       report.figure("CPU-seconds", used);
@@ -212,8 +264,8 @@ public final class FullSizeBench implements Callable<Integer> {
           LAMBDA_CORES,
           (double) used.getOrDefault("workers", 0L) / run.billedSeconds());
     }
-    report.figure("rows, all exact", bed.check(run.status().output(), new Totals(shape, clicks)));
     report.figure("faults fired", bed.platform().faults().byKindSince(faultsBefore));
+    report.figure("rows, all exact", timed.check().of(run));
     report.figure("counts", run.status().counts());
     report.figure("seconds to plan and submit", run.secondsToSubmit());
     bill.addTo(report, ideal);

@@ -1,6 +1,7 @@
 package dev.mayfly.benchmarks.fullsize;
 
 import dev.mayfly.benchmarks.pool.ClickTable;
+import dev.mayfly.benchmarks.pool.Events;
 import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.scheduler.api.Prices;
 import dev.mayfly.storage.server.faults.S3Limits;
@@ -17,11 +18,25 @@ record Ideal(double seconds, double dollars) {
    * counts as Lambda's.
    */
   static Ideal of(Shape shape, ClickTable clicks, int workers, double readShare, Profile actual) {
+    return of(workSeconds(shape, clicks, workers, actual), clicks.files(), workers, readShare);
+  }
+
+  static Ideal of(Form form, Events events, int workers, double readShare, Profile actual) {
     double work =
-        workSeconds(shape, clicks, workers, actual.bandwidthMbit() > 0 ? actual : Profile.AWS);
+        Math.max(
+            linkSeconds((double) form.leastBytes(events), actual), form.referenceSeconds(events));
+    return of(work, events.files(), workers, readShare);
+  }
+
+  private static Ideal of(double work, int files, int workers, double readShare) {
     return new Ideal(
-        Math.max(work / workers, (double) clicks.files() / (readShare * S3Limits.READS_PER_SECOND)),
-        Prices.ofWorkers(work * WORKER_GB, 0) + Prices.ofRequests(clicks.files(), 0));
+        Math.max(work / workers, files / (readShare * S3Limits.READS_PER_SECOND)),
+        Prices.ofWorkers(work * WORKER_GB, 0) + Prices.ofRequests(files, 0));
+  }
+
+  /** What one link takes for these bytes. */
+  static double linkSeconds(double bytes, Profile actual) {
+    return bytes / ((actual.bandwidthMbit() > 0 ? actual : Profile.AWS).bandwidthMbit() * 1e6 / 8);
   }
 
   /** Of all workers together, on Lambda's links. */
@@ -31,7 +46,7 @@ record Ideal(double seconds, double dollars) {
 
   private static double workSeconds(Shape shape, ClickTable clicks, int workers, Profile links) {
     return Math.max(
-        shape.leastBytes(clicks, workers) / (links.bandwidthMbit() * 1e6 / 8),
+        linkSeconds(shape.leastBytes(clicks, workers), links),
         (double) clicks.rows() / clicks.referenceRowsPerSecond());
   }
 }

@@ -81,7 +81,7 @@ enum Shape {
                 "TOTALS", "count(*) AS clicks, sum(bytes) AS bytes, sum(bytes * rate) AS cost");
   }
 
-  private static String declare(String table, String columns, String folder) {
+  static String declare(String table, String columns, String folder) {
     return "CREATE EXTERNAL TABLE %s (%s) LOCATION '%s';\n".formatted(table, columns, folder);
   }
 

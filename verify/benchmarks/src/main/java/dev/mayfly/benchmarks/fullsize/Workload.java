@@ -4,6 +4,7 @@ import dev.mayfly.benchmarks.harness.Sizes;
 import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.benchmarks.pool.Dimension;
+import dev.mayfly.benchmarks.pool.Events;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.benchmarks.pool.WideFiles;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Option;
 /** The options that choose the query and its clicks. */
 final class Workload {
   private static final long DEFAULT_BYTES_PER_WORKER = 14_000_000_000L;
+  private static final long FORM_BYTES_PER_WORKER = 2_000_000_000L;
   private static final Duration DEFAULT_WIDE_WORK = Duration.ofMinutes(3);
 
   @Option(
@@ -49,6 +51,22 @@ final class Workload {
           "Clicks with 100 columns and text keys, as jsonl.gz or parquet. Sizes are then as stored,"
               + " and the default is 3m of work.")
   private boolean wide;
+
+  @Option(
+      names = "--form",
+      description =
+          "Instead of a shape, a heavy form of the job over Parquet whose keys don't repeat:"
+              + " ${COMPLETION-CANDIDATES}. The default size is 2GB for each worker.")
+  @Nullable Form form;
+
+  /** The rows of a heavy form. */
+  Events events(Form chosen, int workers) {
+    if (work != null || format != null || fileSize != null || wide || shape != Shape.NIGHTLY) {
+      throw new IllegalArgumentException(
+          "--form takes no --work, --shape, --format, --file-size or --wide");
+    }
+    return chosen.events(Objects.requireNonNullElse(size, workers * FORM_BYTES_PER_WORKER));
+  }
 
   ClickTable clicks(int workers) {
     if (size != null && work != null) {

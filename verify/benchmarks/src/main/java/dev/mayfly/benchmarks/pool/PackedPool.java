@@ -24,7 +24,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 
 /** The different files of a compressed table, in memory. Mayfly's own writer makes the Parquet. */
-final class PackedPool {
+public final class PackedPool {
   private static final Schema SCHEMA = Schema.parse(Click.COLUMNS);
 
   /** A Parquet file ends with its footer's length and four letters. */
@@ -62,7 +62,8 @@ final class PackedPool {
     return IntStream.range(0, files).mapToLong(file -> each[file % forms]).sum();
   }
 
-  static FileMetaData footer(byte[] parquet) {
+  /** The footer of a Parquet file, given all of that or enough of its end. */
+  public static FileMetaData footer(byte[] parquet) {
     int end = parquet.length - TRAILER_BYTES;
     int length = ByteBuffer.wrap(parquet).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
     try {

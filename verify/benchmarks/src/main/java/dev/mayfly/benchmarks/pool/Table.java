@@ -20,6 +20,7 @@ public interface Table {
     return Dimension.at(folder)
         .or(() -> ClickFiles.at(folder))
         .or(() -> WideFiles.at(folder))
+        .or(() -> Events.at(folder))
         .or(() -> DailyClicks.at(folder));
   }
 
