@@ -49,6 +49,8 @@ class Commit:
     """The job that committed it, or None if there was nothing to do."""
     repeat: bool
     """Whether an earlier call with its key did the work."""
+    files: int | None = None
+    """How many files its `COPY INTO` has loaded, or None if it had none."""
 
 
 class JobError(MayflyError):
@@ -118,7 +120,9 @@ class Cluster:
             raise JobError(done)
         if count := done.get("badRecords"):
             warnings.warn(f"Bad records of the input that were left out: {count}", stacklevel=2)
-        return Commit(done["type"], done.get("rows"), done.get("job"), done["repeat"])
+        return Commit(
+            done["type"], done.get("rows"), done.get("job"), done["repeat"], done.get("files")
+        )
 
     def submit(
         self,

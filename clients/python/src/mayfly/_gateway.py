@@ -99,6 +99,7 @@ class Gateway:
             done.body.get("updateCount"),
             done.headers["X-Mayfly-Job"] or None,
             done.headers["X-Mayfly-Repeat"] == "true",
+            done.body["data"][0][1] if len(done.body["columns"]) > 1 else None,
         )
 
     def _run(

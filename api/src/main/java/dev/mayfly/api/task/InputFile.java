@@ -3,6 +3,7 @@ package dev.mayfly.api.task;
 import dev.mayfly.api.data.Schema;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param amendments for a file of a table, how that table's rows differ from those that it holds
  * @param run set if this stands for several files. Its key is then that of the first, its size
  *     their total and its ETag their digest, so it can't be read
+ * @param modifiedMs when the store took it, or zero. Only a listing gives that, so it plays no part
+ *     in equality
  */
 public record InputFile(
     String key,
@@ -24,7 +27,8 @@ public record InputFile(
     String folder,
     @Nullable Contents written,
     @Nullable Amendments amendments,
-    @Nullable Run run)
+    @Nullable Run run,
+    long modifiedMs)
     implements Serializable {
   /** Fixed by the manifest's format. */
   public static final int BLOCK_BYTES = 1 << 20;
@@ -44,6 +48,19 @@ public record InputFile(
 
   public InputFile {
     checksums = List.copyOf(checksums);
+  }
+
+  /** A file whose time is not known. */
+  public InputFile(
+      String key,
+      long size,
+      String etag,
+      List<Integer> checksums,
+      String folder,
+      @Nullable Contents written,
+      @Nullable Amendments amendments,
+      @Nullable Run run) {
+    this(key, size, etag, checksums, folder, written, amendments, run, 0);
   }
 
   /** A file whose rows are just those that it holds. */
@@ -73,11 +90,36 @@ public record InputFile(
   }
 
   public InputFile amendedBy(@Nullable Amendments table) {
-    return new InputFile(key, size, etag, checksums, folder, written, table, run);
+    return new InputFile(key, size, etag, checksums, folder, written, table, run, modifiedMs);
   }
 
   public InputFile standingFor(@Nullable Run files) {
-    return new InputFile(key, size, etag, checksums, folder, written, amendments, files);
+    return new InputFile(
+        key, size, etag, checksums, folder, written, amendments, files, modifiedMs);
+  }
+
+  public InputFile modifiedAt(long timeMs) {
+    return timeMs == modifiedMs
+        ? this
+        : new InputFile(key, size, etag, checksums, folder, written, amendments, run, timeMs);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof InputFile that
+        && key.equals(that.key)
+        && size == that.size
+        && etag.equals(that.etag)
+        && checksums.equals(that.checksums)
+        && folder.equals(that.folder)
+        && Objects.equals(written, that.written)
+        && Objects.equals(amendments, that.amendments)
+        && Objects.equals(run, that.run);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(key, size, etag);
   }
 
   /** How many files it stands for. */

@@ -3,6 +3,7 @@ package dev.mayfly.api.task;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,14 @@ public interface TableCommit extends Serializable {
    */
   default Offer offer(TaskContext context) throws Exception {
     return Offer.NONE;
+  }
+
+  /**
+   * What makes the stages that read no other, and whose segments it needs. Its stage has them as
+   * its last inputs.
+   */
+  default List<Supplier<TaskGraph.Stage>> stagesBeside() {
+    return List.of();
   }
 
   /** The stage that runs this. It must be the job's last, and may be planned while the job runs. */
@@ -73,8 +82,14 @@ public interface TableCommit extends Serializable {
    * @param tables for each base, in order
    * @param rows the count that the statement reports
    * @param offersTaken the places, among the only base's offers, of those whose rows the head holds
+   * @param files how many files its loads have taken, if it has any loads
    */
-  record NewHeads(List<NewHead> tables, long rows, List<Integer> offersTaken) implements Result {}
+  record NewHeads(List<NewHead> tables, long rows, List<Integer> offersTaken, @Nullable Long files)
+      implements Result {
+    public NewHeads(List<NewHead> tables, long rows, List<Integer> offersTaken) {
+      this(tables, rows, offersTaken, null);
+    }
+  }
 
   /**
    * Rows that another job's commit stage may add to the table.

@@ -27,7 +27,13 @@ public sealed interface Outcome {
    * @param rows how many it wrote or changed; null if it changed only definitions
    * @param job the one that committed it; null if there was nothing to do
    * @param repeat whether an earlier send of its key did the work
+   * @param files how many files its loads have taken; null if it had no load
    */
-  record Finished(String type, @Nullable Long rows, @Nullable String job, boolean repeat)
-      implements Outcome {}
+  record Finished(
+      String type, @Nullable Long rows, @Nullable String job, boolean repeat, @Nullable Long files)
+      implements Outcome {
+    public Finished(String type, @Nullable Long rows, @Nullable String job, boolean repeat) {
+      this(type, rows, job, repeat, null);
+    }
+  }
 }

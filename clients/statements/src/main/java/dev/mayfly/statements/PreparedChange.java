@@ -228,6 +228,7 @@ public final class PreparedChange implements TryPlanner {
         type,
         commit.rows(),
         commit.job(),
-        sentBefore || commit.outcome() == CommitStatus.Outcome.REPEAT);
+        sentBefore || commit.outcome() == CommitStatus.Outcome.REPEAT,
+        commit.files());
   }
 }

@@ -268,7 +268,9 @@ public final class PreparedSql {
     return type == null || key == null
         ? Optional.empty()
         : Optional.ofNullable(client.api().catalog().key(key, List.of()).repeat())
-            .map(commit -> new Outcome.Finished(type, commit.rows(), commit.job(), true));
+            .map(
+                commit ->
+                    new Outcome.Finished(type, commit.rows(), commit.job(), true, commit.files()));
   }
 
   /** Only for a statement that has a {@link #changeType}. */

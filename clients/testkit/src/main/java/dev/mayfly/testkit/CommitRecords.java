@@ -9,6 +9,7 @@ import dev.mayfly.proto.StagedCommit;
 import dev.mayfly.proto.TableBase;
 import dev.mayfly.worker.task.ObjectRefs;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -35,7 +36,7 @@ final class CommitRecords {
     return (base.head() == null ? record : record.setHead(ObjectRefs.toRef(base.head()))).build();
   }
 
-  static TableCommit.Result resultOf(Checkpoint last) {
+  static TableCommit.Result resultOf(Checkpoint last, List<TableCommit.Base> bases) {
     StagedCommit staged = last.getStaged();
     if (!staged.getConflict().isEmpty()) {
       return new TableCommit.Conflict(staged.getConflict());
@@ -47,6 +48,10 @@ final class CommitRecords {
           staged.getRows());
     }
     Map<String, StoredObject> segments = new HashMap<>();
+    bases.stream()
+        .map(TableCommit.Base::head)
+        .filter(Objects::nonNull)
+        .forEach(head -> segments.put(head.key(), head));
     last.getSegmentsList().forEach(each -> segments.put(each.getKey(), ObjectRefs.toObject(each)));
     return new TableCommit.NewHeads(
         staged.getTablesList().stream()
@@ -64,6 +69,7 @@ final class CommitRecords {
                             : null))
             .toList(),
         staged.getRows(),
-        staged.getRidersList().stream().map(rider -> Integer.valueOf(rider.getJob())).toList());
+        staged.getRidersList().stream().map(rider -> Integer.valueOf(rider.getJob())).toList(),
+        staged.hasFiles() ? Long.valueOf(staged.getFiles()) : null);
   }
 }

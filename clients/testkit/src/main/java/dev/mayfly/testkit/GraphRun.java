@@ -309,7 +309,7 @@ final class GraphRun {
     }
     stages.addAll(checkpoint.getPlanList());
     if (checkpoint.hasStaged()) {
-      staged = CommitRecords.resultOf(checkpoint);
+      staged = CommitRecords.resultOf(checkpoint, bases);
     }
     findings
         .add(task.getLease().getStage(), task.getLease().getTask(), checkpoint.getFindings())

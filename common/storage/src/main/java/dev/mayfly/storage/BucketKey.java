@@ -53,7 +53,10 @@ public record BucketKey(String bucket, String key) {
             .page(prefix.substring(start.length()), after.substring(start.length()), wanted)
             .objects()
             .stream()
-            .map(object -> new ObjectInfo(start + object.key(), object.size(), object.etag()))
+            .map(
+                object ->
+                    new ObjectInfo(
+                        start + object.key(), object.size(), object.etag(), object.modified()))
             .toList();
   }
 

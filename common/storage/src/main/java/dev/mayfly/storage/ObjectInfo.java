@@ -19,7 +19,7 @@ public record ObjectInfo(String key, long size, String etag, String modified) {
   /** When the store took the object, by its own clock. Zero if it has not said. */
   public long storedAtMs() {
     try {
-      return Instant.parse(modified).toEpochMilli();
+      return modified.isEmpty() ? 0 : Instant.parse(modified).toEpochMilli();
     } catch (DateTimeParseException unsaid) {
       return 0;
     }

@@ -41,11 +41,15 @@ public record FileList(List<InputFile> files, Share share, int readers) {
   /** The same, followed by each file's amendments. */
   private static final int AMENDED_VERSION = 4;
 
+  /** The same as the first, followed by each file's time. */
+  private static final int DATED_VERSION = 5;
+
   public byte[] encode() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out = new DataOutputStream(bytes)) {
       boolean amended = files.stream().anyMatch(file -> file.amendments() != null);
-      out.writeByte(amended ? AMENDED_VERSION : VERSION);
+      boolean dated = files.stream().anyMatch(file -> file.modifiedMs() != 0);
+      out.writeByte(amended ? AMENDED_VERSION : dated ? DATED_VERSION : VERSION);
       out.writeLong(share.from());
       out.writeLong(share.to());
       out.writeLong(share.reach());
@@ -74,6 +78,10 @@ public record FileList(List<InputFile> files, Share share, int readers) {
       }
       if (amended) {
         writeAmendments(out);
+      } else if (dated) {
+        for (InputFile file : files) {
+          out.writeLong(file.modifiedMs());
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -155,7 +163,7 @@ public record FileList(List<InputFile> files, Share share, int readers) {
   public static FileList decode(byte[] payload) throws IOException {
     DataInputStream in = new DataInputStream(new ByteArrayInputStream(payload));
     int version = in.readByte();
-    if (version != VERSION && version != AMENDED_VERSION) {
+    if (version < VERSION || version > DATED_VERSION) {
       throw new BadInputException("This job was planned by another version of Mayfly.");
     }
     Share share = new Share(in.readLong(), in.readLong(), in.readLong());
@@ -179,6 +187,10 @@ public record FileList(List<InputFile> files, Share share, int readers) {
     }
     if (version == AMENDED_VERSION) {
       readAmendments(files, in);
+    } else if (version == DATED_VERSION) {
+      for (int index = 0; index < files.size(); index++) {
+        files.set(index, files.get(index).modifiedAt(in.readLong()));
+      }
     }
     return new FileList(files, share, readers);
   }

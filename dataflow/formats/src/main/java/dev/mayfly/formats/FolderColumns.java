@@ -20,7 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The declared columns whose values one file takes from the {@code key=value} folders above it. */
+/**
+ * The declared columns whose values one file takes from the {@code key=value} folders above it, and
+ * its {@link FileColumns}.
+ */
 public final class FolderColumns {
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
   private static final String DUCKDB_NULL = "NULL";
@@ -36,11 +39,19 @@ public final class FolderColumns {
     this.format = format;
   }
 
+  public static FolderColumns of(InputFile file, TableFormat format) {
+    FolderColumns columns = ofFolders(file, format);
+    columns.texts.putAll(FileColumns.of(file, format));
+    return columns;
+  }
+
   /**
-   * A folder that the location spells before any wildcard gives way to an inner one for the same
+   * Only those that all files of its folder share.
+   *
+   * <p>A folder that the location spells before any wildcard gives way to an inner one for the same
    * column. Other folders must agree, since a filter may skip the outer one without a look inside.
    */
-  public static FolderColumns of(InputFile file, TableFormat format) {
+  public static FolderColumns ofFolders(InputFile file, TableFormat format) {
     FolderColumns folders = new FolderColumns(file, format);
     Map<Integer, Integer> places = new HashMap<>();
     List<Map.Entry<String, String>> pairs = pairs(file.folder());

@@ -60,7 +60,7 @@ final class FolderSieve {
     }
     if (!range.file().folder().equals(folder)) {
       folder = range.file().folder();
-      dropsFolder = drops(FolderColumns.of(range.file(), format));
+      dropsFolder = drops(FolderColumns.ofFolders(range.file(), format));
     }
     return dropsFolder;
   }

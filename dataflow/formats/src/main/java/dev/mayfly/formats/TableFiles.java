@@ -60,7 +60,8 @@ public final class TableFiles {
     for (InputFile file : listed) {
       FileKind kind = FileKind.of(file, options);
       if (file.size() > 0) {
-        files.add(file);
+        // A time that no column shows must not make the same files another input.
+        files.add(options.ownBucket() == null ? file.modifiedAt(0) : file);
       } else if (kind.syntax() == Syntax.PARQUET) {
         throw new BadInputException(
             file.key() + ": has no bytes, which a complete Parquet file never does.");
@@ -70,7 +71,8 @@ public final class TableFiles {
     return new TableFiles(files, options, 1);
   }
 
-  private static void refuseCompressedCopies(List<InputFile> listed) {
+  /** Refuses a file that is there both plain and compressed. */
+  public static void refuseCompressedCopies(List<InputFile> listed) {
     Map<String, String> byPlainName = new HashMap<>();
     for (InputFile file : listed) {
       String other = byPlainName.put(FileKind.plainName(file.key()), file.key());

@@ -2,6 +2,7 @@ package dev.mayfly.sql;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.formats.FileColumns;
 import dev.mayfly.operators.scalar.SessionTime;
 import dev.mayfly.sql.calcite.Analyzer;
 import dev.mayfly.sql.calcite.Edition;
@@ -119,6 +120,11 @@ public final class ParsedQuery {
   /** Whether it may need to be told who asks, which takes a request to find out. */
   public boolean mentionsTheUser() {
     return text.text().toLowerCase(Locale.ROOT).contains("current_user");
+  }
+
+  /** The columns about files that its tables need to have. */
+  public List<Schema.Column> fileColumns() {
+    return FileColumns.namedIn(text.text());
   }
 
   /** Gives {@code current_user} its value, before any plan is taken. */

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,21 +28,26 @@ import org.jspecify.annotations.Nullable;
 record Ending(StatementsCommit commit, List<@Nullable ChangedFiles> statements)
     implements Destination.LastStage {
   @Override
+  public List<Supplier<TaskGraph.Stage>> beside() {
+    return commit.stagesBeside();
+  }
+
+  @Override
   public Optional<TaskGraph.Stage> after(List<Integer> writers, List<Integer> keepers) {
     if (statements.stream().allMatch(Objects::isNull)) {
-      return Optional.of(commit.asStage(writers));
+      return new IntoTable.Committing(commit).after(writers, keepers);
     }
     return Optional.of(
         new TaskGraph.Stage(
             "choose the files to rewrite",
-            new Choice(this, writers),
+            new Choice(this, writers, keepers),
             writers,
             List.of(new TaskGraph.Task(0, 1)),
             0));
   }
 
-  private List<TaskGraph.Stage> stagesAfter(List<Integer> writers, TaskContext context)
-      throws IOException {
+  private List<TaskGraph.Stage> stagesAfter(
+      List<Integer> writers, List<Integer> keepers, TaskContext context) throws IOException {
     int ownNumber = Collections.max(writers) + 1;
     List<TaskGraph.Stage> stages = new ArrayList<>();
     List<Integer> firsts = new ArrayList<>();
@@ -73,7 +79,8 @@ record Ending(StatementsCommit commit, List<@Nullable ChangedFiles> statements)
                   .toList(),
               absorbed));
     }
-    stages.add(commit.with(byStatement).asStage(Plans.concat(firsts, others)));
+    stages.add(
+        commit.with(byStatement).asStage(Plans.concat(firsts, Plans.concat(others, keepers))));
     return stages;
   }
 
@@ -82,10 +89,12 @@ record Ending(StatementsCommit commit, List<@Nullable ChangedFiles> statements)
 
     private final Ending ending;
     private final int[] writers;
+    private final ArrayList<Integer> keepers;
     private transient @Nullable TaskContext context;
     private transient @Nullable List<TaskGraph.Stage> stages;
 
-    Choice(Ending ending, List<Integer> writers) {
+    Choice(Ending ending, List<Integer> writers, List<Integer> keepers) {
+      this.keepers = new ArrayList<>(keepers);
       this.ending = ending;
       this.writers = writers.stream().mapToInt(Integer::intValue).toArray();
     }
@@ -99,7 +108,7 @@ record Ending(StatementsCommit commit, List<@Nullable ChangedFiles> statements)
     public boolean step() throws IOException {
       stages =
           ending.stagesAfter(
-              IntStream.of(writers).boxed().toList(), Objects.requireNonNull(context));
+              IntStream.of(writers).boxed().toList(), keepers, Objects.requireNonNull(context));
       return false;
     }
 

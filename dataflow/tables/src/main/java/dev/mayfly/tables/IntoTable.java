@@ -4,12 +4,14 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Destination;
+import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.JointCommit;
 import dev.mayfly.tables.commit.StatementsCommit;
 import dev.mayfly.tables.write.DataFileSink;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,9 @@ record IntoTable(DataFileSink.Spec sink, @Nullable ChangedFiles changed, TableCo
 
   @Override
   public LastStage last() {
+
     if (changed == null) {
-      return Destination.super.last();
+      return new Committing(commit);
     }
     return new Ending(
         commit instanceof Commit only
@@ -41,8 +44,16 @@ record IntoTable(DataFileSink.Spec sink, @Nullable ChangedFiles changed, TableCo
         List.of(changed));
   }
 
-  @Override
-  public Optional<TaskGraph.Stage> after(int writers) {
-    return Optional.of(commit.asStage(List.of(writers)));
+  /** Goes from the writers straight to the commit. */
+  record Committing(TableCommit commit) implements LastStage {
+    @Override
+    public List<Supplier<TaskGraph.Stage>> beside() {
+      return commit.stagesBeside();
+    }
+
+    @Override
+    public Optional<TaskGraph.Stage> after(List<Integer> writers, List<Integer> keepers) {
+      return Optional.of(commit.asStage(Plans.concat(writers, keepers)));
+    }
   }
 }

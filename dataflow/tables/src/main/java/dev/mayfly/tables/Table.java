@@ -13,6 +13,9 @@ import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.KeptCommits;
 import dev.mayfly.tables.commit.PrivateCommit;
 import dev.mayfly.tables.commit.SameRows;
+import dev.mayfly.tables.load.LoadChoice;
+import dev.mayfly.tables.load.LoadRecord;
+import dev.mayfly.tables.load.LoadsTable;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.IcebergTypes;
@@ -281,6 +284,22 @@ public final class Table implements Snapshots {
             wanted -> holding(List.of(wanted)).in(snapshot, TableFile::input),
             wanted -> holding(List.of(wanted)).withWholePartitionsIn(snapshot, TableFile::input));
     return new Plan.Scan(name, schema, Map.of()).withIndex(index);
+  }
+
+  /** What chooses the files that a load gives it. */
+  public LoadChoice loads() {
+    Snapshot current = metadata.currentSnapshot();
+    return new LoadChoice(
+        name,
+        metadata.uuid(),
+        current != null && !"0".equals(current.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP)),
+        LoadRecord.at(LoadRecord.locationIn(current), storage));
+  }
+
+  /** The rows of {@code TABLE$loads}. */
+  public Plan scanLoads() {
+    isDescribedInAPlan = true;
+    return LoadsTable.of(loads().record(), name + "$loads", bucket);
   }
 
   /** The files that may hold some of these rows. */

@@ -15,6 +15,7 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.Removals;
+import dev.mayfly.tables.load.Load;
 import dev.mayfly.tables.metadata.IcebergTypes;
 import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.Wanted;
@@ -55,6 +56,11 @@ public final class TableWrite {
   /** Adds rows that have exactly the table's types. */
   public static TableWrite append(Table table) {
     return new TableWrite(table, null, new Commit.Nothing());
+  }
+
+  /** Adds such rows, and records the files that they come from. */
+  public static TableWrite load(Table table, Load load) {
+    return new TableWrite(table, null, new Commit.Loaded(load));
   }
 
   /** Such rows replace the partitions that they fall in, or all of a table that has none. */
@@ -132,7 +138,11 @@ public final class TableWrite {
   }
 
   public boolean isAppend() {
-    return change == null && replaced instanceof Commit.Nothing;
+    return change == null && Commit.removesNothing(replaced);
+  }
+
+  boolean isLoad() {
+    return replaced instanceof Commit.Loaded;
   }
 
   Planner.Delivery delivery(Plan query, Tuning tuning, int slots) {

@@ -143,7 +143,7 @@ public final class TableWrites {
                 new ArrayList<>(),
                 others.stream().flatMap(plan -> write.readsOf(plan).stream()).toList());
         tables.put(write.tableId(), part);
-      } else if (!write.isAppend()) {
+      } else if (!write.isAppend() || write.isLoad()) {
         throw new IllegalArgumentException("only an append may follow a write of its table");
       }
       part.inputs().add(index);

@@ -112,9 +112,10 @@ public abstract class SubmittingCommand extends FollowingCommand {
       @Nullable Long rows,
       @Nullable String job,
       boolean repeat,
-      @Nullable Long badRecords) {
+      @Nullable Long badRecords,
+      @Nullable Long files) {
     Committed(Outcome.Finished done, @Nullable Long badRecords) {
-      this(done.type(), done.rows(), done.job(), done.repeat(), badRecords);
+      this(done.type(), done.rows(), done.job(), done.repeat(), badRecords, done.files());
     }
   }
 

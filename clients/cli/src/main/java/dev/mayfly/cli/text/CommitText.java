@@ -12,8 +12,10 @@ public final class CommitText {
   /** Such as {@code INSERT: 3 rows}. */
   public static String of(Outcome.Finished change) {
     Long rows = change.rows();
+    Long files = change.files();
     return change.type()
         + (rows == null ? "" : ": " + rows + (rows == 1 ? " row" : " rows"))
+        + (files == null ? "" : " from " + files + (files == 1 ? " file" : " files"))
         + (change.repeat()
             ? " (a repeat: "
                 + (change.job() == null ? "an earlier job" : "job " + change.job())
@@ -31,6 +33,7 @@ public final class CommitText {
                 "committed",
                 commit.rows(),
                 commit.job(),
-                commit.outcome() == CommitStatus.Outcome.REPEAT));
+                commit.outcome() == CommitStatus.Outcome.REPEAT,
+                commit.files()));
   }
 }

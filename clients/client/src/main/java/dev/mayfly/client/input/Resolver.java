@@ -188,21 +188,22 @@ record Resolver(
     boolean isWhole = needed.isEmpty() || parts.size() == 1;
     List<Part> blamed = isWhole ? parts : List.of(needed.get());
     String shown = isWhole ? location : needed.get().name();
+    var missing =
+        empty.size() == parts.size() ? new NoFilesException(shown) : new NoSuchFileException(shown);
     Optional<ObjectInfo> passed =
         blamed.stream().flatMap(part -> part.listed().stream()).findFirst();
     if (passed.isPresent()) {
       throw new BadInputException(
           "'%s' has only markers and hidden files, such as %s; names that start with _ or . are not data"
               .formatted(shown, passed.get().key()),
-          new NoSuchFileException(shown));
+          missing);
     }
     if (output.isPresent()
         && empty.stream().anyMatch(part -> takes(part.place(), nextManifest(output.get())))) {
       onMissingOutput.run();
     }
     throw new BadInputException(
-        "there are no input files at '" + shown + "'" + hint(isWhole ? name : shown),
-        new NoSuchFileException(shown));
+        "there are no input files at '" + shown + "'" + hint(isWhole ? name : shown), missing);
   }
 
   /** Otherwise each run would count the last run's rows too. Only an output may replace itself. */

@@ -400,7 +400,8 @@ public final class StoreCatalog implements Catalog {
                               file.checksums(),
                               prefix + file.folder(),
                               file.written())
-                          .standingFor(file.run()))
+                          .standingFor(file.run())
+                          .modifiedAt(file.modifiedMs()))
               .toList();
       return new Table(files, table.versions(), table.isLarge());
     } catch (BadInputException e) {

@@ -18,6 +18,7 @@ import dev.mayfly.storage.RangeLister;
 import dev.mayfly.storage.RangeLister.Range;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,7 +76,8 @@ final class TableListing {
   }
 
   static InputFile fileOf(ObjectInfo object) {
-    return new InputFile(object.key(), object.size(), object.etag());
+    return new InputFile(object.key(), object.size(), object.etag())
+        .modifiedAt(object.storedAtMs());
   }
 
   static FileLister listerOf(ObjectStore store) {
@@ -187,7 +189,9 @@ final class TableListing {
     List<ObjectInfo> objects = new ArrayList<>();
     for (InputFile entry :
         FileRuns.spellOut(entries, run -> judged.contains(run.folder()), listerOf(state))) {
-      objects.add(new ObjectInfo(entry.key(), entry.size(), entry.etag()));
+      String modified =
+          entry.modifiedMs() == 0 ? "" : Instant.ofEpochMilli(entry.modifiedMs()).toString();
+      objects.add(new ObjectInfo(entry.key(), entry.size(), entry.etag(), modified));
       if (entry.run() != null) {
         runs.put(entry.key(), entry);
       }

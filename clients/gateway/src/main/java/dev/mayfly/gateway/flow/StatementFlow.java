@@ -1,6 +1,5 @@
 package dev.mayfly.gateway.flow;
 
-
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
@@ -249,6 +248,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
                 commit == null ? null : commit.job(),
                 (outcome == CommitStatus.Outcome.REPEAT || cursor.origin().hasJoined())
                     && (commit == null || !isItsOwn(user, cursor.origin(), commit)))
+            .withFiles(commit == null ? null : commit.files())
             .withBadRecords(job.counts().badRecords())
             .withNotice(job.notice()));
     return Optional.empty();

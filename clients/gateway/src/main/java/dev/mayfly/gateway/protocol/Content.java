@@ -51,6 +51,20 @@ public record Content(
         : content;
   }
 
+  /** The same change, with the count of files that its loads have taken, if it had any loads. */
+  public Content withFiles(@Nullable Long files) {
+    return files == null || updateCount == null
+        ? this
+        : new Content(
+            TrinoTypes.describe(
+                List.of(new ResultColumn("rows", "BIGINT"), new ResultColumn("files", "BIGINT"))),
+            "[[" + updateCount + "," + files + "]]",
+            updateType,
+            updateCount,
+            headers,
+            warnings);
+  }
+
   public static Content ofSession(String type, Map<String, String> headers) {
     return new Content("[]", null, type, null, headers, List.of());
   }

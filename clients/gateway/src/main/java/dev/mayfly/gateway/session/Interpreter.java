@@ -148,6 +148,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
   private static PlanAnswer reportOf(Outcome.Finished done, Statements runner) throws IOException {
     return new PlanAnswer.Done(
         Content.ofChange(done.type(), done.rows(), done.job(), done.repeat())
+            .withFiles(done.files())
             .withBadRecords(runner.badRecordsOf(done)));
   }
 

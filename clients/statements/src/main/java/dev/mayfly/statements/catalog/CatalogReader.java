@@ -88,9 +88,10 @@ public final class CatalogReader implements CatalogSource {
     outsideTables = new ConcurrentHashMap<>();
   }
 
-  /** The reader of one step of a transaction. */
+  /** The reader of one step of a transaction, which began on a cluster of some level. */
   public CatalogReader(
-      CatalogReader whole, Overlay overlay, Map<List<?>, OutsideTable> outsideTables) {
+      CatalogReader whole, Overlay overlay, Map<List<?>, OutsideTable> outsideTables, int level) {
+    this.level = level;
     user = whole.user;
     entries = overlay;
     storage = whole.storage;
@@ -108,6 +109,11 @@ public final class CatalogReader implements CatalogSource {
   /** The cluster's level as of the last listing, or zero if none has told it. */
   public int level() {
     return level;
+  }
+
+  /** The name of the cluster's bucket. */
+  public String bucket() {
+    return bucket;
   }
 
   public String userName() throws IOException {
@@ -140,7 +146,7 @@ public final class CatalogReader implements CatalogSource {
     if (known == null) {
       CatalogListing listing = entries.read(request);
       closed.addAll(listing.closed());
-      level = Objects.requireNonNullElse(listing.level(), 0);
+      level = Objects.requireNonNullElse(listing.level(), level);
       known = listing.entries();
       listings.put(request, known);
     }

@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.bucket.HeldResult;
+import dev.mayfly.formats.FileColumns;
 import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
@@ -33,6 +34,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,9 @@ final class Binder {
 
   /** The views that are being compiled, outermost first. */
   private final List<EntryName> open = new ArrayList<>();
+
+  /** The locations of the external tables that the statement itself names. */
+  private final Set<String> namedLocations = new HashSet<>();
 
   private @Nullable ResolvedNames names;
 
@@ -194,6 +199,16 @@ final class Binder {
         : StoredDefinition.ofFiles(rows);
   }
 
+  /** Whether a compiled query names the external table at a location, and not just a view of it. */
+  boolean names(String location) {
+    return namedLocations.contains(location);
+  }
+
+  /** Whether the statement's own file declares a table at a location. */
+  boolean declares(String location) {
+    return script.tables().values().stream().anyMatch(table -> table.location().equals(location));
+  }
+
   List<Read> reads() {
     return isBlind() ? List.of() : List.copyOf(reads.values());
   }
@@ -238,9 +253,38 @@ final class Binder {
     }
     Map<TableReference, Plan> rows = new HashMap<>();
     for (TableReference table : query.tables()) {
-      rows.put(table, Located.at(table.place(), () -> rowsOf(table)));
+      Plan found = Located.at(table.place(), () -> rowsOf(table));
+      rows.put(table, isOfFiles(table) ? ofFiles(found, query) : found);
     }
-    return query.plans(declared, rows);
+    Map<String, Plan> own = new HashMap<>(declared);
+    own.replaceAll((_, table) -> ofFiles(table, query));
+    return query.plans(own, rows);
+  }
+
+  private boolean isOfFiles(TableReference table) {
+    CatalogEntry entry =
+        catalog.system().has(table.name())
+            ? null
+            : Objects.requireNonNull(names)
+                .find(ResolvedNames.entryName(table.name(), table.place()));
+    return entry != null && entry.kind() == EntryKind.EXTERNAL;
+  }
+
+  /** An external table, with the columns about its files that a query names. */
+  private Plan ofFiles(Plan table, ParsedQuery query) {
+    if (isMaterialized() && query.fileColumns().contains(FileColumns.MODIFIED)) {
+      throw script
+          .place()
+          .error(
+              Code.NOT_SUPPORTED,
+              "A materialized view can't read \"$file_modified_time\", which may change while a"
+                  + " file's bytes don't");
+    }
+    Plan.Scan scan = (Plan.Scan) table;
+    if (open.isEmpty()) {
+      namedLocations.add(scan.location());
+    }
+    return FileColumns.addTo(scan, query.fileColumns(), catalog.bucket());
   }
 
   private Plan rowsOf(TableReference table) throws IOException {
@@ -273,6 +317,8 @@ final class Binder {
       throw table
           .place()
           .error(Code.NOT_SUPPORTED, "'" + name + "' has no snapshots to go back to");
+    } else if (suffix.equals("$loads") && entry.kind() == EntryKind.TABLE) {
+      return catalog.table(entry).scanLoads();
     } else if (!suffix.isEmpty()) {
       Optional<MetadataTable> rows =
           entry.kind().hasRows()

@@ -26,6 +26,7 @@ final class NeededRights {
           insert.overwrites()
               ? List.of(Privilege.INSERT, Privilege.DELETE)
               : List.of(Privilege.INSERT);
+      case Statement.Copy _ -> List.of(Privilege.INSERT);
       case Statement.Delete _, Statement.Truncate _ -> List.of(Privilege.DELETE);
       case Statement.Update _ -> List.of(Privilege.UPDATE);
       case Statement.Merge merge ->

@@ -1,5 +1,6 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
@@ -9,6 +10,7 @@ import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.script.Identifier;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlException.Code;
 import dev.mayfly.sql.script.SqlSettings;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -50,7 +53,14 @@ final class RowWrites {
   Draft draft(Statement.RowChange change) throws IOException {
     Target target = change.target();
     return switch (change) {
-      case Statement.Insert insert -> insert(insert);
+      case Statement.Insert insert -> insert(insert, (_, _) -> insert.columns());
+      case Statement.Copy copy -> {
+        var loads = new LoadPlanner(copy, binder, catalog);
+        yield loads.from(
+            insert(
+                new Statement.Insert(target, false, List.of(), copy.columns(), copy.query()),
+                loads::columnsFor));
+      }
       case Statement.Truncate _ -> draft(new Statement.Delete(target, target.name().table(), null));
       case Statement.Delete delete -> {
         Bound bound = bind(target, ChangeQueries.of(delete));
@@ -93,7 +103,10 @@ final class RowWrites {
         bound.ways().map(shape).map(StoredRoundings::refuse));
   }
 
-  private Draft insert(Statement.Insert insert) throws IOException {
+  /** Takes what names the columns that get a query's, given those and the table's. */
+  private Draft insert(
+      Statement.Insert insert, BiFunction<Schema, Schema, List<Identifier>> columns)
+      throws IOException {
     ParsedQuery query = binder.parse(insert.query());
     Bound bound = bind(insert.target(), query);
     Table table = bound.table();
@@ -112,7 +125,14 @@ final class RowWrites {
     IntFunction<List<Integer>> targets = bound.rows().targets(insert.columns(), fixed.keySet());
     query.assignTo(width -> table.schema().select(targets.apply(width)).columns());
     UnaryOperator<Plan> shape =
-        rows -> bound.rows().inserted(rows, insert.columns(), fixed, insert.query().place());
+        rows ->
+            bound
+                .rows()
+                .inserted(
+                    rows,
+                    columns.apply(rows.schema(), table.schema()),
+                    fixed,
+                    insert.query().place());
     if (!insert.overwrites()) {
       return write(bound, TableWrite.append(table), shape, Stream.of(Privilege.INSERT));
     }

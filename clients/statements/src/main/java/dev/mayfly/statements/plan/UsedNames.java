@@ -35,6 +35,7 @@ public record UsedNames(Script script, List<TableReference> read) {
     return switch (statement) {
       case Statement.Query(QueryText text) -> text;
       case Statement.Insert insert -> insert.query();
+      case Statement.Copy copy -> copy.query();
       case Statement.Delete delete when delete.where() != null -> ChangeQueries.of(delete);
       case Statement.Update update -> ChangeQueries.of(update);
       case Statement.Merge merge -> ChangeQueries.of(merge);

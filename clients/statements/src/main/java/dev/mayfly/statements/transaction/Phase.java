@@ -191,7 +191,7 @@ public final class Phase {
   }
 
   private void take(Script script) throws IOException {
-    var reader = new CatalogReader(cluster, catalog, outline.outsideTables());
+    var reader = new CatalogReader(cluster, catalog, outline.outsideTables(), outline.level());
     StatementPlanner.Step step =
         new StatementPlanner(script, reader, storage()::columns, List::of).step();
     Draft draft = step.draft();

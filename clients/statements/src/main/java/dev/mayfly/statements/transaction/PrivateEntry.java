@@ -51,7 +51,9 @@ record PrivateEntry(
   }
 
   PrivateEntry writtenBy(Statement.Change change) {
-    boolean appends = change instanceof Statement.Insert insert && !insert.overwrites();
+    boolean appends =
+        change instanceof Statement.Copy
+            || (change instanceof Statement.Insert insert && !insert.overwrites());
     return new PrivateEntry(
         now,
         stored,

@@ -23,7 +23,7 @@ public record FileDigest(long high, long low) {
     return files.stream().map(FileDigest::of).reduce(EMPTY, FileDigest::plus);
   }
 
-  static FileDigest of(InputFile file) {
+  public static FileDigest of(InputFile file) {
     if (file.run() != null) {
       return new FileDigest(
           HexFormat.fromHexDigitsToLong(file.etag(), 0, HALF_DIGITS),

@@ -114,6 +114,23 @@ public final class FileRuns {
     return files;
   }
 
+  /** Asks for the time of each plain file that no listing has shown. */
+  public static List<InputFile> withTimes(List<InputFile> files, FileLister lister)
+      throws IOException {
+    Predicate<InputFile> lacks =
+        file -> file.modifiedMs() == 0 && file.run() == null && !file.isPublished();
+    var found =
+        SideBySide.map(
+                files.stream().filter(lacks).toList(),
+                file ->
+                    lister.list(file.key(), "", 1).stream()
+                        .filter(file::equals)
+                        .findAny()
+                        .orElse(file))
+            .iterator();
+    return files.stream().map(file -> lacks.test(file) ? found.next() : file).toList();
+  }
+
   /** The fingerprints only choose among the files. The digest shows that the choice is right. */
   private static List<InputFile> filesOf(InputFile entry, FileLister lister) throws IOException {
     int[] fingerprints = Objects.requireNonNull(entry.run()).fingerprints();

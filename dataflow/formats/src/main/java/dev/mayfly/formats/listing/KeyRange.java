@@ -21,7 +21,7 @@ public record KeyRange(String prefix, String after, @Nullable String last) {
   record Page(List<InputFile> files, @Nullable KeyRange rest) {}
 
   /** Orders keys as listings do. */
-  static int compare(String left, String right) {
+  public static int compare(String left, String right) {
     return Arrays.compareUnsigned(left.getBytes(UTF_8), right.getBytes(UTF_8));
   }
 

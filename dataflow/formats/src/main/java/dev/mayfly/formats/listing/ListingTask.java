@@ -89,7 +89,8 @@ public final class ListingTask implements ResumableTask {
                 .map(
                     file ->
                         new InputFile(
-                            file.key().substring(bucket.length()), file.size(), file.etag()))
+                                file.key().substring(bucket.length()), file.size(), file.etag())
+                            .modifiedAt(file.modifiedMs()))
                 .toList();
     var payload = new DataInputStream(new ByteArrayInputStream(task.payload()));
     survey = new Survey(KeyRange.decode(payload), likeness, inBucket);

@@ -6,20 +6,27 @@ import java.util.List;
 import java.util.stream.Gatherers;
 
 /** Makes several requests at once. */
-final class SideBySide {
+public final class SideBySide {
   private static final int WIDTH = 24;
 
-  interface Request<T, R> {
+  /** One of them. */
+  public interface Request<T, R> {
     R make(T item) throws IOException;
   }
 
   private SideBySide() {}
 
   /** The answers, in the items' order. */
-  static <T, R> List<R> map(List<T> items, Request<T, R> request) throws IOException {
+  public static <T, R> List<R> map(List<T> items, Request<T, R> request) throws IOException {
+    return map(items, WIDTH, request);
+  }
+
+  /** The same, with so many at once. */
+  public static <T, R> List<R> map(List<T> items, int width, Request<T, R> request)
+      throws IOException {
     try {
       return items.stream()
-          .gather(Gatherers.mapConcurrent(WIDTH, item -> unchecked(request, item)))
+          .gather(Gatherers.mapConcurrent(width, item -> unchecked(request, item)))
           .toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();

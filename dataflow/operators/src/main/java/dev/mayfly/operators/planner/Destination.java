@@ -9,6 +9,7 @@ import dev.mayfly.operators.pipeline.Sink;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Where a plan's rows go. It travels to every round of planning. */
 public interface Destination extends Serializable {
@@ -73,6 +74,11 @@ public interface Destination extends Serializable {
 
   /** What follows the sinks of all a job's destinations. */
   interface LastStage extends Serializable {
+    /** What makes the stages that it needs beside the sinks. They start first, and are keepers. */
+    default List<Supplier<TaskGraph.Stage>> beside() {
+      return List.of();
+    }
+
     /** As {@link Destination#after}, with the stage of each branch of each. */
     Optional<TaskGraph.Stage> after(List<Integer> writers, List<Integer> keepers);
   }

@@ -8,6 +8,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.FileColumns;
 import dev.mayfly.formats.FolderColumns;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
@@ -17,12 +18,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
  * Leaves out the files whose {@code key=value} folders show that a filter passes no row of them.
  */
-final class FolderFilters {
+public final class FolderFilters {
   private FolderFilters() {}
 
   /**
@@ -47,21 +49,42 @@ final class FolderFilters {
     };
   }
 
-  /** Whether a file may hold a row that meets the scan's conditions. */
-  static Predicate<InputFile> of(Plan.Scan scan, TableOptions options) {
+  /** Whether the files of a file's folder may hold a row that meets the scan's conditions. */
+  public static Predicate<InputFile> of(Plan.Scan scan, TableOptions options) {
     TableFormat format = new TableFormat(scan.location(), scan.table(), new int[0], options);
     Map<String, Boolean> byFolder = new HashMap<>();
     return file ->
         byFolder.computeIfAbsent(
             file.folder(),
             _ -> {
-              FolderColumns folders = FolderColumns.of(file, format);
+              FolderColumns folders = FolderColumns.ofFolders(file, format);
               return scan.conditions().stream().allMatch(each -> mayHold(each, folders, scan));
             });
   }
 
+  /**
+   * The same for one file, by its {@link FileColumns} too, or nothing if no condition has those.
+   */
+  public static Optional<Predicate<InputFile>> byFile(Plan.Scan scan, TableOptions options) {
+    TableFormat format = new TableFormat(scan.location(), scan.table(), new int[0], options);
+    List<Expr> conditions =
+        scan.conditions().stream()
+            .filter(
+                each ->
+                    Exprs.columns(List.of(each)).stream()
+                        .anyMatch(column -> FileColumns.isOne(scan, scan.table().name(column))))
+            .toList();
+    return conditions.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            file -> {
+              FolderColumns values = FolderColumns.of(file, format);
+              return conditions.stream().allMatch(each -> mayHold(each, values, scan));
+            });
+  }
+
   /** The folders that any of some scans of one location reads. */
-  record Needed(List<Plan.Scan> scans) implements FolderChoice {
+  public record Needed(List<Plan.Scan> scans) implements FolderChoice {
     @Override
     public boolean takes(String path) {
       InputFile any = new InputFile(path + "/any", 0, "");
@@ -86,7 +109,7 @@ final class FolderFilters {
     private static boolean asksAbout(Plan.Scan scan, String name) {
       TableOptions options = TableOptions.parse(scan.options());
       FolderColumns folder =
-          FolderColumns.of(
+          FolderColumns.ofFolders(
               new InputFile(name + "/any", 0, ""),
               new TableFormat(scan.location(), scan.table(), new int[0], options));
       return Exprs.columns(scan.conditions()).stream().anyMatch(folder::has);

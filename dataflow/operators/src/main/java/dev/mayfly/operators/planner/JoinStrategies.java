@@ -382,6 +382,7 @@ final class JoinStrategies {
         && join.keys().getFirst() instanceof Plan.JoinKey(Expr.Column key, Expr.Column _, _)
         && join.left() instanceof Plan.Scan scan
         && scan.index() != null
+        && !scan.index().fields().isEmpty()
         && scan.index().fields().get(scan.columns().get(key.index())).equals(StoredField.PATH)) {
       return Optional.of(scan.schema().name(key.index()));
     }

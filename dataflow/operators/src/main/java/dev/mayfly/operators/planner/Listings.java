@@ -6,6 +6,7 @@ import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
+import dev.mayfly.formats.FileColumns;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.listing.FileRuns;
@@ -72,6 +73,20 @@ final class Listings implements AutoCloseable {
   List<InputFile> spelledOut(List<InputFile> files) {
     try {
       return FileRuns.spellOut(files, _ -> true, catalog.lister());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The same files with their times, if a scan may show those. One that was named in full has none.
+   */
+  List<InputFile> withTimes(Plan.Scan scan, List<InputFile> files) {
+    String column = FileColumns.MODIFIED.name();
+    try {
+      return FileColumns.isOne(scan, column) && scan.table().find(column) >= 0
+          ? FileRuns.withTimes(files, catalog.lister())
+          : files;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -93,7 +93,7 @@ final class Previews {
     TableOptions options = TableOptions.parse(scan.options());
     List<InputFile> read = only(Syntax.PARQUET, scanned, options);
     List<InputFile> all = only(Syntax.PARQUET, table, options);
-    if (!looksIntoJson || scan.index() != null || read.isEmpty() || all.size() < 2) {
+    if (!looksIntoJson || Scans.fieldIds(scan) != null || read.isEmpty() || all.size() < 2) {
       return Map::of;
     }
     TableFormat format = new TableFormat(scan.location(), scan.table(), new int[0], options);

@@ -110,6 +110,7 @@ final class Round implements PlanningTask {
     FirstRows firstRows = new FirstRows(stages, exchanges, sizes, job.costs());
     BiFunction<Integer, Plan.Scan, Scans.Reading> scans = job.scans().inOrder();
     try {
+      job.last().beside().forEach(stages::addBeside);
       List<Integer> writers = new ArrayList<>();
       for (int index = 0; index < job.results().size(); index++) {
         int number = index;

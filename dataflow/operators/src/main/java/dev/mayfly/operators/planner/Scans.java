@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -374,9 +375,14 @@ final class Scans implements Serializable {
             scan.location(), scan.options(), scan.table(), scan.conditions(), scan.index()),
         _ -> {
           TableOptions options = TableOptions.parse(scan.options());
-          List<InputFile> all = listings.files(scan);
+          List<InputFile> all =
+              listings.withTimes(
+                  scan,
+                  listings.files(scan).stream().filter(FolderFilters.of(scan, options)).toList());
+          Predicate<InputFile> byFile = FolderFilters.byFile(scan, options).orElse(_ -> true);
           return TableFiles.of(
-                  all.stream().filter(FolderFilters.of(scan, options)).toList(), options)
+                  all.stream().filter(file -> file.run() != null || byFile.test(file)).toList(),
+                  options)
               .readBy(slots);
         });
   }

@@ -93,7 +93,7 @@ final class Stages {
     return planned;
   }
 
-  /** The closed stages that store parts of a materialized view. */
+  /** The closed stages that store parts of a materialized view, or the record of a load. */
   List<Integer> keepers() {
     return List.copyOf(keepers);
   }
@@ -126,6 +126,15 @@ final class Stages {
       keepers.add(number);
     }
     return number;
+  }
+
+  /** Adds a keeper that reads no stage. Only the first round makes it. */
+  void addBeside(Supplier<TaskGraph.Stage> stage) {
+    if (closed == history.numbers.size()) {
+      planned.add(stage.get());
+      history.numbers.add(history.jobStages++);
+    }
+    keepers.add(history.numbers.get(closed++));
   }
 
   /** Ends the round with a stage that is no flow's. */

@@ -50,7 +50,7 @@ final class TextUses {
   }
 
   private Plan tellScans(Plan plan) {
-    if (!(plan instanceof Plan.Scan scan) || scan.index() != null) {
+    if (!(plan instanceof Plan.Scan scan) || Scans.fieldIds(scan) != null) {
       return Plans.mapInputs(plan, this::tellScans);
     }
     Map<String, String> all = new HashMap<>(scan.options());
@@ -62,7 +62,7 @@ final class TextUses {
         scan.columns(),
         scan.conditions(),
         scan.jsonPaths(),
-        null);
+        scan.index());
   }
 
   private List<Set<Origin>> follow(Plan step) {

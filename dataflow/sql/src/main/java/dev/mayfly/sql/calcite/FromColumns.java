@@ -1,5 +1,6 @@
 package dev.mayfly.sql.calcite;
 
+import dev.mayfly.formats.FileColumns;
 import dev.mayfly.sql.Dialect;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -23,6 +24,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlValidatorTable;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FromColumns {
   /** A column, and its value in terms of the tables' own. */
-  private record Column(String name, Function<SqlParserPos, SqlNode> value) {}
+  private record Column(String name, Function<SqlParserPos, SqlNode> value, boolean isHidden) {
+    Column(String name, Function<SqlParserPos, SqlNode> value) {
+      this(name, value, false);
+    }
+  }
 
   private record Prefix(List<String> tables, List<Column> columns) {}
 
@@ -216,10 +222,22 @@ final class FromColumns {
     if (!(item instanceof SqlIdentifier star) || !star.isStar()) {
       return null;
     } else if (star.names.size() == 1) {
-      return tables.isEmpty() ? null : columns;
+      return tables.isEmpty() ? null : shown(columns);
     }
     List<Column> found = tables.get(star.skipLast(1).toString());
-    return found != null || outer == null ? found : outer.input().starred(star);
+    return found != null ? shown(found) : outer == null ? null : outer.input().starred(star);
+  }
+
+  private static List<Column> shown(List<Column> columns) {
+    return columns.stream().filter(column -> !column.isHidden()).toList();
+  }
+
+  /** Whether an item of FROM is a table, and a column of it is one that only its name finds. */
+  private boolean hides(SqlNode from, String column) {
+    SqlValidatorTable table =
+        Objects.requireNonNull(validator.getNamespace(SqlUtil.stripAs(from))).getTable();
+    Analyzer.Table stored = table == null ? null : table.unwrap(Analyzer.Table.class);
+    return stored != null && FileColumns.isOne(stored.rows(), column);
   }
 
   /** The columns of each part between commas. Calcite binds a comma as tightly as JOIN. */
@@ -238,7 +256,11 @@ final class FromColumns {
       List<Column> own =
           Objects.requireNonNull(validator.getNamespace(from)).getRowType().getFieldNames().stream()
               .map(
-                  name -> new Column(name, place -> new SqlIdentifier(List.of(table, name), place)))
+                  name ->
+                      new Column(
+                          name,
+                          place -> new SqlIdentifier(List.of(table, name), place),
+                          name.startsWith("$") && hides(from, name)))
               .toList();
       tables.put(table, own);
       return List.of(UnnestMask.isNoTable(table) ? List.of() : own);
@@ -329,7 +351,7 @@ final class FromColumns {
           "Both sides of this NATURAL JOIN have columns that have no names, so it is unclear which"
               + " must be equal; name them with AS");
     }
-    return left.stream()
+    return shown(left).stream()
         .filter(column -> !named(right, column.name()).isEmpty())
         .map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
         .toList();

@@ -153,7 +153,7 @@ final class CreateReader {
     return tokens.skip("COMMENT") ? tokens.string("a comment") : null;
   }
 
-  private List<Statement.Property> propertiesIfAny() {
+  List<Statement.Property> propertiesIfAny() {
     if (tokens.peek().is("PARTITIONED")) {
       throw tokens.expected("WITH (partitioning = ARRAY['column'])");
     } else if (!tokens.skip("WITH")) {

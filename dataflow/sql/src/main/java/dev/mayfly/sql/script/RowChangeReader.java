@@ -1,5 +1,6 @@
 package dev.mayfly.sql.script;
 
+import dev.mayfly.sql.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -32,6 +33,28 @@ final class RowChangeReader {
     }
     return new Statement.Insert(
         table, overwrites, partition, names.columnsIfAny(), QueryText.rest(tokens));
+  }
+
+  Statement copy(Dialect dialect) {
+    tokens.expect("COPY", "INTO");
+    Target table = names.table();
+    List<Identifier> columns = names.columnsIfAny();
+    tokens.expect("FROM");
+    boolean isWhole = !tokens.skip("(");
+    QueryText query;
+    if (isWhole) {
+      QueryText name =
+          QueryText.until(
+              tokens,
+              "an external table, or a query in parentheses,",
+              at -> at % 2 == 0 ? !tokens.peek(at).isName() : !tokens.peek(at).is("."));
+      query = name.compose(List.of("SELECT * FROM", new QueryText.Fragment(name, true)));
+    } else {
+      query = QueryText.until(tokens, "a query", _ -> false);
+      tokens.expect(")");
+    }
+    return new Statement.Copy(
+        table, columns, query, isWhole, new CreateReader(tokens, names, dialect).propertiesIfAny());
   }
 
   Statement truncate() {

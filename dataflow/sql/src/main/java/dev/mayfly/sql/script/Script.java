@@ -103,6 +103,7 @@ public record Script(
       case "COMMENT" -> new AlterReader(tokens, names, settings.dialect()).comment();
       case "CALL" -> new AlterReader(tokens, names, settings.dialect()).call();
       case "INSERT" -> new RowChangeReader(tokens, names).insert();
+      case "COPY" -> new RowChangeReader(tokens, names).copy(settings.dialect());
       case "TRUNCATE" -> new RowChangeReader(tokens, names).truncate();
       case "DELETE" -> new RowChangeReader(tokens, names).delete();
       case "UPDATE" -> new RowChangeReader(tokens, names).update();

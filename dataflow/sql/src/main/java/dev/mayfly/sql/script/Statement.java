@@ -253,6 +253,24 @@ public sealed interface Statement {
     }
   }
 
+  /**
+   * COPY INTO, which inserts the rows of the files that its table has not had.
+   *
+   * @param isWhole whether it only names its source, whose columns may then go by their names
+   */
+  record Copy(
+      Target target,
+      List<Identifier> columns,
+      QueryText query,
+      boolean isWhole,
+      List<Property> options)
+      implements RowChange {
+    @Override
+    public String type() {
+      return "COPY INTO";
+    }
+  }
+
   /** TRUNCATE TABLE. */
   record Truncate(Target target) implements RowChange {
     @Override

@@ -1,11 +1,14 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.tables.TableChange;
+import dev.mayfly.tables.load.Load;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,9 @@ public record Commit(
   /** No file. The statement is a DELETE, whose query finds the rows. */
   public record Found() implements Removal {}
 
+  /** No file. The statement is a COPY INTO, which also adds to the record of loaded files. */
+  public record Loaded(Load load) implements Removal {}
+
   /** None, and none is added. The head is changed in these ways instead. */
   public record Altered(List<TableChange> changes) implements Removal {}
 
@@ -69,6 +75,16 @@ public record Commit(
 
   public Commit under(Terms other) {
     return new Commit(table, bucket, planned, created, reads, removal, other);
+  }
+
+  @Override
+  public List<Supplier<TaskGraph.Stage>> stagesBeside() {
+    return removal instanceof Loaded(Load load) ? load.stage().stream().toList() : List.of();
+  }
+
+  /** Whether it takes no row away. */
+  public static boolean removesNothing(Removal removal) {
+    return removal instanceof Nothing || removal instanceof Loaded;
   }
 
   /** This needs no metadata, and so does not load the library. */

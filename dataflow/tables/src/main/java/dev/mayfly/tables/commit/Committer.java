@@ -5,6 +5,8 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.TableChange;
+import dev.mayfly.tables.load.Load;
+import dev.mayfly.tables.load.LoadRecord;
 import dev.mayfly.tables.metadata.TableFile;
 import dev.mayfly.tables.scan.Wanted;
 import dev.mayfly.tables.write.Tally;
@@ -15,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -29,14 +32,16 @@ final class Committer {
 
   private final Commit commit;
   private final NextHead next;
-  private final long baseVersion;
+  private final TaskContext context;
+  private final TableCommit.Base base;
   private final List<ByteBuffer> offers;
 
   Committer(Commit commit, TaskContext context, TableCommit.Base base) {
     this.commit = commit;
     this.next = new NextHead(commit, context, base);
     this.offers = base.offers();
-    this.baseVersion = base.version();
+    this.context = context;
+    this.base = base;
   }
 
   /** Commits what the stage's first input has written. */
@@ -58,7 +63,7 @@ final class Committer {
     NextHead.Written own = next.read(part.inputs().getFirst(), part.rewritten());
     RowsUsed used = usedBy(own);
     conflict =
-        new CatchUp(commit, next, baseVersion)
+        new CatchUp(commit, next, base.version())
             .conflict(
                 List.of(used, new RowsUsed(part.alsoRead(), new Commit.Nothing(), List.of())),
                 rewrittenBy(own));
@@ -70,10 +75,28 @@ final class Committer {
       return new TableCommit.NewHeads(List.of(next.store(Change.NONE, timeMs)), 0, List.of());
     }
     Work work = workOf(own, used, part.inputs());
+    Long loaded = null;
+    if (commit.removal() instanceof Commit.Loaded(Load load)) {
+      var record = new RecordCommitter(next, context);
+      LoadRecord.Addition files = load.additionIn(context);
+      loaded = files.taken();
+      conflict = record.conflict(commit.planned().snapshot(), load.plannedOn(), files);
+      if (conflict.isPresent()) {
+        return next.conflict(conflict.get());
+      } else if (!load.isEmpty()) {
+        record.add(files, timeMs, false);
+      } else if (work.files().isEmpty() && commit.created() == null) {
+        var same = new TableCommit.NewHead(Objects.requireNonNull(base.head()), List.of());
+        return new TableCommit.NewHeads(List.of(same), 0, List.of(), loaded);
+      }
+    }
     SortedMap<Integer, Append> taken = takeOffers();
     addSnapshots(work.files(), taken.values());
     return new TableCommit.NewHeads(
-        List.of(next.store(work.files(), timeMs)), work.rows(), List.copyOf(taken.keySet()));
+        List.of(next.store(work.files(), timeMs)),
+        work.rows(),
+        List.copyOf(taken.keySet()),
+        loaded);
   }
 
   /** A head that only its transaction sees, and the count of rows that its statements report. */
@@ -84,6 +107,9 @@ final class Committer {
     NextHead.Written own = next.read(part.inputs().getFirst(), part.rewritten());
     RowsUsed used = usedBy(own);
     Work work = workOf(own, used, part.inputs());
+    if (commit.removal() instanceof Commit.Loaded(Load load) && !load.isEmpty()) {
+      new RecordCommitter(next, context).add(load.additionIn(context), earliestMs(), true);
+    }
     next.change(work.files(), NetCommitter.summaryOf(used));
     return new PrivateHead(next.json(earliestMs()), work.rows());
   }

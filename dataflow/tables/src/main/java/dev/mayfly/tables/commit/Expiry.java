@@ -4,6 +4,7 @@ import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.ReleaseLists;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.tables.load.LoadRecord;
 import dev.mayfly.tables.metadata.History;
 import dev.mayfly.tables.metadata.MetadataFiles;
 import dev.mayfly.tables.metadata.TableFile;
@@ -99,6 +100,9 @@ final class Expiry {
     ReleaseLists lists = new ReleaseLists(context);
     for (String location : released) {
       lists.add(MetadataFiles.keyOf(location));
+    }
+    for (String key : LoadRecord.keysOnlyIn(expiry.table.snapshots(), staying, storage)) {
+      lists.add(key);
     }
     return Heads.store(context, storage, next, Heads.gains(files, next, storage))
         .releasing(

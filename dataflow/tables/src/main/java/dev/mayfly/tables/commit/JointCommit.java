@@ -1,13 +1,17 @@
 package dev.mayfly.tables.commit;
 
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The commit stage of several statements.
@@ -54,6 +58,17 @@ public record JointCommit(List<Part> tables, long earlierRows) implements Statem
   }
 
   @Override
+  public List<Supplier<TaskGraph.Stage>> stagesBeside() {
+    return tables.stream()
+        .flatMap(
+            part ->
+                part instanceof Written written
+                    ? written.commit().stagesBeside().stream()
+                    : Stream.of())
+        .toList();
+  }
+
+  @Override
   public Result withLibrary(TaskContext context, List<Base> bases) throws IOException {
     Queue<Run> runs = new ArrayDeque<>();
     long timeMs = 0;
@@ -74,6 +89,7 @@ public record JointCommit(List<Part> tables, long earlierRows) implements Statem
     }
     List<NewHead> heads = new ArrayList<>();
     long rows = earlierRows;
+    Long files = null;
     // Only a job with one base is given offers.
     List<Integer> offersTaken = new ArrayList<>();
     while (!runs.isEmpty()) {
@@ -83,8 +99,11 @@ public record JointCommit(List<Part> tables, long earlierRows) implements Statem
       }
       heads.addAll(made.tables());
       rows += made.rows();
+      if (made.files() != null) {
+        files = made.files() + Objects.requireNonNullElse(files, 0L);
+      }
       offersTaken.addAll(made.offersTaken());
     }
-    return new NewHeads(heads, rows, offersTaken);
+    return new NewHeads(heads, rows, offersTaken, files);
   }
 }

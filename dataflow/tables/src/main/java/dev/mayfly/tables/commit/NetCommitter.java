@@ -4,6 +4,7 @@ import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.row.Closures;
 import dev.mayfly.tables.TableChange;
+import dev.mayfly.tables.load.LoadRecord;
 import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
@@ -32,11 +33,13 @@ final class NetCommitter {
   private final NextHead next;
   private final TableMetadata last;
   private final FileChoice lastFiles;
+  private final RecordCommitter record;
 
   NetCommitter(NetCommit net, TaskContext context, TableCommit.Base base) {
     this.net = net;
     this.base = base;
     next = new NextHead(net.commit(), context, base);
+    record = new RecordCommitter(next, context);
     last = TableMetadataParser.fromJson(net.head());
     lastFiles = new FileChoice(last, next.storage(), Expressions.alwaysTrue());
   }
@@ -69,18 +72,35 @@ final class NetCommitter {
         Conflicts.ofDefinition(commit.planned(), next.table())
             .or(() -> catchUp(uses, files))
             .or(this::alter);
+    String firstRecord = LoadRecord.locationIn(start);
+    String lastRecord = LoadRecord.locationIn(last.currentSnapshot());
+    boolean records = !Objects.equals(firstRecord, lastRecord);
+    Long loaded = null;
+    if (conflict.isEmpty()
+        && uses.stream().anyMatch(use -> use.removal() instanceof Commit.Loaded)) {
+      LoadRecord.Addition own =
+          LoadRecord.at(lastRecord, next.storage())
+              .since(LoadRecord.at(firstRecord, next.storage()));
+      loaded = own.taken();
+      conflict = record.conflict(start == null ? null : start.snapshotId(), firstRecord, own);
+      if (conflict.isEmpty() && records) {
+        record.add(own, timeMs, false);
+      }
+    }
+    boolean addsSnapshot = records || !files.isEmpty();
     if (conflict.isPresent()) {
       return next.conflict(conflict.get());
-    } else if (files.isEmpty() && net.alterations().isEmpty() && commit.created() == null) {
-      return headed(new TableCommit.NewHead(Objects.requireNonNull(base.head()), List.of()));
-    } else if (!files.isEmpty()) {
+    } else if (!addsSnapshot && net.alterations().isEmpty() && commit.created() == null) {
+      return headed(
+          new TableCommit.NewHead(Objects.requireNonNull(base.head()), List.of()), loaded);
+    } else if (addsSnapshot) {
       next.change(files, Loads.summaryOf(Loads.listOf(commit.terms().used())));
     }
-    return headed(next.store(files, timeMs));
+    return headed(next.store(files, timeMs), loaded);
   }
 
-  private static TableCommit.Result headed(TableCommit.NewHead head) {
-    return new TableCommit.NewHeads(List.of(head), 0, List.of());
+  private static TableCommit.Result headed(TableCommit.NewHead head, @Nullable Long loaded) {
+    return new TableCommit.NewHeads(List.of(head), 0, List.of(), loaded);
   }
 
   private @Nullable Snapshot parentOf(Snapshot snapshot) {

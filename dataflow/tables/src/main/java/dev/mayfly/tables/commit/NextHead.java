@@ -8,6 +8,7 @@ import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.tables.Definitions;
 import dev.mayfly.tables.TableChange;
+import dev.mayfly.tables.load.LoadRecord;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.FileEntries;
 import dev.mayfly.tables.metadata.History;
@@ -32,6 +33,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
@@ -43,6 +45,7 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
 
 /** One table in one run of a commit stage, on its way from its base to its next head. */
 final class NextHead {
@@ -55,6 +58,11 @@ final class NextHead {
   private TableMetadata start;
   private Draft draft;
   private final long earliestMs;
+
+  /** The location of a new record of loaded files, and the keys of the objects that it adds. */
+  private @Nullable String record;
+
+  private List<String> recorded = List.of();
 
   /** What a stage of writers has made. */
   record Written(List<DataFile> files, List<Tally> tallies) {}
@@ -154,6 +162,12 @@ final class NextHead {
     draft.commit(table(), Definitions.alter(commit.table(), table(), change, storage));
   }
 
+  /** Gives the snapshots that follow another record of loaded files. */
+  void record(String location, List<String> newKeys) {
+    record = location;
+    recorded = newKeys;
+  }
+
   /** Adds a snapshot with other rows, and with more entries in its summary. */
   void change(Change files, Map<String, String> summary) {
     long stated = baseVersion + 1 - KeptCommits.lagIn(summary);
@@ -216,6 +230,10 @@ final class NextHead {
   private void apply(SnapshotUpdate<?> update, long version) {
     readAheadOfMerging();
     update.set(Commit.VERSION, Long.toString(version));
+    String loads = record == null ? LoadRecord.locationIn(table().currentSnapshot()) : record;
+    if (loads != null) {
+      update.set(LoadRecord.SUMMARY, loads);
+    }
     commit(update);
   }
 
@@ -247,7 +265,13 @@ final class NextHead {
 
   /** Stores the head, given the change of its files and the commit's time. */
   TableCommit.NewHead store(Change files, long timeMs) throws IOException {
-    return Heads.store(context, storage, dated(timeMs), Heads.gains(files, table(), storage));
+    Stream<String> ofRecord =
+        recorded.stream().map(key -> MetadataFiles.location(commit.bucket(), key));
+    return Heads.store(
+        context,
+        storage,
+        dated(timeMs),
+        Stream.concat(Heads.gains(files, table(), storage).stream(), ofRecord).toList());
   }
 
   /** The head as it is so far, with the time of the commit. */

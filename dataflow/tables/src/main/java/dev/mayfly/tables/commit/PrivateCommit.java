@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,11 @@ public record PrivateCommit(List<JointCommit.Written> tables) implements Stateme
   @Override
   public PrivateCommit with(List<Rewritten> byStatement) {
     return new PrivateCommit(tables.stream().map(table -> table.with(byStatement)).toList());
+  }
+
+  @Override
+  public List<Supplier<TaskGraph.Stage>> stagesBeside() {
+    return tables.stream().flatMap(table -> table.commit().stagesBeside().stream()).toList();
   }
 
   @Override

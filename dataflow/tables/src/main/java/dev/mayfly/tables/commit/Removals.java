@@ -22,7 +22,8 @@ public record Removals(String name, TableMetadata table, FileIO storage, Commit.
   /** The files that it may touch, given those that the statement adds. */
   FileChoice reach(List<DataFile> added) {
     return switch (removal) {
-      case Commit.Nothing _, Commit.Found _, Commit.Altered _ -> choice(Expressions.alwaysFalse());
+      case Commit.Nothing _, Commit.Loaded _, Commit.Found _, Commit.Altered _ ->
+          choice(Expressions.alwaysFalse());
       case Commit.Replaced(Wanted rows) -> choice(Filters.anyOf(List.of(rows), table));
       case Commit.Deleted(Wanted rows) -> choice(Filters.anyOf(List.of(rows), table));
       case Commit.WrittenPartitions _ -> {

@@ -44,7 +44,7 @@ record RowsUsed(List<Wanted> reads, Commit.Removal removal, List<DataFile> added
   /** The same without conditions, for a table whose columns or partitions may be others. */
   RowsUsed widened() {
     List<Wanted> all = List.of(Wanted.EVERYTHING);
-    return removal instanceof Commit.Nothing
+    return Commit.removesNothing(removal)
         ? new RowsUsed(reads.isEmpty() ? reads : all, removal, List.of())
         : new RowsUsed(all, new Commit.Found(), List.of());
   }

@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Passes bytes on, and takes the checksums that an {@link InputFile} has. */
-final class BlockChecksums extends OutputStream {
+public final class BlockChecksums extends OutputStream {
   private final OutputStream out;
   private final List<Integer> whole = new ArrayList<>();
   private final CRC32C current = new CRC32C();
   private long size;
 
-  BlockChecksums(OutputStream out) {
+  public BlockChecksums(OutputStream out) {
     this.out = out;
   }
 
@@ -39,11 +39,11 @@ final class BlockChecksums extends OutputStream {
     }
   }
 
-  long size() {
+  public long size() {
     return size;
   }
 
-  List<Integer> checksums() {
+  public List<Integer> checksums() {
     List<Integer> all = new ArrayList<>(whole);
     if (size % InputFile.BLOCK_BYTES != 0) {
       all.add((int) current.getValue());

@@ -114,7 +114,9 @@ final class Reads {
       List<ObjectInfo> page = BucketKey.page(store, prefix, after, wanted);
       activity.moved(1 + page.size());
       return page.stream()
-          .map(each -> new InputFile(each.key(), each.size(), each.etag()))
+          .map(
+              each ->
+                  new InputFile(each.key(), each.size(), each.etag()).modifiedAt(each.storedAtMs()))
           .toList();
     } catch (IOException e) {
       throw new StorageException("list", prefix, e, S3Store.isDenial(e));

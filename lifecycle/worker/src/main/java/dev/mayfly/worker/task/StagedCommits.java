@@ -52,7 +52,7 @@ final class StagedCommits {
         }
         return staged.setOffer(offer).setRows(rows).build();
       }
-      case TableCommit.NewHeads(var heads, long rows, var taken) -> {
+      case TableCommit.NewHeads(var heads, long rows, var taken, Long files) -> {
         if (heads.size() != tables.size()) {
           throw new BadInputException(
               "the commit stage made %d heads for %d tables"
@@ -76,6 +76,9 @@ final class StagedCommits {
         taken.forEach(
             place -> staged.addRiders(grant.getBases(0).getRiders(place).toBuilder().clearOffer()));
         staged.setRows(rows);
+        if (files != null) {
+          staged.setFiles(files);
+        }
       }
     }
     tables.forEach(staged::addTables);

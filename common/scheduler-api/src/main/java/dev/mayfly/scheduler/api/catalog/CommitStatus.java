@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param rows how many rows that commit wrote or changed. Null if it changed only definitions
  * @param committedAt when it was sealed, or zero
  * @param written the tables that it gave rows to, with their new versions
+ * @param files how many files its loads have taken. Null if it had no load
  */
 public record CommitStatus(
     Outcome outcome,
     @Nullable String job,
     @Nullable Long rows,
     long committedAt,
-    List<Read> written) {
+    List<Read> written,
+    @Nullable Long files) {
   /** A scheduler of 0.5.0 names no tables. */
   public CommitStatus {
     written = Objects.requireNonNullElse(written, List.of());
@@ -25,7 +27,7 @@ public record CommitStatus(
 
   public CommitStatus(
       Outcome outcome, @Nullable String job, @Nullable Long rows, long committedAt) {
-    this(outcome, job, rows, committedAt, List.of());
+    this(outcome, job, rows, committedAt, List.of(), null);
   }
 
   /** The first two are successes. The others are failures that changed nothing. */

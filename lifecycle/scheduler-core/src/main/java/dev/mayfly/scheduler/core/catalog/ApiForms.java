@@ -73,7 +73,8 @@ public final class ApiForms {
         commit.getAtMs(),
         commit.getWrittenList().stream()
             .map(table -> new Read(table.getId(), table.getVersion(), false))
-            .toList());
+            .toList(),
+        commit.hasFiles() ? Long.valueOf(commit.getFiles()) : null);
   }
 
   private static Write of(WriteSpec write) {

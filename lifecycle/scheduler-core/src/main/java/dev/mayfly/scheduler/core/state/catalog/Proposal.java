@@ -72,6 +72,9 @@ public record Proposal(
     if (transaction.getUntrusted() && !transaction.getKey().isEmpty()) {
       summary.setUntrusted(true).setIdle(transaction.getWritesCount() == 0);
     }
+    if (staged != null && staged.hasFiles()) {
+      summary.setFiles(staged.getFiles());
+    }
     return staged == null ? summary : summary.setRows(staged.getRows());
   }
 

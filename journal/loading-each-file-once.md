@@ -1,0 +1,1 @@
+# Loading each file once
