@@ -106,13 +106,14 @@ final class ChangedFiles implements Serializable {
       return List.of(new Destination.Branch(changes, new Tallying(tallies)));
     }
     Plan kept = new Plan.Shared(changes);
-    int isNew = Table.ROW_ID.size();
+    List<Integer> rowId = List.of(0, 1);
+    int isNew = rowId.size();
     Plan newRows =
         Plans.select(
             new Plan.Filter(kept, Exprs.column(kept.schema(), isNew)),
             IntStream.range(isNew + 1, kept.schema().size()).boxed().toList());
     return List.of(
-        new Destination.Branch(Plans.select(kept, List.of(0, 1)), new Tallying(tallies)),
+        new Destination.Branch(Plans.select(kept, rowId), new Tallying(tallies)),
         new Destination.Branch(newRows, writers));
   }
 
