@@ -35,7 +35,7 @@ public final class FleetModelMain implements Callable<Integer> {
   @Option(
       names = "--attempts",
       description =
-          "A CSV file for the first seed's attempts. Its stages' decisions are printed too.")
+          "A CSV file for the first seed's attempts. Its seconds and decisions are printed too.")
   private @Nullable Path attempts;
 
   public static void main(String[] arguments) {
@@ -87,6 +87,7 @@ public final class FleetModelMain implements Callable<Integer> {
       Figures figures = run.toTheEnd();
       if (attempts != null && seed == firstSeed) {
         Files.write(attempts, linesOf(run));
+        run.trace.lines().forEach(System.out::println);
         for (JobTimes.Stage stage : run.times().stages()) {
           System.out.printf("Stage %d, %s: %s%n", stage.number(), stage.name(), stage.decisions());
         }

@@ -35,6 +35,7 @@ public final class Run {
   final Store store;
   final LeaderProcess leader;
   final Platform platform;
+  final Trace trace = new Trace(this);
   private final World world;
   private final Client client;
   private final RandomGenerator random;
@@ -122,6 +123,7 @@ public final class Run {
     platform.round();
     toStrike.removeIf(trouble -> trouble.strike(this, random));
     leader.tick();
+    trace.roundEnded();
   }
 
   /** Bytes that were read twice count twice. */

@@ -74,6 +74,11 @@ public final class Store {
     stalledRounds = Math.max(0, stalledRounds - 1);
   }
 
+  /** The part of the time for writes that was used in the last round. */
+  public double load() {
+    return second.load();
+  }
+
   /** Whether it moves nothing but input now. */
   public boolean isStalled() {
     return stalledRounds > 0;

@@ -12,20 +12,23 @@ import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SegmentList;
+import dev.mayfly.proto.SpeedProfile;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.worker.task.StageSpecs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * The stages that the real planner has made. The leader gets them without code or payloads: a
- * stage's code is its number here.
+ * The stages that the real planner has made. The leader gets only the lengths of their payloads,
+ * and a stage's code is its number here.
  */
 public final class PlannedJob {
   final Segments segments;
@@ -71,11 +74,17 @@ public final class PlannedJob {
                 .setStart(task.start())
                 .setEnd(task.end())
                 .setWeight(task.weight())
+                .setPayload(blankOf(task.payload()))
                 .addAllUncut(task.uncut()));
       }
       specs.add(spec.build());
     }
     return specs;
+  }
+
+  private static Blob.Builder blankOf(byte[] payload) {
+    int length = Math.min(payload.length, Limits.INLINE_BLOB);
+    return Blob.newBuilder().setInline(ByteString.copyFrom(new byte[length]));
   }
 
   /** What a grant asks of a worker with this much memory. */
@@ -89,7 +98,7 @@ public final class PlannedJob {
       }
       List<StoredObject> all = inputs.stream().flatMap(List::stream).toList();
       return switch (stage.code()) {
-        case PlanningTask _ -> new PlanningWork(this, stage, inputs, speeds, memoryMb);
+        case PlanningTask _ -> new PlanningWork(this, stage, inputs, speedsOf(grant), memoryMb);
         case PipelineTask task when readsAnExchange(task) ->
             new ExchangeWork(workload, segments, stage, grant, all);
         case PipelineTask task ->
@@ -104,6 +113,17 @@ public final class PlannedJob {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static Speeds speedsOf(Grant grant) {
+    SpeedProfile told = grant.getSpeeds();
+    return new Speeds(
+        told.getLinkBytesPerSecond(),
+        told.getStoreBytesPerSecond(),
+        told.getReadsPerSecond(),
+        told.getWritesPerSecond(),
+        Duration.ofMillis(told.getLatencyMs()),
+        told.getShare());
   }
 
   private static boolean readsAnExchange(PipelineTask task) {

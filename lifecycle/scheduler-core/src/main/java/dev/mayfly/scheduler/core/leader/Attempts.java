@@ -145,6 +145,7 @@ final class Attempts {
   /** A result frees the worker at once, so that its next grant shares the result's log write. */
   void commit(ExecutorProxy proxy, Commit commit) {
     LiveAttempt attempt = proxy.attempt(commit.getLease().getToken());
+    writes.committed(commit.getCheckpoint().getSegmentsList());
     List<StageSpec> plan = commit.getCheckpoint().getPlanList();
     if (attempt != null && !plan.isEmpty() && !room.admit(attempt.lease.task(), plan)) {
       proxy.reportTimeLeft(commit.getTimeLeftMs());

@@ -51,7 +51,7 @@ record Grants(
             .setHasSlack(hasSlack(task))
             .setFastestBytesPerSecond(writes.fastestBytesPerSecond())
             .setQuickestAnswerMs(context.quickestAnswerMs())
-            .setSpeeds(speedsFor(task.job()))
+            .setSpeeds(speedsFor(task))
             .setMayKeepFolders(true)
             .setWhole(!task.canBeCut())
             .setAlone(!task.canBeCut() && task.stage().taskCount() <= FEW_TASKS)
@@ -77,12 +77,19 @@ record Grants(
             && last.spec().getInputsList().contains(stage.index()));
   }
 
-  private SpeedProfile.Builder speedsFor(Job job) {
+  /**
+   * A task that is alone may be planning the next stages, so it hears the rate of reads that the
+   * store has shown.
+   */
+  private SpeedProfile.Builder speedsFor(Task task) {
+    Job job = task.job();
     ClusterSpeeds speeds = context.settings.speeds();
+    long shown = Math.max(1, Math.round(1 / writes.cost().perRead()));
+    boolean alone = task.stage().taskCount() == 1;
     return SpeedProfile.newBuilder()
         .setLinkBytesPerSecond(speeds.linkBytesPerSecond())
         .setStoreBytesPerSecond(speeds.storeBytesPerSecond())
-        .setReadsPerSecond(speeds.readsPerSecond())
+        .setReadsPerSecond(alone ? Math.toIntExact(shown) : speeds.readsPerSecond())
         .setWritesPerSecond(speeds.writesPerSecond())
         .setLatencyMs(speeds.latencyMs())
         .setShare(queue.shareOfCluster(job));

@@ -1,176 +1,226 @@
 package dev.mayfly.scheduler.core.leader.ending;
 
-import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.ending.MergeTimes.Work;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.sharing.StoreCost;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
-import dev.mayfly.scheduler.core.state.Merge;
 import dev.mayfly.scheduler.core.state.Merges;
-import dev.mayfly.scheduler.core.state.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The rest of a merged stage's forecast: when each merge will end, and when the stage's readers
- * will have read what is left.
+ * The rest of a merged stage's forecast: when the store will have passed on its segments, and when
+ * its readers will have read what merges leave of them.
  */
 final class Backlog {
   /** The most of its link that a merge's task fills. */
-  private static final double PART_OF_THE_LINK = 0.6;
+  private static final double PART_OF_THE_LINK = 0.85;
 
   /** What one core merges. With rows of a few bytes, that is the limit. */
-  private static final double ROWS_PER_SECOND = 10e6;
+  private static final double ROWS_PER_SECOND = 7e6;
 
-  /** To grant a merge's task, and to commit it. */
-  static final double START_SECONDS = 0.25;
+  /** Tasks that seem slower than this wait for a full store, which more parts would only fill. */
+  private static final double SLOWEST_PACE = 0.8;
+
+  /** Tasks that could read this part of the store's bytes fill it, with their requests. */
+  private static final double BYTES_AT_A_FULL_STORE = 0.6;
 
   /** Readers run cold code, and the slowest of them counts. */
   private static final double READERS_PACE = 0.5;
 
+  /** The part of the declared requests that a burst gets. */
+  private static final double BURST_PACE = 0.5;
+
+  /** What merging takes of the store, against reading once. The last merges have several parts. */
+  private static final double MERGING_LOAD = 1.4;
+
+  /** About how many tasks will read a part of an open merge's output. */
+  private static final double READS_OF_AN_OUTPUT = 12;
+
   /** What a task passes on for each second of its work, until its stage has written something. */
   private static final double GUESSED_BYTES_PER_SECOND = 100e3;
 
-  /** With less than this to read, the store may idle before new segments reach it. */
+  /** With less than this to do, the store may idle before new segments reach it. */
   private static final double QUEUED_SECONDS = 3;
-
-  /**
-   * A merge that is open, or that could be planned.
-   *
-   * @param unread the bytes that its tasks have yet to read
-   */
-  record Work(@Nullable Merge merge, int inputs, double bytes, double unread, double seconds) {}
 
   /** It is best to wait {@code cutOff} for merges, and the readers then end at {@code end}. */
   record Outcome(double cutOff, double end, List<Work> late) {}
 
   final Merges merges;
+  final Watch merging;
   final Batches batches;
+  final MergeTimes times;
   final WorkerClass worker;
-
-  /** Infinite unless the store has been full. */
-  final double storeRate;
-
-  /** The bytes that a merge's task reads in a second. */
-  final double taskRate;
 
   /** More tasks than this would only wait for the store, or starve the stage. */
   final int most;
-
-  /** What a burst of requests gets of the store's rate, beside the writes that it causes. */
-  final double readsPerSecond;
-
-  /** For how long the stage has had only merges to wait for. */
-  final double waited;
 
   final List<Work> open;
 
   /** The bytes that planned merges have yet to read. */
   final double unread;
 
+  final StoreQueue store;
+
+  /** Until the stage's last segment has been written, and the store could have served all. */
+  final double horizon;
+
   private final Forecast source;
-  private final LeaderContext context;
+  private final ClusterSpeeds speeds;
   private final WriteAdmission writes;
+  private final StoreCost cost;
   private final Readers readers;
+  private final double underWay;
+
+  /** In the last segments of the tasks that are running. */
+  private final double bytesToCome;
 
   Backlog(
       Forecast source,
       Merges merges,
-      StagePace ofMerges,
+      Watch merging,
       LeaderContext context,
       Executors executors,
       WriteAdmission writes) {
     this.source = source;
+    this.merging = merging;
     this.merges = merges;
-    this.context = context;
     this.writes = writes;
-    ClusterSpeeds speeds = context.settings.speeds();
+    speeds = context.settings.speeds();
+    cost = writes.cost();
     int slots = context.settings.slots();
-    storeRate = writes.storeBytesPerSecond();
     // A narrow stage would have the usual number of segments only near its end.
     int width = Math.min(slots, source.stage.taskCount());
     batches = new Batches(merges, storeIsSlow() ? width : Integer.MAX_VALUE);
     worker = context.classes.of(merges.stage());
     double byCore = ROWS_PER_SECOND * Math.min(1, worker.cores()) * batches.bytesPerRow();
-    double free =
-        Math.min(storeRate, Math.min(byCore, PART_OF_THE_LINK * speeds.linkBytesPerSecond()));
-    taskRate = ofMerges.speed() > 0 ? Math.min(free, ofMerges.speed()) : free;
-    int byFleet = Math.max(slots / 4, slots - source.stage.leases().size());
-    most = (int) Math.max(1, Math.min(byFleet, 2.5 * storeRate / free));
+    double byLink = PART_OF_THE_LINK * speeds.linkBytesPerSecond();
+    double free = Math.min(1 / cost.perByte(), Math.min(byCore, byLink));
+    double seen = merging.pace.speed() > 0 ? merging.pace.speed() : free;
     long sinceEndMs = Math.max(0, context.wallMs() - source.stage.lastEndedAtMs());
-    waited = source.allFinished() ? (double) sinceEndMs / 1000 : 0;
-    open = merges.open().stream().map(merge -> workOf(merge, executors)).toList();
+    double waited = source.allFinished() ? (double) sinceEndMs / 1000 : 0;
+    times =
+        new MergeTimes(
+            batches, Math.clamp(seen, SLOWEST_PACE * free, free), waited, context.nowMs());
+    int byFleet = Math.max(slots / 4, slots - source.stage.leases().size());
+    double byStore = Math.ceil(BYTES_AT_A_FULL_STORE / cost.perByte() / free) + 1;
+    most = (int) Math.max(1, Math.min(byFleet, byStore));
+    open = merges.open().stream().map(merge -> times.of(merge, executors)).toList();
     unread = open.stream().mapToDouble(Work::unread).sum();
-    readsPerSecond = READERS_PACE * speeds.readsPerSecond();
+    bytesToCome = Double.isFinite(source.even) ? source.sum(this::lastBytesOf) : 0;
+    underWay = secondsUnderWay();
+    store = StoreQueue.of(underWay + toMerge(batches.left(), (double) batches.bytes()), arrivals());
+    horizon = Math.min(Math.max(source.end, store.drained()), Integer.MAX_VALUE);
     readers =
         new Readers(
             slots,
             merges.stage().spec().getMerges().getMostParts(),
             READERS_PACE * free,
-            READERS_PACE * storeRate,
-            readsPerSecond,
+            1 / cost.perByte(),
+            Math.min(BURST_PACE * speeds.readsPerSecond(), 1 / cost.perRead()),
             batches.mergedBytes());
   }
 
-  private Work workOf(Merge merge, Executors executors) {
-    double left = 0;
+  /** What the store has to do for the saves that were asked for, and for the open merges. */
+  private double secondsUnderWay() {
     double seconds = 0;
-    for (Task task : merge.tasks()) {
-      LiveAttempt attempt = task.lease() == null ? null : executors.holder(task.lease()).attempt();
-      if (attempt != null) {
-        double own = 1000 * attempt.headway.pace().weight();
-        // A start says little of the pace.
-        boolean young = source.secondsSince(attempt.startedAtMs) < 2;
-        double speed = young || own == 0 ? Math.max(own, taskRate) : own;
-        double reading = attempt.headway.secondsLeft(speed, context.nowMs());
-        // The wait so far counts against it, so one that falls behind costs at most what it saves.
-        double awaited = Math.min(waited, source.secondsSince(attempt.startedAtMs));
-        seconds = Math.max(seconds, START_SECONDS + reading + awaited);
-        left += task.weightOf(task.end() - attempt.headway.position());
-      } else if (!task.finished()) {
-        seconds = Math.max(seconds, START_SECONDS + task.weightLeft() / taskRate + waited);
-        left += task.weightLeft();
-      }
+    for (Work work : open) {
+      double reads = work.parts() * work.inputs() * work.unread() / Math.max(1, work.bytes());
+      double output = batches.outputOf(work.bytes());
+      seconds +=
+          cost.toWrite(work.parts(), output)
+              + cost.toRead(reads + READS_OF_AN_OUTPUT, work.unread() + output);
     }
-    return new Work(
-        merge, merge.inputs().size(), (double) Batches.bytesOf(merge.inputs()), left, seconds);
+    return seconds
+        + source.sum(
+            each ->
+                each.savedOrAskedAtMs() > each.savedAtMs()
+                    ? toPassOn(bytesAfter(source.secondsSince(each.savedAtMs())))
+                    : 0);
   }
 
-  Work workOf(List<ObjectRef> batch, int parts) {
-    double bytes = (double) Batches.bytesOf(batch);
-    double seconds = START_SECONDS + (bytes + batches.outputOf(bytes)) / parts / taskRate;
-    return new Work(null, batch.size(), bytes, bytes, seconds);
+  private List<StoreQueue.Arrival> arrivals() {
+    List<StoreQueue.Arrival> arrivals = new ArrayList<>();
+    if (Double.isFinite(source.even)) {
+      double standsFor = (double) source.running / Math.max(1, source.sample.size());
+      for (LiveAttempt each : source.sample) {
+        arrivals.add(new StoreQueue.Arrival(endOf(each), standsFor * toPassOn(lastBytesOf(each))));
+      }
+      double waiting = source.waiting.size() * toPassOn(bytesAfter(source.even));
+      arrivals.add(new StoreQueue.Arrival(source.even, waiting));
+    }
+    return arrivals;
+  }
+
+  /** One that would end later than the others may be split. */
+  private double endOf(LiveAttempt attempt) {
+    return Math.min(source.even, source.secondsLeft(attempt));
+  }
+
+  private double lastBytesOf(LiveAttempt attempt) {
+    return bytesAfter(source.secondsSince(attempt.savedOrAskedAtMs()) + endOf(attempt));
+  }
+
+  private double toPassOn(double bytesOfASegment) {
+    return cost.toWrite(1, bytesOfASegment) + toMerge(1, bytesOfASegment);
+  }
+
+  private double toMerge(double segments, double bytes) {
+    return MERGING_LOAD * cost.toRead(segments, bytes);
   }
 
   /** Few writers may never fill a slow store, so its rate can stay unknown. */
   boolean storeIsSlow() {
     double fastest = (double) writes.fastestBytesPerSecond();
-    return Double.isFinite(writes.storeBytesPerSecond())
-        || (fastest > 0 && fastest < context.settings.speeds().linkBytesPerSecond() / 5);
+    return cost.perByte() > 0 || (fastest > 0 && fastest < speeds.linkBytesPerSecond() / 5);
   }
 
-  /** What all merges together can read in a second. */
+  /** What all merges together can read in a second, while as much is written. */
   double rate() {
-    return Math.min(storeRate, most * taskRate);
+    return Math.min(0.5 / cost.perByte(), most * times.taskRate());
   }
 
-  /** The segments that the stage has now, if no open merge ends. */
-  int segments() {
-    return merges.free().size() + open.stream().mapToInt(Work::inputs).sum();
+  /** For the segments of the stage's own tasks. */
+  MergeShapes shapesOfFresh() {
+    return shapes(
+        batches.fresh.size() + source.running,
+        (double) Batches.bytesOf(batches.fresh) + bytesToCome);
   }
 
-  /** A checkpoint adds to the bytes, so it is worth asking for only if the store keeps up. */
+  /** For those that merges write. */
+  MergeShapes shapesOfMerged() {
+    double coming = open.stream().mapToDouble(each -> batches.outputOf(each.bytes())).sum();
+    return shapes(
+        batches.countOf(batches.merged) + open.size(),
+        (double) Batches.bytesOf(batches.merged) + coming);
+  }
+
+  private MergeShapes shapes(double segments, double bytes) {
+    int parts = Math.min(Limits.MERGE_PARTS, merges.stage().spec().getMerges().getMostParts());
+    return new MergeShapes(
+        segments,
+        bytes,
+        times.taskRate(),
+        batches.outputOf(bytes),
+        horizon,
+        store.work(),
+        cost,
+        parts);
+  }
+
+  /** A checkpoint adds to the store's work, so it is worth asking for only if that would idle. */
   int roomForFlushes() {
-    double queued =
-        (unread + (double) batches.bytes()) / storeRate + batches.left() / readsPerSecond;
-    return unread <= storeRate * QUEUED_SECONDS && 2 * queued < source.even
-        ? Math.min(writes.room(), context.settings.speeds().writesPerSecond() / 8)
-        : 0;
+    double fit = store.slack() / toPassOn(bytesToCome / Math.max(1, source.running));
+    return underWay > QUEUED_SECONDS
+        ? 0
+        : (int) Math.min(Math.ceil(fit), Math.min(writes.room(), speeds.writesPerSecond() / 8));
   }
 
   /** What an attempt passes on after so many seconds of work. */
@@ -189,7 +239,7 @@ final class Backlog {
   double secondsForALastByte(double bytesEach) {
     double all = bytesEach * source.slots;
     double reading = readers.seconds(source.slots, all) - readers.seconds(source.slots, all / 2);
-    return 1 / Math.min(storeRate, source.slots * taskRate) + 2 * reading / all;
+    return Math.max(cost.perByte(), 1 / (source.slots * times.taskRate())) + 2 * reading / all;
   }
 
   /**
@@ -197,7 +247,7 @@ final class Backlog {
    * writes have shown it to be either quick or full.
    */
   OptionalDouble secondsForARound(double bytesEach) {
-    return Double.isFinite(storeRate) || (writes.fastestBytesPerSecond() > 0 && !storeIsSlow())
+    return cost.perByte() > 0 || (writes.fastestBytesPerSecond() > 0 && !storeIsSlow())
         ? OptionalDouble.of(source.slots * writes.storeSecondsForASegment(bytesEach))
         : OptionalDouble.empty();
   }
@@ -207,10 +257,11 @@ final class Backlog {
     List<Work> all = new ArrayList<>(open);
     all.addAll(further);
     all.sort(Comparator.comparingDouble(Work::seconds));
-    double segments = segments();
+    double segments =
+        batches.countOf(merges.free()) + open.stream().mapToDouble(Work::inputs).sum();
     double bytes =
         (double) Batches.bytesOf(merges.free()) + open.stream().mapToDouble(Work::bytes).sum();
-    double own = Math.min(source.end, Integer.MAX_VALUE);
+    double own = source.allFinished() ? 0 : horizon;
     double read = 0;
     double at = own;
     Outcome best = new Outcome(own, own + readers.seconds(segments, bytes), all);

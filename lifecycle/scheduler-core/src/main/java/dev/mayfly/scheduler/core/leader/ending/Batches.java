@@ -6,9 +6,16 @@ import dev.mayfly.proto.SavedMerge;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.core.state.Merge;
 import dev.mayfly.scheduler.core.state.Merges;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Which of a stage's free segments are worth merging, by what its merges so far have written. It
@@ -32,7 +39,30 @@ final class Batches {
 
   private static final int LEAST_SEGMENTS = 20;
 
-  private final List<ObjectRef> candidates;
+  /** So few are merged only when there is no time to wait for more. */
+  private static final int FEWEST_SEGMENTS = 8;
+
+  /** Segments for one merge, and the shapes that suit their kind. */
+  record Batch(List<ObjectRef> segments, MergeShapes shapes) {}
+
+  /**
+   * When a batch that is not full is worth merging.
+   *
+   * @param readable the bytes that merges can read before the stage ends
+   * @param sure the most bytes that may be left unmerged, should the store be slow
+   * @param tooMany whether the stage's readers would need a level of mergers anyway
+   * @param tableRows the groups that one task can hold
+   */
+  record Terms(double readable, double sure, boolean tooMany, double tableRows) {}
+
+  /** The free segments that no batch has taken, oldest first, by who wrote them. */
+  final Deque<ObjectRef> fresh = new ArrayDeque<>();
+
+  final Deque<ObjectRef> merged = new ArrayDeque<>();
+
+  /** The part of all keys that each of the merges' segments holds. */
+  private final Map<String, Double> spans = new HashMap<>();
+
   private final long candidateBytes;
   private final boolean shrinks;
   private final int leastSegments;
@@ -50,7 +80,6 @@ final class Batches {
   private long largestOutputBytes;
   private int done;
   private int failed;
-  private int taken;
 
   /** With {@code fewSegments}, a merge may begin although it has fewer than are usual. */
   Batches(Merges merges, int fewSegments) {
@@ -60,6 +89,7 @@ final class Batches {
       failed += merge.state() == SavedMerge.State.FAILED ? 1 : 0;
       if (merge.state() == SavedMerge.State.DONE) {
         done++;
+        merge.outputs().forEach(each -> spans.put(each.getKey(), 1.0 / merge.tasks().size()));
         outputBytes = bytesOf(merge.outputs());
         largestOutputBytes = Math.max(largestOutputBytes, outputBytes);
         outputRows = rowsOf(merge.outputs());
@@ -67,7 +97,7 @@ final class Batches {
         writtenRows -= outputRows;
         writtenSegments -= merge.outputs().size();
         countWritten(merge.inputs());
-        double enough = merge.inputs().size() < LEAST_SEGMENTS ? SHRINKING_OF_FEW : SHRINKING;
+        double enough = countOf(merge.inputs()) < LEAST_SEGMENTS ? SHRINKING_OF_FEW : SHRINKING;
         shrank |= (double) bytesOf(merge.inputs()) >= enough * (double) outputBytes;
       }
     }
@@ -76,11 +106,21 @@ final class Batches {
     MergeSpec spec = merges.stage().spec().getMerges();
     shrinks = spec.getShrinks() && (shrank || done == 0);
     // Code that fails on one batch will probably fail on the next.
-    candidates =
+    List<ObjectRef> candidates =
         merges.free().stream()
             .filter(each -> failed <= done / 4 && (shrinks || each.getSize() < SMALL_BYTES))
             .toList();
     candidateBytes = bytesOf(candidates);
+    candidates.forEach(each -> (spans.containsKey(each.getKey()) ? merged : fresh).add(each));
+  }
+
+  /** All the parts that one merge wrote count as one, since a reader needs only its own. */
+  double countOf(Collection<ObjectRef> segments) {
+    return segments.stream().mapToDouble(this::spanOf).sum();
+  }
+
+  private double spanOf(ObjectRef segment) {
+    return spans.getOrDefault(segment.getKey(), 1.0);
   }
 
   static long bytesOf(Collection<ObjectRef> segments) {
@@ -135,8 +175,8 @@ final class Batches {
   }
 
   /** How many segments no batch has taken. */
-  int left() {
-    return candidates.size() - taken;
+  double left() {
+    return fresh.size() + countOf(merged);
   }
 
   long bytes() {
@@ -149,47 +189,64 @@ final class Batches {
   }
 
   /**
-   * Takes the oldest segments, as many as a grant can list, or none if they are not worth it yet.
-   *
-   * @param readable the bytes that merges can read before the stage ends
-   * @param sure the most bytes that may be left unmerged, should the store be slow
-   * @param inTime the most bytes that one merge can read in good time
-   * @param tooMany whether the stage's readers would need a level of mergers anyway
+   * Takes the segments for one more merge, if that is worth while yet. What merges wrote is much
+   * larger than the rest and wants more parts, so it is merged apart if there is enough of it.
    */
-  List<ObjectRef> next(double readable, double sure, double inTime, boolean tooMany) {
+  Optional<Batch> next(MergeShapes ofFresh, MergeShapes ofMerged, Terms terms) {
+    boolean fewFresh = fresh.size() < LEAST_SEGMENTS;
+    if (fewFresh && bytesOf(merged) > bytesOf(fresh)) {
+      return take(Stream.concat(merged.stream(), fresh.stream()), ofMerged, terms, false);
+    }
+    // A few large segments would make a merge of small ones end late.
+    Stream<ObjectRef> added = ofFresh.isPressed() ? Stream.empty() : merged.stream();
+    return take(merged.stream(), ofMerged, terms, true)
+        .or(() -> take(Stream.concat(fresh.stream(), added), ofFresh, terms, false));
+  }
+
+  /** Takes the first of these segments, and no more than a grant can list. */
+  private Optional<Batch> take(
+      Stream<ObjectRef> offered, MergeShapes shapes, Terms terms, boolean onlyIfFull) {
     List<ObjectRef> batch = new ArrayList<>();
     int room = Limits.INLINE_LISTS;
     double least = LEAST_GAIN * (double) outputBytes;
-    long bytes = 0;
-    for (ObjectRef segment : candidates.subList(taken, candidates.size())) {
+    double enough = Math.max(least, shapes.bestBytes());
+    double bytes = 0;
+    double count = 0;
+    double rows = 0;
+    boolean full = false;
+    for (Iterator<ObjectRef> each = offered.iterator(); each.hasNext(); ) {
+      ObjectRef segment = each.next();
       // Eight bytes cover what a list puts around it.
       room -= segment.getSerializedSize() + 8;
       // A bundle counts as its segments would, so that a merge gets no more of them.
       room -= Math.clamp(segment.getBundle().getLength(), 0, Limits.INLINE_LISTS / 3);
-      if (room < 0 || isLong(batch, bytes, Math.max(least, inTime))) {
+      full |= room < 0;
+      if (full) {
         break;
       }
       batch.add(segment);
-      bytes += segment.getSize();
+      bytes += (double) segment.getSize();
+      count += spanOf(segment);
+      rows += (double) segment.getRows();
+      // Parts that are added only to hold its groups would multiply its requests.
+      boolean fillsATable = onTrial() && rows >= SHRINKING * terms.tableRows();
+      full = fillsATable && count >= LEAST_SEGMENTS;
+      full |= bytes >= enough && Math.round(count) >= FEWEST_SEGMENTS;
     }
-    boolean full = room < 0 || isLong(batch, bytes, Math.max(least, inTime));
     // With a quick store, the sooner the trial is over the better.
-    boolean trialIsUrgent = onTrial() && Double.isInfinite(sure);
+    boolean trialIsUrgent = onTrial() && Double.isInfinite(terms.sure());
     double wanted =
         Math.clamp(
-            Math.min(trialIsUrgent ? 0 : readable / 5, sure),
+            Math.min(trialIsUrgent ? 0 : terms.readable() / 5, terms.sure()),
             least,
             (double) PATIENT_GAIN * (double) outputBytes);
-    boolean worthIt =
-        shrinks ? (tooMany || readable >= least) && (full || (double) bytes >= wanted) : tooMany;
-    if (!worthIt || batch.size() < (full ? 2 : leastSegments)) {
-      return List.of();
+    boolean hasTime = terms.tooMany() || (shrinks && terms.readable() >= least);
+    boolean large = count >= leastSegments && (!shrinks || bytes >= wanted);
+    boolean due = shapes.isPressed() && count >= FEWEST_SEGMENTS;
+    if (!hasTime || batch.size() < 2 || !(full || (!onlyIfFull && (large || due)))) {
+      return Optional.empty();
     }
-    taken += batch.size();
-    return batch;
-  }
-
-  private static boolean isLong(List<ObjectRef> batch, long bytes, double mostBytes) {
-    return (double) bytes >= mostBytes && batch.size() >= 2 * LEAST_GAIN;
+    batch.forEach(each -> (spans.containsKey(each.getKey()) ? merged : fresh).remove());
+    return Optional.of(new Batch(batch, shapes));
   }
 }

@@ -150,7 +150,7 @@ public final class Decision {
       Merges merges = stage.stage.merges();
       if (merges != null) {
         stage.backlog =
-            new Backlog(stage, merges, watch(merges.stage()).pace, context, executors, writes);
+            new Backlog(stage, merges, watch(merges.stage()), context, executors, writes);
       }
     }
     return whole;
@@ -233,6 +233,8 @@ public final class Decision {
       if (stage.merges() != null && stage.finishedCount() == stage.taskCount()) {
         scanned.add(stage);
       }
+    } else if (task.merge() != null) {
+      watch.restarted.add(task);
     } else if (ending != Ending.YIELDED && stage.spec().getMinSplit() > 0 && task.runnable()) {
       returned.add(stage);
     }

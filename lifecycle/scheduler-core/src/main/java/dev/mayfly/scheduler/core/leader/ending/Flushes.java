@@ -47,7 +47,7 @@ final class Flushes implements Estimator {
         Reason.SPARES_THE_READERS,
         attempt.lease.task(),
         spared * backlog.secondsForALastByte(atOnce),
-        2 * repeated / backlog.taskRate,
+        2 * repeated / backlog.times.taskRate(),
         () -> attempt.holder.requestCheckpoint(List.of()));
   }
 

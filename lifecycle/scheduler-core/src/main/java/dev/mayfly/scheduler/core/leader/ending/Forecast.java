@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Forecast {
   private static final double QUICK_START_SECONDS = 1.5;
 
+  /** To pack a segment and write it, at a store with room. */
+  private static final double LAST_WRITE_SECONDS = 1;
+
   final JobForecast job;
   final Watch watch;
   final Stage stage;
@@ -73,7 +76,11 @@ final class Forecast {
             ? 0
             : sample.stream().mapToDouble(this::secondsLeft).max().orElse(0);
     soonest = Math.max(even, longest);
-    end = allFinished() ? 0 : soonest + pace.moveSeconds();
+    // The store's queue has a forecast of its own where segments are merged.
+    double lastWrite =
+        Math.min(
+            pace.moveSeconds(), stage.merges() == null ? Double.MAX_VALUE : LAST_WRITE_SECONDS);
+    end = allFinished() ? 0 : soonest + lastWrite;
   }
 
   private double unheldSeconds() {
@@ -90,7 +97,17 @@ final class Forecast {
 
   /** The stage delays its job only if it ends later than this, or than {@link #even}. */
   double due() {
-    return Math.max(even, job.neededAt(stage));
+    return Math.max(even + grace(), job.neededAt(stage));
+  }
+
+  /**
+   * A task may end this long after the even finish, since the store will still be busy with the
+   * others' segments. It is half of that time, which leaves the rest for the tasks that do.
+   */
+  double grace() {
+    return backlog == null || !Double.isFinite(even)
+        ? 0
+        : Math.max(0, backlog.store.drained() - even - LAST_WRITE_SECONDS) / 2;
   }
 
   /**

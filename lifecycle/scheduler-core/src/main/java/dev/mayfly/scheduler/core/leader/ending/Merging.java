@@ -3,38 +3,38 @@ package dev.mayfly.scheduler.core.leader.ending;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PlanMerge;
-import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.ending.MergeTimes.Work;
 import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.sharing.ReadBudget;
 import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Merge;
 import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Offers just enough merges to keep up with a stage, each short enough to end before it does. Once
- * the stage's own tasks have finished, it offers to drop those that are not worth waiting for. If
- * the log is slow it may repeat a record, which is refused.
+ * Offers just enough merges to keep up with a stage, each short enough to end with it. Once the
+ * stage's own tasks have finished, it offers to drop those that are not worth waiting for. If the
+ * log is slow it may repeat a record, which is refused.
  */
 record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) implements Estimator {
   /** A worker's table holds this many groups of about 100 bytes for each of its megabytes. */
   private static final double ROWS_PER_MB = 4000;
 
-  /**
-   * A merge's tasks should take this long at most, since each keeps a task of the stage waiting.
-   */
-  private static final double LONGEST_PART_SECONDS = 6;
+  /** What a slot loses if its task gives way to a merge: a checkpoint, and two starts. */
+  private static final double YIELD_SECONDS = 1.5;
 
-  private static final double SHORTEST_PART_SECONDS = 1.5;
+  /** The count of groups is a guess, so a table may be this much too small. */
+  private static final double TABLE_TO_SPARE = 0.2;
 
-  /** A task reads at least this much of each segment, to be worth its request. */
-  private static final long LEAST_READ_BYTES = 512 << 10;
+  /** No merge is planned once a stage has waited this many times what its readers would take. */
+  private static final int LONGEST_WAIT = 4;
 
   /** The planner adds a level of mergers rather than have its readers make more requests. */
   private static final int DIRECT_READS = 3072;
@@ -44,7 +44,7 @@ record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) impleme
 
   private static final int SLOTS_FOR_A_TRIAL = 50;
 
-  private record Planned(PlanMerge plan, Backlog.Work work) {}
+  private record Planned(PlanMerge plan, Work work) {}
 
   @Override
   public void offer(Forecast stage, Consumer<Option> options) {
@@ -52,92 +52,136 @@ record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) impleme
     if (backlog == null) {
       return;
     }
-    double bytes = backlog.unread + (double) backlog.batches.bytes();
-    int wanted =
-        Math.clamp((long) Math.ceil(bytes / backlog.taskRate / horizon(stage)), 1, backlog.most);
     Backlog.Outcome now = backlog.outcomeWith(List.of());
-    if (stage.allFinished() && !now.late().isEmpty()) {
-      offerDrops(now, options);
-    } else if (backlog.waited < 2 * (now.end() - now.cutOff())) {
-      // Without that bound, merges that are dropped could be planned again for ever.
-      offerRound(possibleMerges(stage, backlog, 2 * wanted), backlog, now, options);
+    // Without that bound, merges that are dropped could be planned again for ever.
+    boolean mayPlan = backlog.times.waited() < LONGEST_WAIT * (now.end() - now.cutOff());
+    List<Planned> possible = mayPlan ? possibleMerges(stage, backlog) : List.of();
+    Backlog.Outcome with = backlog.outcomeWith(possible.stream().map(Planned::work).toList());
+    if (stage.allFinished()) {
+      offerDrops(with, options);
     }
+    offerRestarts(backlog, options);
+    int wanted = tasksWanted(stage, backlog);
+    // On a full fleet, some wait for the slots that come free.
+    int room =
+        (stage.spare > 0 ? wanted : 2 * wanted)
+            - backlog.open.stream().mapToInt(Work::reading).sum();
+    List<Planned> inTime =
+        possible.stream().filter(each -> each.work().seconds() <= with.cutOff()).toList();
+    offerRound(stage, inTime, room, now.end() - with.end(), options);
     makeRoom(stage, backlog, wanted);
   }
 
+  private static int tasksWanted(Forecast stage, Backlog backlog) {
+    double bytes = backlog.unread + (double) backlog.batches.bytes();
+    double toKeepUp = Math.ceil(bytes / backlog.times.taskRate() / secondsToCatchUp(stage));
+    return Math.clamp(Math.max((long) toKeepUp, stage.spare), 1, backlog.most);
+  }
+
   /** The time in which the backlog should be merged. */
-  private static double horizon(Forecast stage) {
+  private static double secondsToCatchUp(Forecast stage) {
     return Math.clamp(stage.even / 8, 0.5, 60);
   }
 
-  private static double partSeconds(Forecast stage) {
-    return Math.clamp(stage.end / 2, SHORTEST_PART_SECONDS, LONGEST_PART_SECONDS);
-  }
-
   private void offerDrops(Backlog.Outcome outcome, Consumer<Option> options) {
-    for (Backlog.Work late : outcome.late()) {
-      Merge merge = Objects.requireNonNull(late.merge());
-      options.accept(
-          new Option(
-              Action.DROP_MERGE,
-              Reason.SLOWER_THAN_THE_READERS,
-              merge.tasks().getFirst(),
-              Math.max(0, late.seconds() - outcome.cutOff()),
-              -late.seconds() - Backlog.START_SECONDS,
-              () -> {
-                context.dropMerge(merge.tasks().getFirst(), false);
-                return true;
-              }));
+    for (Work late : outcome.late()) {
+      if (late.merge() != null) {
+        options.accept(
+            drop(late, Reason.SLOWER_THAN_THE_READERS, late.seconds() - outcome.cutOff()));
+      }
     }
   }
 
-  /** One merge that outlasts its stage gains too little by itself, so all are offered together. */
+  /** A long merge that must start again would end late. Its segments can go to quicker ones. */
+  private void offerRestarts(Backlog backlog, Consumer<Option> options) {
+    double quickest = 2 * MergeTimes.START_SECONDS + backlog.shapesOfFresh().seconds();
+    double anew = Math.max(backlog.horizon, quickest);
+    Predicate<Task> setBack =
+        task ->
+            !task.finished() && (task.backup() != null || backlog.merging.restarted.contains(task));
+    for (Work work : backlog.open) {
+      if (work.seconds() > anew
+          && Objects.requireNonNull(work.merge()).tasks().stream().anyMatch(setBack)) {
+        options.accept(drop(work, Reason.WOULD_END_LATE, work.seconds() - anew));
+      }
+    }
+  }
+
+  private Option drop(Work work, Reason reason, double gain) {
+    Task first = Objects.requireNonNull(work.merge()).tasks().getFirst();
+    return new Option(
+        Action.DROP_MERGE,
+        reason,
+        first,
+        Math.max(0, gain),
+        -work.seconds() - MergeTimes.START_SECONDS,
+        () -> {
+          context.dropMerge(first, false);
+          return true;
+        });
+  }
+
+  /**
+   * One merge that outlasts its stage gains too little by itself, so all are judged together. The
+   * first are planned, up to about {@code room} tasks.
+   */
   private void offerRound(
-      List<Planned> possible, Backlog backlog, Backlog.Outcome without, Consumer<Option> options) {
-    Backlog.Outcome with = backlog.outcomeWith(possible.stream().map(Planned::work).toList());
-    List<Planned> round =
-        possible.stream().filter(each -> each.work().seconds() <= with.cutOff()).toList();
+      Forecast stage, List<Planned> all, int room, double gain, Consumer<Option> options) {
+    List<PlanMerge> round = new ArrayList<>();
+    double price = 0;
+    int tasks = 0;
+    for (Planned each : all) {
+      if (tasks < room) {
+        round.add(each.plan());
+      }
+      tasks += each.work().parts();
+      price += each.work().parts() * (each.work().seconds() - MergeTimes.START_SECONDS);
+    }
     if (round.isEmpty()) {
       return;
     }
+    price += YIELD_SECONDS * Math.clamp((long) Math.min(room, tasks) - stage.spare, 0, tasks);
     options.accept(
         new Option(
             Action.MERGE,
             Reason.SPARES_THE_READERS,
             null,
-            without.end() - with.end(),
-            round.stream().mapToDouble(each -> each.work().bytes()).sum() / backlog.taskRate,
+            gain,
+            price,
             () -> {
-              round.forEach(
-                  each -> context.propose(LogRecord.newBuilder().setPlanMerge(each.plan())));
+              round.forEach(each -> context.propose(LogRecord.newBuilder().setPlanMerge(each)));
               return true;
             }));
   }
 
-  private List<Planned> possibleMerges(Forecast stage, Backlog backlog, int wantedTasks) {
+  private List<Planned> possibleMerges(Forecast stage, Backlog backlog) {
     Batches batches = backlog.batches;
     // The stage's readers take this many segments at once.
     int few = DIRECT_READS / Math.min(context.settings.slots(), 64);
-    double inTime = backlog.taskRate * Math.max(SHORTEST_PART_SECONDS, stage.end / 2);
+    MergeShapes ofFresh = backlog.shapesOfFresh();
+    MergeShapes ofMerged = backlog.shapesOfMerged();
     int mostOpen =
         batches.onTrial()
             ? Math.max(LEAST_ON_TRIAL, stage.slots / SLOTS_FOR_A_TRIAL)
             : Integer.MAX_VALUE;
     List<Planned> possible = new ArrayList<>();
     int tasks = openTasks(backlog);
-    while (tasks < wantedTasks && backlog.open.size() + possible.size() < mostOpen) {
-      List<ObjectRef> batch =
-          batches.next(
-              backlog.rate() * stage.end,
+    while (backlog.open.size() + possible.size() < mostOpen) {
+      Batches.Terms terms =
+          new Batches.Terms(
+              backlog.rate() * backlog.horizon,
               sureToMove(stage, backlog),
-              inTime,
-              batches.left() + tasks > few);
-      if (batch.isEmpty()) {
+              batches.left() + tasks > few,
+              ROWS_PER_MB * backlog.worker.memoryMb());
+      Batches.Batch next = batches.next(ofFresh, ofMerged, terms).orElse(null);
+      if (next == null) {
         break;
       }
-      int parts = partsOf(batch, stage, backlog);
+      List<ObjectRef> batch = next.segments();
+      int parts = partsOf(next, backlog);
       possible.add(
-          new Planned(planOf(batch, parts, backlog.merges.stage()), backlog.workOf(batch, parts)));
+          new Planned(
+              planOf(batch, parts, backlog.merges.stage()), backlog.times.of(batch, parts)));
       tasks += parts;
     }
     return possible;
@@ -166,25 +210,13 @@ record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) impleme
         .build();
   }
 
-  private static int allowedParts(Backlog backlog) {
-    return Math.min(Limits.MERGE_PARTS, backlog.merges.stage().spec().getMerges().getMostParts());
-  }
-
-  /** More parts end sooner, and each reads from every segment. */
-  private int partsOf(List<ObjectRef> batch, Forecast stage, Backlog backlog) {
-    double bytes = (double) Batches.bytesOf(batch);
-    double byTime = Math.rint(bytes / backlog.taskRate / partSeconds(stage));
-    // If all segments to come were read so, their requests should take no longer than a part does.
-    double toCome = backlog.merges.free().size() + stage.running;
-    double byRequests =
-        Math.min(
-            bytes / batch.size() / LEAST_READ_BYTES,
-            Math.sqrt(bytes / backlog.taskRate * backlog.readsPerSecond / toCome));
+  private static int partsOf(Batches.Batch batch, Backlog backlog) {
+    double byTime = batch.shapes().partsFor((double) Batches.bytesOf(batch.segments()));
     // A task whose table fills passes its groups on several times, and the merge gains nothing.
-    double byMemory = backlog.batches.rowsToHold(batch) / ROWS_PER_MB / backlog.worker.memoryMb();
-    double wanted =
-        Math.max(byMemory, Math.min(backlog.most, Math.min(byTime, Math.floor(byRequests))));
-    return Math.clamp((long) Math.ceil(wanted), 1, allowedParts(backlog));
+    double byMemory =
+        backlog.batches.rowsToHold(batch.segments()) / ROWS_PER_MB / backlog.worker.memoryMb();
+    double wanted = Math.max(byMemory - TABLE_TO_SPARE, Math.min(backlog.most, byTime));
+    return Math.clamp((long) Math.ceil(wanted), 1, batch.shapes().mostParts());
   }
 
   /** The task that is furthest ahead gives up its slot, since it would idle at the end. */

@@ -16,8 +16,8 @@ record Readers(
     double storeRate,
     double readsPerSecond,
     double mergedBytes) {
-  /** To start a level of mergers, to wait for the last of them, and to plan the next stage. */
-  private static final double LEVEL_SECONDS = 2;
+  /** To start a level of mergers, and to wait for the last of them. */
+  private static final double LEVEL_SECONDS = 1.2;
 
   /** A row of the result takes about this many times as long as one that is only merged. */
   private static final int RESULT_WEIGHT = 4;

@@ -18,8 +18,10 @@ final class RemedyBudget {
   /** A remedy wastes about one slot at worst, so this bounds their share of the bill. */
   private static final double SHARE_OF_SLOTS = 0.03;
 
+  private record Tries(int count, long position) {}
+
   private final double allowance;
-  private final Map<Task, Integer> tries = new HashMap<>();
+  private final Map<Task, Tries> tries = new HashMap<>();
 
   /** For each task that has not run well since, its leases and their doubt at the last remedy. */
   private final Map<Task, Map<Lease, Long>> open = new HashMap<>();
@@ -38,7 +40,7 @@ final class RemedyBudget {
       return true;
     }
     // A second silence is as likely to be bad luck as the task's doing.
-    int tried = Math.max(0, tries.getOrDefault(lease.task(), 0) - (harmless ? 1 : 0));
+    int tried = Math.max(0, triesAt(lease.task()) - (harmless ? 1 : 0));
     if ((double) doubt.ms() < LEAST_DOUBT_MS * Math.pow(4, tried)) {
       return false;
     }
@@ -57,7 +59,16 @@ final class RemedyBudget {
     boolean first =
         open.computeIfAbsent(lease.task(), _ -> new HashMap<>()).put(lease, doubt.ms()) == null;
     openLeases += first ? 1 : 0;
-    tries.merge(lease.task(), first || !isHarmless(action, doubt) ? 1 : 0, Integer::sum);
+    tries.put(
+        lease.task(),
+        new Tries(
+            triesAt(lease.task()) + (first || !doubt.silent() ? 1 : 0), lease.task().position()));
+  }
+
+  /** Trouble that the task has got past says nothing of the next. */
+  private int triesAt(Task task) {
+    Tries earlier = tries.get(task);
+    return earlier == null || task.position() > earlier.position() ? 0 : earlier.count();
   }
 
   /** The task runs well, or has finished. */

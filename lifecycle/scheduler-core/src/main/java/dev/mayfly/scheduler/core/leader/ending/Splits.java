@@ -72,7 +72,7 @@ record Splits(LeaderContext context, Placement placement, WriteAdmission writes)
     int vacant = stage.slots - stage.running;
     // While tasks wait beside vacant slots, workers are still starting, and speeds say little.
     boolean starting = vacant > 1 && !stage.waiting.isEmpty() && stage.stage.finishedCount() == 0;
-    double notice = 1.5 * stage.pace.moveSeconds();
+    double notice = 1.5 * (stage.backlog == null ? stage.pace.moveSeconds() : stage.startSeconds());
     return (starting ? 0 : vacant) + stage.count(each -> stage.secondsLeft(each) <= notice);
   }
 
@@ -85,7 +85,7 @@ record Splits(LeaderContext context, Placement placement, WriteAdmission writes)
     // Pieces leave the finish uneven by half their length, and each is one more segment of about
     // half the usual size. At this length, the sum of the two delays is least.
     double balanced = Math.sqrt(idle * writes.storeSecondsForASegment(writes.usualBytes() / 2));
-    double byStore = Math.max(balanced, stage.job.writeWaitSeconds);
+    double byStore = Math.max(balanced, Math.max(stage.job.writeWaitSeconds, stage.grace()));
     double shortest = Math.max(SHORTEST_PIECE_SECONDS, byStore);
     double piece = Math.max(shortest, idle / Math.max(1, stage.slots - 1));
     double kept = Math.max(piece, stage.due());

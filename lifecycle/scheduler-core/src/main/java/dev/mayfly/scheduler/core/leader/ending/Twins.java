@@ -34,7 +34,8 @@ record Twins(
   /** The part of its link, and of the store's requests, that a short stage gets. */
   private static final double BURST_PACE = 0.5;
 
-  private static final int BYTES_FOR_A_READ = 100;
+  /** In a payload, which is compressed. */
+  private static final int BYTES_FOR_A_READ = 35;
 
   @Override
   public void offer(Forecast stage, Consumer<Option> options) {

@@ -1,6 +1,9 @@
 package dev.mayfly.scheduler.core.leader.ending;
 
 import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.HashSet;
+import java.util.Set;
 
 /** All that this leader has learnt of one stage. */
 final class Watch {
@@ -11,6 +14,9 @@ final class Watch {
 
   /** Its job's, since a short stage has too little time to learn from. */
   final Lapses lapses;
+
+  /** In a merging stage, the tasks that have had to start again. */
+  final Set<Task> restarted = new HashSet<>();
 
   long reviewedAtMs;
 

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.Writing;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.Effect;
@@ -11,6 +12,7 @@ import dev.mayfly.scheduler.core.leader.executors.LiveAttempt.Writes;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
@@ -32,6 +34,7 @@ public final class WriteAdmission {
 
   private final LeaderContext context;
   private final WriteLimit limit = new WriteLimit();
+  private final Throughput throughput = new Throughput();
   private final Map<LiveAttempt, Turn> writers = new HashMap<>();
 
   /** The job that was served longest ago is first. No queue is empty. */
@@ -53,9 +56,13 @@ public final class WriteAdmission {
         // The answer was lost with a connection.
         proxy.tellToWrite(attempt, limit.usualBytesPerSecond());
       } else {
-        queues
-            .computeIfAbsent(attempt.lease.task().job(), _ -> new LinkedHashMap<>())
-            .putIfAbsent(attempt, new Waiter(proxy, context.nowMs()));
+        SequencedMap<LiveAttempt, Waiter> queue =
+            queues.computeIfAbsent(attempt.lease.task().job(), _ -> new LinkedHashMap<>());
+        queue.putIfAbsent(attempt, new Waiter(proxy, context.nowMs()));
+        if (attempt.lease.task().merge() != null) {
+          // Its output has yet to be merged in turn, and all that it has read counts only with it.
+          queue.putFirst(attempt, queue.get(attempt));
+        }
         admit();
       }
     } else if (writing.getState() == Writing.State.WRITES) {
@@ -73,6 +80,11 @@ public final class WriteAdmission {
     }
   }
 
+  /** A checkpoint has come with these new segments. Small ones took no turn. */
+  public void committed(List<ObjectRef> segments) {
+    segments.forEach(each -> throughput.add((double) each.getSize(), context.nowMs()));
+  }
+
   /** The speed of the fastest turn so far, which shows what links and the store can do. */
   public long fastestBytesPerSecond() {
     return (long) limit.fastest();
@@ -81,6 +93,16 @@ public final class WriteAdmission {
   /** What the store took in a second when it was last full, or infinity if not lately. */
   public double storeBytesPerSecond() {
     return limit.capacity();
+  }
+
+  /** What requests and bytes take of the store's time. */
+  public StoreCost cost() {
+    StoreCost declared = StoreCost.of(context.settings.speeds());
+    if (Double.isInfinite(limit.capacity())) {
+      return declared;
+    }
+    Throughput.Rate most = throughput.atLeast(new Throughput.Rate(0, limit.capacity()));
+    return declared.filledBy(most.writes(), most.bytes());
   }
 
   /** What the last few turns wrote, each. */

@@ -1,0 +1,76 @@
+package dev.mayfly.scheduler.core.leader.ending;
+
+import dev.mayfly.scheduler.core.leader.sharing.StoreCost;
+
+/**
+ * How much one merge should take, and in how many parts. Each part reads from every segment, and
+ * each merge leaves one more segment for others to read, so small merges and quick ones both load
+ * the store.
+ *
+ * @param segments how many of this kind are left to merge, with those that are still to come
+ * @param bytes in all of those
+ * @param taskRate the bytes that one part reads in a second
+ * @param outputBytes what a merge writes
+ * @param horizon the seconds until the store has passed on the last of the stage's segments
+ * @param busy how many of those the store will be busy for
+ */
+record MergeShapes(
+    double segments,
+    double bytes,
+    double taskRate,
+    double outputBytes,
+    double horizon,
+    double busy,
+    StoreCost cost,
+    int mostParts) {
+  /** A longer one would keep the task that gave way to it far behind the others. */
+  private static final double LONGEST_SECONDS = 12;
+
+  /** A part takes about this long anyway, to start and to write. */
+  private static final double SHORTEST_SECONDS = 0.5;
+
+  /** About how many tasks will read a part of a merge's output. */
+  private static final double LATER_READS = 24;
+
+  /** To merge its output in turn. A merge leaves half of the time, or this at a full store. */
+  private static final double NEXT_MERGE_SECONDS = 4;
+
+  /** While there is time, requests may take this many times as long, so that a merge is in time. */
+  private static final double SPARE_REQUESTS = 1.5;
+
+  /** For how long each part should read. */
+  double seconds() {
+    // At this length the parts, their requests and their outputs each take a third of the time.
+    double quickest = Math.cbrt(segments * cost.perRead() * bytes * outputSeconds() / taskRate);
+    double inTime = Math.max(horizon / 2, busy - NEXT_MERGE_SECONDS);
+    return Math.clamp(Math.max(inTime, quickest), SHORTEST_SECONDS, LONGEST_SECONDS);
+  }
+
+  /** Whether a merge that waited for more segments would keep the stage's readers waiting. */
+  boolean isPressed() {
+    return horizon <= NEXT_MERGE_SECONDS / 2 + seconds();
+  }
+
+  private double outputSeconds() {
+    return cost.toWrite(1, outputBytes) + cost.toRead(LATER_READS, outputBytes);
+  }
+
+  /** The bytes in a merge at which the store has the least to do. */
+  double bestBytes() {
+    double ofAPart = taskRate * seconds();
+    double each = bytes / Math.max(1, segments);
+    double parts = Math.rint(Math.sqrt(outputSeconds() * each / cost.perRead() / ofAPart));
+    return Math.clamp(parts, 1, mostParts) * ofAPart;
+  }
+
+  /** The parts for a merge that reads so many bytes. */
+  double partsFor(double read) {
+    double alone = (read + Math.min(read, outputBytes)) / taskRate;
+    // If all segments were read so, their requests should take no longer than a part does.
+    double byRequests = Math.sqrt(alone / cost.perRead() / Math.max(1, segments));
+    return Math.rint(
+        isPressed()
+            ? Math.min(alone / SHORTEST_SECONDS, byRequests)
+            : Math.min(alone / seconds(), SPARE_REQUESTS * byRequests));
+  }
+}
