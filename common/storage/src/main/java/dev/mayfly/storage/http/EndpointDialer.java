@@ -1,6 +1,8 @@
 package dev.mayfly.storage.http;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -60,7 +62,7 @@ public final class EndpointDialer {
     int first = endpoint.addressTurn;
     for (int tried = 0; ; tried++) {
       boolean last = tried == addresses.size() - 1;
-      Socket socket = new Socket(proxy);
+      Socket socket = endpoint.isSecure() ? new BufferedSocket(proxy) : new Socket(proxy);
       try {
         socket.setSoTimeout(retries.stallMillis());
         socket.connect(
@@ -109,5 +111,24 @@ public final class EndpointDialer {
       throw new IllegalArgumentException("a storage proxy must be host:port, not " + hostAndPort);
     }
     return new Proxy(Proxy.Type.SOCKS, new InetSocketAddress(uri.getHost(), uri.getPort()));
+  }
+
+  /** The JDK's TLS would otherwise read each record of 16 kB by two calls to the kernel. */
+  private static final class BufferedSocket extends Socket {
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    private @Nullable InputStream in;
+
+    BufferedSocket(Proxy proxy) {
+      super(proxy);
+    }
+
+    @Override
+    public synchronized InputStream getInputStream() throws IOException {
+      if (in == null) {
+        in = new BufferedInputStream(super.getInputStream(), BUFFER_BYTES);
+      }
+      return in;
+    }
   }
 }
