@@ -21,8 +21,10 @@ final class Wire implements ByteChannel {
   private static final int COPIED_BYTES = 64 << 10;
   private static final Duration HANDSHAKE = Duration.ofSeconds(10);
 
+  private record Secured(SSLSocket tls, GatheringSocket beneath) {}
+
   private final SocketChannel channel;
-  private final @Nullable SSLSocket secured;
+  private final @Nullable Secured secured;
 
   /** What came with the last head, and has yet to be read. */
   private final ByteBuffer early = ByteBuffer.allocate(HEAD_BYTES).flip();
@@ -30,7 +32,7 @@ final class Wire implements ByteChannel {
   private final byte[] incoming;
   private final byte[] outgoing;
 
-  private Wire(SocketChannel channel, @Nullable SSLSocket secured) {
+  private Wire(SocketChannel channel, @Nullable Secured secured) {
     this.channel = channel;
     this.secured = secured;
     incoming = new byte[secured == null ? 0 : HEAD_BYTES];
@@ -39,11 +41,12 @@ final class Wire implements ByteChannel {
 
   static Wire accepted(SocketChannel channel, @Nullable SSLContext tls) throws IOException {
     channel.socket().setTcpNoDelay(true);
-    return new Wire(
-        channel,
-        tls == null
-            ? null
-            : (SSLSocket) tls.getSocketFactory().createSocket(channel.socket(), null, true));
+    if (tls == null) {
+      return new Wire(channel, null);
+    }
+    GatheringSocket beneath = new GatheringSocket(channel.socket());
+    var secured = (SSLSocket) tls.getSocketFactory().createSocket(beneath, null, true);
+    return new Wire(channel, new Secured(secured, beneath));
   }
 
   /** Takes a connected channel, and closes it if the handshake fails. */
@@ -54,9 +57,10 @@ final class Wire implements ByteChannel {
     }
     try {
       channel.socket().setSoTimeout((int) HANDSHAKE.toMillis());
-      SSLSocket secured = Tls.secure(tls, channel.socket(), server.getHost(), server.getPort());
+      GatheringSocket beneath = new GatheringSocket(channel.socket());
+      SSLSocket secured = Tls.secure(tls, beneath, server.getHost(), server.getPort());
       channel.socket().setSoTimeout(0);
-      return new Wire(channel, secured);
+      return new Wire(channel, new Secured(secured, beneath));
     } catch (IOException e) {
       channel.close();
       throw e;
@@ -116,7 +120,10 @@ final class Wire implements ByteChannel {
       return channel.read(into);
     }
     int count =
-        secured.getInputStream().read(incoming, 0, Math.min(incoming.length, into.remaining()));
+        secured
+            .tls()
+            .getInputStream()
+            .read(incoming, 0, Math.min(incoming.length, into.remaining()));
     into.put(incoming, 0, Math.max(0, count));
     return count;
   }
@@ -127,11 +134,13 @@ final class Wire implements ByteChannel {
       return channel.write(bytes);
     }
     int all = bytes.remaining();
+    secured.beneath().gather();
     while (bytes.hasRemaining()) {
       int count = Math.min(outgoing.length, bytes.remaining());
       bytes.get(outgoing, 0, count);
-      secured.getOutputStream().write(outgoing, 0, count);
+      secured.tls().getOutputStream().write(outgoing, 0, count);
     }
+    secured.beneath().release();
     return all;
   }
 
