@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.server;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.mayfly.http.HttpServer;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.Tickets;
@@ -39,6 +40,7 @@ import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.minio.NodeWatch;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -253,15 +255,18 @@ final class Scheduler implements AutoCloseable {
   }
 
   private WorkerPort.Options workerPort() throws IOException {
-    // Room for duplicates, zombies, and the dead connections that a silent cut leaves behind.
-    int maxConnections = 4 * settings.slots() + 1024;
+    int openCalls =
+        options.invocationType == SchedulerOptions.InvocationType.EVENT ? 0 : settings.slots();
+    long descriptors =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
     Duration silence =
         Collections.max(List.of(options.silenceTimeout, settings.lease().multipliedBy(3)));
     KeyManagerFactory keys = tls.keyManagers();
     return new WorkerPort.Options(
         new InetSocketAddress(options.bind, options.self().workerPort()),
         keys == null ? null : SslContextBuilder.forServer(keys).build(),
-        maxConnections,
+        WorkerPort.mostConnections(settings.slots(), descriptors, openCalls),
         options.helloTimeout,
         silence);
   }

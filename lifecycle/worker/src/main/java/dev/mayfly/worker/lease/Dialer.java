@@ -15,6 +15,10 @@ import java.util.random.RandomGenerator;
 final class Dialer {
   private static final Duration HEAD_START = Duration.ofMillis(250);
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
+
+  /** For a member that another has just named as the leader. */
+  private static final Duration BUSY_LEADER_LIMIT = Duration.ofSeconds(8);
+
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
   private static final Duration LONGEST_BACKOFF = Duration.ofMillis(700);
   private static final int MOST_MEMBERS = 16;
@@ -55,7 +59,10 @@ final class Dialer {
   void tick(Duration now) {
     for (Member member : members) {
       if (member.connection != NONE && DurationMath.reached(now, member.due)) {
-        fail(member, "no answer in " + DurationMath.describe(ANSWER_LIMIT), now);
+        fail(
+            member,
+            "no answer in " + DurationMath.describe(member.due.minus(member.dialledAt)),
+            now);
       }
     }
     for (Member member : members) {
@@ -93,7 +100,7 @@ final class Dialer {
 
   /**
    * Tries {@code leader} next. If it is being dialled already, it may only be busy, so the others
-   * are asked less and less often.
+   * are asked less and less often, and that dial keeps its place in the leader's queue.
    */
   void prefer(String leader, Duration now) {
     if (leader.isEmpty()) {
@@ -102,8 +109,8 @@ final class Dialer {
     Member member = member(leader);
     putFirst(member);
     if (member.connection != NONE) {
-      nextDialAt =
-          now.plus(DurationMath.max(HEAD_START, DurationMath.part(now.minus(member.dialledAt), 2)));
+      nextDialAt = now.plus(DurationMath.max(HEAD_START, now.minus(member.dialledAt)));
+      member.due = member.dialledAt.plus(BUSY_LEADER_LIMIT);
     }
   }
 

@@ -170,4 +170,20 @@ class DialTest {
     }
     assertThat(rig.all(Dial.class)).hasSizeBetween(5, 7);
   }
+
+  @Test
+  void keepsItsPlaceWithABusyLeaderButNotForEver() {
+    Rig rig = new Rig(LIFE, 1);
+    for (int answered = 1; rig.now.compareTo(ofMillis(7900)) < 0; rig.pass(ofMillis(1))) {
+      if (answered < rig.all(Dial.class).size()) {
+        answered++;
+        redirect(rig, "a:1");
+      }
+    }
+    assertThat(rig.all(Dial.class)).hasSizeLessThan(8);
+    assertThat(rig.all(Action.Close.class)).extracting(Action.Close::connection).doesNotContain(1);
+
+    rig.pass(ofMillis(200));
+    assertThat(rig.all(Action.Close.class)).extracting(Action.Close::connection).contains(1);
+  }
 }

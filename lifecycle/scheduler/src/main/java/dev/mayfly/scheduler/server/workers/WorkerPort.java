@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +63,7 @@ public final class WorkerPort implements AutoCloseable {
   private final Semaphore inboxRoom = new Semaphore(64 << 20);
   private final Services services;
   private final AtomicLong lastConnection = new AtomicLong();
-  private final AtomicInteger open = new AtomicInteger();
+  private final Door door;
 
   /** Apart, so that heartbeats never hold up accepting. */
   private final EventLoopGroup acceptor = threads("accept", 1);
@@ -75,6 +74,17 @@ public final class WorkerPort implements AutoCloseable {
   private WorkerPort(Options options, Services services) {
     this.options = options;
     this.services = services;
+    door =
+        new Door(options.maxConnections(), () -> services.metrics().connectionDropped("too_many"));
+  }
+
+  /**
+   * Room for duplicates, zombies, and the dead connections that a silent cut leaves behind, but not
+   * at the cost of the descriptors that the log, the API and the calls to the platform need.
+   */
+  public static int mostConnections(int slots, long descriptors, int openCalls) {
+    long others = Math.min(descriptors / 2, openCalls) + descriptors / 20;
+    return (int) Math.min(4L * slots + 1024, descriptors - others);
   }
 
   /** Starts listening. */
@@ -90,7 +100,7 @@ public final class WorkerPort implements AutoCloseable {
                   options.address().getPort(),
                   bound.cause().getMessage()));
     }
-    services.metrics().watchConnections(port.open::get);
+    services.metrics().watchConnections(port.door::open);
     return port;
   }
 
@@ -103,6 +113,7 @@ public final class WorkerPort implements AutoCloseable {
     return new ServerBootstrap()
         .group(acceptor, connections)
         .channel(NioServerSocketChannel.class)
+        .handler(door)
         .option(ChannelOption.SO_BACKLOG, BACKLOG)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.TCP_NODELAY, true)
@@ -119,13 +130,6 @@ public final class WorkerPort implements AutoCloseable {
   }
 
   private void accept(SocketChannel channel) {
-    int count = open.incrementAndGet();
-    channel.closeFuture().addListener(_ -> open.decrementAndGet());
-    if (count > options.maxConnections()) {
-      services.metrics().connectionDropped("too_many");
-      var _ = channel.close();
-      return;
-    }
     if (options.tls() != null) {
       // The deadline for the Hello covers the handshake.
       SslHandler secured = options.tls().newHandler(channel.alloc());
