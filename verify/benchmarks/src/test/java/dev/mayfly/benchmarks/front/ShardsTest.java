@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -54,7 +55,7 @@ class ShardsTest {
               folder.resolve("shard-" + shard),
               Credentials.fromEnvironment(secrets, StorageSettings.PREFIX),
               StorageServer.options("127.0.0.1", 0).withTls(tls.serverContext()),
-              new FaultInjector(FaultProfile.NONE, null, 0)));
+              new FaultInjector(FaultProfile.parse("{\"quirks\": [\"noWitnesses\"]}"), null, 0)));
       shards.getLast().createBucket(secrets.get(StorageSettings.PREFIX + "_BUCKET"));
     }
     front =
@@ -86,7 +87,17 @@ class ShardsTest {
     assertThat(store.list("jobs/")).map(ObjectInfo::key).isEqualTo(keys);
     assertThat(shards).allMatch(shard -> shard.statistics().requests().get("put") > 300);
     assertThat(store.diskSeen()).isEqualTo(DiskSeen.NOTHING);
-    store.delete(keys.subList(1, keys.size()));
+    ObjectStore.Gate witnessed =
+        new ObjectStore.Gate() {
+          @Override
+          public void pass() {}
+
+          @Override
+          public Optional<String> witness() {
+            return Optional.of("other");
+          }
+        };
+    assertThat(store.deleteCleanly(keys.subList(1, keys.size()), witnessed)).isTrue();
     assertThat(store.list("")).map(ObjectInfo::key).containsExactly(keys.getFirst(), "other");
   }
 

@@ -10,6 +10,8 @@ public enum Quirk {
   DRAWN_PART_ETAGS("drawnPartEtags"),
   /** S3: a repeated completion, and an abort after one, succeed. */
   REMEMBERED_UPLOADS("rememberedUploads"),
+  /** S3: a request is served though the store lacks the witness that it names. */
+  NO_WITNESSES("noWitnesses"),
   /** Ceph: the reply to a completion has an empty ETag. */
   NO_COMPLETION_ETAG("noCompletionEtag");
 

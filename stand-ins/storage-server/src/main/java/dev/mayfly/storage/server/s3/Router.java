@@ -11,6 +11,7 @@ import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.server.disk.Bucket;
 import dev.mayfly.storage.server.disk.DataFolder;
+import dev.mayfly.storage.server.faults.Quirk;
 import dev.mayfly.storage.signing.UrlText;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -56,7 +57,7 @@ record Router(DataFolder data, Imitation imitation) {
     if (bucket == null) {
       throw new S3Error(404, "NoSuchBucket", "The bucket does not exist.");
     }
-    String witness = exchange.header(S3Store.BESIDE);
+    String witness = imitation.has(Quirk.NO_WITNESSES) ? null : exchange.header(S3Store.BESIDE);
     if (witness != null && !(bucket.index().containsKey(witness) && bucket.isOnDisk(witness))) {
       throw new S3Error(409, "OtherDisk", "This disk lacks the object that the request names.");
     }
