@@ -25,7 +25,7 @@ final class GatheringSocket extends Socket {
     out =
         new BufferedOutputStream(socket.getOutputStream(), MOST_BYTES) {
           @Override
-          public void flush() throws IOException {
+          public synchronized void flush() throws IOException {
             if (!gathering) {
               super.flush();
             }
