@@ -80,6 +80,15 @@ public interface TaskContext {
   ObjectWriter createSegment(String extension) throws IOException;
 
   /**
+   * Starts a segment that only later stages of this job will read, and that is never published. If
+   * it is small, it may travel in the log and not be in storage. Its readers must have this stage
+   * as an input, or have been planned by a task that had.
+   */
+  default ObjectWriter createPassingSegment(String extension) throws IOException {
+    return createSegment(extension);
+  }
+
+  /**
    * Attaches a note, such as an index or statistics, to a segment that was finished since the last
    * snapshot. It is committed with the segment, and later stages get it without a request.
    */

@@ -34,6 +34,10 @@ record Housekeeping(MayflyClient client, Duration resultLifetime) {
   void start() {
     repeat("call the leader", CALL_EVERY, () -> client.api().cluster());
     repeat("delete what has expired", resultLifetime.dividedBy(10), this::sweep);
+    repeat(
+        "drop the answers that have expired",
+        resultLifetime.dividedBy(10),
+        () -> client.api().expireAnswers(resultLifetime));
   }
 
   private void sweep() throws IOException {

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 final class LogMachine extends BaseStateMachine {
   private static final Message SKIPPED = Message.valueOf("skipped");
 
+  final Purges purges;
+
   private final SnapshotStore snapshots = new SnapshotStore();
   private final Delivery delivery;
   private final LogFolder folder;
@@ -60,6 +62,7 @@ final class LogMachine extends BaseStateMachine {
     this.folder = folder;
     this.delivery = delivery;
     this.tuning = tuning;
+    purges = new Purges(tuning);
     this.wakeUpkeep = wakeUpkeep;
   }
 
@@ -147,6 +150,7 @@ final class LogMachine extends BaseStateMachine {
       }
       throw stopping(e);
     }
+    purges.applied(entry.getStateMachineLogEntry().getLogData());
     entriesSinceSnapshot.incrementAndGet();
     bytesSinceSnapshot.addAndGet(entry.getStateMachineLogEntry().getLogData().size());
     reached(entry.getTerm(), entry.getIndex());
@@ -194,7 +198,8 @@ final class LogMachine extends BaseStateMachine {
 
   /** Large state waits for as many bytes of entries, so snapshots at most double the writes. */
   boolean wantsSnapshot() {
-    return entriesSinceSnapshot.get() >= tuning.snapshotEntries()
+    return purges.wantsSnapshot()
+        || entriesSinceSnapshot.get() >= tuning.snapshotEntries()
         || bytesSinceSnapshot.get() >= Math.max(tuning.snapshotBytes(), snapshotBytes);
   }
 
@@ -204,6 +209,7 @@ final class LogMachine extends BaseStateMachine {
     // Reset first, so that a snapshot that finds no room is not tried again at once.
     entriesSinceSnapshot.set(0);
     bytesSinceSnapshot.set(0);
+    purges.snapshotTaken();
     snapshotting = true;
     try {
       snapshotBytes = snapshots.write(at, openings, delivery::takeSnapshot);
@@ -246,6 +252,7 @@ final class LogMachine extends BaseStateMachine {
       entriesSinceSnapshot.set(0);
       bytesSinceSnapshot.set(0);
       loadedIndex = snapshot.getIndex();
+      purges.restored();
       reached(snapshot.getTerm(), snapshot.getIndex());
     }
   }

@@ -200,6 +200,9 @@ final class RatisLog implements ReplicatedLog {
   }
 
   private void compact() {
+    if (delivery.leadingTerm() != 0) {
+      raft.machine().purges.beginIfDue(raft);
+    }
     try {
       if (raft.machine().wantsSnapshot()) {
         raft.snapshot();

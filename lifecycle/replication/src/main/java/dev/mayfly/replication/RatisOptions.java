@@ -38,7 +38,7 @@ final class RatisOptions {
     RaftServerConfigKeys.RetryCache.setExpiryTime(p, time(Duration.ofSeconds(5)));
 
     // Only whole segments are purged, and a member that is down must not hold that up.
-    long segmentBytes = Math.clamp(settings.tuning().snapshotBytes() / 4, 1L << 14, 8L << 20);
+    long segmentBytes = settings.tuning().segmentBytes();
     RaftServerConfigKeys.Log.setSegmentSizeMax(p, SizeInBytes.valueOf(segmentBytes));
     RaftServerConfigKeys.Log.setPreallocatedSize(
         p, SizeInBytes.valueOf(Math.min(segmentBytes, 1L << 20)));

@@ -23,6 +23,7 @@ import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.PutRequest;
 import dev.mayfly.scheduler.api.PutStatus;
+import dev.mayfly.scheduler.api.QueryAnswer;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -160,6 +161,18 @@ public final class SchedulerApi implements LeaderChecks {
     return leader
         .call(Request.poll(path(job) + "/seal?wait=" + wait.toMillis(), wait))
         .as(SealedResult.class);
+  }
+
+  /** The rows of this user's query through a gateway, if it has succeeded with no manifest. */
+  public QueryAnswer answer(String job) throws IOException {
+    return leader.call(Request.get(path(job) + "/answer")).as(QueryAnswer.class);
+  }
+
+  /** Drops all such rows from a certain age on. */
+  public void expireAnswers(Duration age) throws IOException {
+    leader
+        .call(Request.write("POST", "/v1/answers/expire", new QueryAnswer.Expiry(age.toMillis())))
+        .as(QueryAnswer.Expiry.class);
   }
 
   /** Cancels a job, unless it is sealed or has ended. A failed job gives up its kept work. */

@@ -1,11 +1,17 @@
 package dev.mayfly.gateway.flow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.gateway.protocol.Content;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.ResultColumn;
+import dev.mayfly.gateway.protocol.StatementException;
 import dev.mayfly.gateway.protocol.TrinoRows;
 import dev.mayfly.manifest.Manifest;
+import dev.mayfly.scheduler.api.QueryAnswer;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
@@ -65,11 +71,34 @@ public final class ResultPages {
       return read(
           known != null ? known : Manifest.parse(at.manifest(), store.get(at.manifest())), at);
     } catch (NoSuchObjectException e) {
-      throw ErrorName.ABANDONED_QUERY.because(
-          "The query's rows have expired or been lost; run it again");
+      throw expired();
     } finally {
       turns.release();
     }
+  }
+
+  private static StatementException expired() {
+    return ErrorName.ABANDONED_QUERY.because(
+        "The query's rows have expired or been lost; run it again");
+  }
+
+  /** The only page of a result that the schedulers' log holds. */
+  static Content ofAnswer(User user, String job) throws IOException {
+    QueryAnswer answer;
+    try {
+      answer = user.api().answer(job);
+    } catch (RefusedException e) {
+      if (e.refusal().reason() == Refusal.Reason.NOT_FOUND) {
+        throw expired();
+      }
+      throw e;
+    }
+    List<ResultColumn> columns =
+        answer.columns().stream()
+            .map(column -> ResultColumn.ofStored(column.name(), column.type()))
+            .toList();
+    byte[] lines = answer.rows().getBytes(UTF_8);
+    return Content.ofRows(columns, new TrinoRows(columns).add(lines, 0, lines.length).finish());
   }
 
   private Page read(Manifest manifest, Cursor.Reading at) throws IOException {

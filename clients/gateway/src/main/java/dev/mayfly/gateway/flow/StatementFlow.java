@@ -235,6 +235,9 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     } else if (job.state() != JobState.SUCCEEDED) {
       return fail(
           user, cursor.origin().following(job.id()), failureOf(job, outcome), cursor.updateType());
+    } else if (cursor.updateType() == null && job.manifest() == null) {
+      results.content(ResultPages.ofAnswer(user, job.id()));
+      return Optional.empty();
     } else if (cursor.updateType() == null) {
       return advance(
           user,

@@ -174,7 +174,10 @@ public final class ExchangeWriter implements Sink {
         spec.sortKeys().length > 0 && bytes >= Math.min(LEAST_COMPACTED_BYTES, setup.memory() / 16)
             ? new Compactor(spec, setup.memory() / 4)
             : null;
-    ObjectWriter out = setup.context().createSegment(extension);
+    ObjectWriter out =
+        extension.endsWith(PartKeeper.SUFFIX)
+            ? setup.context().createSegment(extension)
+            : setup.context().createPassingSegment(extension);
     int[] bucketBytes = new int[spec.buckets()];
     long offset = 0;
     for (int bucket = 0; bucket < bucketBytes.length; bucket++) {

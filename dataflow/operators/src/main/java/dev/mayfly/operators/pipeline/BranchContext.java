@@ -154,6 +154,11 @@ final class BranchContext implements TaskContext {
   }
 
   @Override
+  public ObjectWriter createPassingSegment(String extension) throws IOException {
+    return stage.createPassingSegment(extension);
+  }
+
+  @Override
   public void annotate(StoredObject segment, byte[] note) {
     stage.annotate(segment, note);
   }

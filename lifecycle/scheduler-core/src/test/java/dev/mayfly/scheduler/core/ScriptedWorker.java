@@ -1,5 +1,8 @@
 package dev.mayfly.scheduler.core;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.CheckpointId;
 import dev.mayfly.proto.Commit;
@@ -211,6 +214,18 @@ final class ScriptedWorker {
 
   String finish() {
     return commit(Commit.Kind.FINISHED, grant.getEnd());
+  }
+
+  /** Finishes with a segment that is only in the log, and returns its key. */
+  String finishInLog(String rows) {
+    Commit.Builder commit = prepare(Commit.Kind.FINISHED, grant.getEnd());
+    ObjectRef.Builder segment = commit.getCheckpoint().getSegments(0).toBuilder();
+    assertThat(rows.length()).isLessThanOrEqualTo(grant.getLogBytes());
+    rig.objects.remove(segment.getKey());
+    segment.setSize(rows.length()).setContent(ByteString.copyFromUtf8(rows));
+    working = false;
+    send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().setSegments(0, segment)));
+    return segment.getKey();
   }
 
   void fail(Failure.Cause cause, String lostKey) {

@@ -92,7 +92,12 @@ record AttemptContext(
 
   @Override
   public ObjectWriter createSegment(String extension) throws IOException {
-    return granted().createSegment(extension);
+    return granted().createSegment(extension, /* passing= */ false);
+  }
+
+  @Override
+  public ObjectWriter createPassingSegment(String extension) throws IOException {
+    return granted().createSegment(extension, /* passing= */ true);
   }
 
   @Override

@@ -8,6 +8,7 @@ final class Intake {
   final StorageDelay delay;
   final Activity activity;
   final Reads reads;
+  final LogSpace log;
   final UnsentFindings findings = new UnsentFindings();
 
   Intake(Sandbox sandbox, Grant grant) {
@@ -18,6 +19,7 @@ final class Intake {
             grant.getSpeeds().getLatencyMs(),
             sandbox.store().sentBytes());
     activity = new Activity(delay);
-    reads = new Reads(sandbox.store(), Layout.jobFolder(grant.getLease().getJob()), activity);
+    log = new LogSpace(grant);
+    reads = new Reads(sandbox.store(), Layout.jobFolder(grant.getLease().getJob()), activity, log);
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.worker.task;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.CheckedInput;
 import dev.mayfly.api.task.InputFile;
@@ -61,6 +62,7 @@ final class Reads {
 
   private final ObjectStore store;
   private final String jobFolder;
+  private final LogSpace log;
   final Activity activity;
   private final CheckedInput inputs = new CheckedInput(this::openUnchecked);
   private final Deliveries deliveries = new Deliveries();
@@ -80,7 +82,8 @@ final class Reads {
   /** For a commit stage, what its worker has read ahead. */
   volatile @Nullable CommitPreparation prepared;
 
-  Reads(ObjectStore store, String jobFolder, Activity activity) {
+  Reads(ObjectStore store, String jobFolder, Activity activity, LogSpace log) {
+    this.log = log;
     this.store = store;
     this.jobFolder = jobFolder;
     this.activity = activity;
@@ -143,6 +146,12 @@ final class Reads {
 
   InputStream open(StoredObject object, long offset, long length) throws IOException {
     Objects.checkFromIndexSize(offset, length, object.size());
+    ByteString logged = log.contentOf(object.key());
+    if (logged != null) {
+      activity.checkLive();
+      activity.moved(length);
+      return logged.substring((int) offset, (int) (offset + length)).newInput();
+    }
     return open(range(object, offset, length), deliveries.begin(object, offset));
   }
 

@@ -74,7 +74,8 @@ public final class TaskAttempt implements AutoCloseable {
     }
     jobFolder = Layout.jobFolder(grant.getLease().getJob());
     String folder = jobFolder + Layout.attemptFolder(grant.getLease().getToken(), workerId);
-    writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity, turns);
+    intake.log.allow(grant.getLogBytes());
+    writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity, turns, intake.log);
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
     end = grant.getEnd();
   }

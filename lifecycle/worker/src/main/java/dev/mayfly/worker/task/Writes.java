@@ -67,6 +67,7 @@ final class Writes {
   private final Activity activity;
   private final WriteTurns turns;
   private final Semaphore window;
+  private final LogSpace log;
   private final Set<Writer> open = new HashSet<>();
   private final Map<String, CompletableFuture<Void>> uploads = new HashMap<>();
   private final List<Writer> segments = new ArrayList<>();
@@ -82,7 +83,14 @@ final class Writes {
   private int finished;
   private long handedOver;
 
-  Writes(Sandbox sandbox, String folder, boolean publishes, Activity activity, WriteTurns turns) {
+  Writes(
+      Sandbox sandbox,
+      String folder,
+      boolean publishes,
+      Activity activity,
+      WriteTurns turns,
+      LogSpace log) {
+    this.log = log;
     this.turns = turns;
     this.publishes = publishes;
     this.sandbox = sandbox;
@@ -92,7 +100,8 @@ final class Writes {
     window = new Semaphore(Math.clamp(sandbox.uploadWindow(), CHUNK, Integer.MAX_VALUE));
   }
 
-  ObjectWriter createSegment(String extension) throws IOException {
+  /** A stage whose segments are published has room in the log only if they are a query's answer. */
+  ObjectWriter createSegment(String extension, boolean passing) throws IOException {
     if (extension.isEmpty()
         || extension.length() > LONGEST_EXTENSION
         || !extension
@@ -102,7 +111,9 @@ final class Writes {
           "\"%s\" is not a file extension, which has up to %d letters, digits and dots"
               .formatted(extension, LONGEST_EXTENSION));
     }
-    return create(extension, true);
+    Writer writer = create(extension, true);
+    writer.mayBeLogged = passing || publishes;
+    return writer;
   }
 
   ObjectWriter createState() throws IOException {
@@ -128,7 +139,9 @@ final class Writes {
   }
 
   synchronized void allowBundling(String key) {
-    bundleable.add(key);
+    if (log.contentOf(key) == null) {
+      bundleable.add(key);
+    }
   }
 
   /**
@@ -242,6 +255,7 @@ final class Writes {
     private byte[] buffer = new byte[0];
     private int count;
     private long size;
+    private boolean mayBeLogged;
     private boolean done;
     private volatile ObjectRef ref = ObjectRef.getDefaultInstance();
     private volatile String etag = "";
@@ -313,7 +327,14 @@ final class Writes {
     public StoredObject finish(long rows) throws IOException {
       checkOpen();
       byte[] rest = count == buffer.length ? buffer : Arrays.copyOf(buffer, count);
-      enqueue(size == 0 ? () -> put(rest) : () -> commit(rest));
+      ByteString content = mayBeLogged && size == 0 ? log.take(key, rest) : null;
+      if (content == null) {
+        enqueue(size == 0 ? () -> put(rest) : () -> commit(rest));
+      } else {
+        crc.update(rest);
+        size = rest.length;
+        count = 0;
+      }
       done = true;
       resize(0);
       StoredObject object = new StoredObject(key, size, (int) crc.getValue(), rows);
@@ -323,6 +344,9 @@ final class Writes {
         finished++;
         if (segment) {
           ref = ObjectRefs.toRef(object).toBuilder().addAllBlockCrc32C(blockCrcs).build();
+          if (content != null) {
+            ref = ref.toBuilder().setContent(content).build();
+          }
           segments.add(this);
           activity.ledger.gaveRows(rows);
           uncommittedBytes += ref.getSerializedSize();

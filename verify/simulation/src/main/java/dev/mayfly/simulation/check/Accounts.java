@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.check;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ReserveJob;
@@ -20,6 +21,9 @@ import java.util.Set;
 
 /** Every job that was ever planned or reserved. */
 final class Accounts {
+  /** By key, every segment that the log has ever held. */
+  final Map<String, ByteString> logged = new HashMap<>();
+
   private static final String JOBS = Layout.ROOT + "jobs/";
 
   private final Map<String, Plan> plans = new HashMap<>();

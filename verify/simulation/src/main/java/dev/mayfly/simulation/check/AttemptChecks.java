@@ -236,7 +236,11 @@ public final class AttemptChecks {
     for (ObjectRef segment : checkpoint.getSegmentsList()) {
       task.segments.add(segment.getKey());
       Bundles.keys(segment, _ -> true).skip(1).forEach(task.bundled::add);
-      Bundles.keys(segment, _ -> true).forEach(named::add);
+      if (segment.hasContent()) {
+        accounts.logged.put(segment.getKey(), segment.getContent());
+      } else {
+        Bundles.keys(segment, _ -> true).forEach(named::add);
+      }
     }
     Invariant.SAFE_RESUME.require(
         named.stream().allMatch(bucket::wasMadeDurable),

@@ -215,7 +215,7 @@ public final class Oracle {
         attempts.rolledBack(record.getRollBack());
         merges.rolledBack(accounts.job(record.getRollBack().getJob()));
       }
-      case SEAL -> output.sealed(accounts.job(record.getSeal().getJob()));
+      case SEAL -> sealed(accounts.job(record.getSeal().getJob()), record, state);
       case PUBLISH -> {
         JobAccount job = inState(record.getPublish().getJob(), JobState.PUBLISHING);
         output.published(job);
@@ -246,6 +246,16 @@ public final class Oracle {
       default ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
+    }
+  }
+
+  private void sealed(JobAccount job, LogRecord record, State state) {
+    if (record.getSeal().hasAnswersAfter()) {
+      output.answered(
+          job, Objects.requireNonNull(state.job(job.id)).answer().orElseThrow().getRows());
+      job.end(JobState.SUCCEEDED, record);
+    } else {
+      output.sealed(job);
     }
   }
 
@@ -333,7 +343,7 @@ public final class Oracle {
     Invariant.ALL_OR_NOTHING.require(
         status.state() != JobState.SUCCEEDED
             || plan.spec().hasTransaction()
-            || String.valueOf(job.manifest).equals(status.manifest()),
+            || Objects.equals(Objects.toString(job.manifest, null), status.manifest()),
         () -> "a client was sent to " + status.manifest() + ", not " + job.manifest);
   }
 

@@ -100,6 +100,18 @@ public final class OutputChecks implements Bucket.Watcher {
         || job.versionsRead.stream().anyMatch(read -> read != there.getVersion());
   }
 
+  /** A job has succeeded with these rows in the log. */
+  void answered(JobAccount job, ByteString rows) {
+    Invariant.ALL_OR_NOTHING.require(
+        job.state == JobState.RUNNING && job.isFinished() && job.plan.isQuery(),
+        () -> "job " + job.id + " was answered out of turn");
+    List<Integer> values = Row.decode(rows).stream().map(Row::value).sorted().toList();
+    Invariant.EXACT_OUTPUT.require(
+        !job.plan.hasBadInput() && values.equals(job.plan.expected()),
+        () -> "job " + job.id + " answered " + values + ", not " + job.plan.expected());
+    world.reach(Branch.ANSWERED_FROM_THE_LOG);
+  }
+
   void published(JobAccount job) {
     ManifestKey manifest = job.manifest;
     if (manifest == null) {
@@ -143,7 +155,14 @@ public final class OutputChecks implements Bucket.Watcher {
     }
     Optional<JobAccount> owner = accounts.ownerOf(key);
     if (owner.isPresent()) {
-      world.reachIf(isOfEndedAttempt(owner.get(), key), Branch.ZOMBIE_WROTE);
+      if (accounts.logged.containsKey(key)) {
+        Invariant.KEYS_ARE_WRITTEN_ONCE.require(
+            bytes.equals(accounts.logged.get(key)), () -> key + " has other bytes in the log");
+        world.reach(
+            owner.get().isFinished() ? Branch.LOGGED_OUTPUT_STORED : Branch.LOGGED_INPUT_STORED);
+      } else {
+        world.reachIf(isOfEndedAttempt(owner.get(), key), Branch.ZOMBIE_WROTE);
+      }
       return;
     }
     ManifestKey manifest =
@@ -162,7 +181,7 @@ public final class OutputChecks implements Bucket.Watcher {
     if (manifest.isTombstone()) {
       return;
     }
-    if (isNew) {
+    if (isNew && !job.plan.isQuery()) {
       requireOwnTables(job);
     }
     Invariant.ALL_OR_NOTHING.require(

@@ -167,7 +167,7 @@ record ResumeChecks(World world, Accounts accounts, Bucket bucket) {
     Invariant.NOTHING_NEEDED_IS_DELETED.require(
         Stream.of(old.segments, old.bundled, old.stateKeys())
             .flatMap(List::stream)
-            .allMatch(bucket::wasMadeDurable),
+            .allMatch(key -> accounts.logged.containsKey(key) || bucket.wasMadeDurable(key)),
         () -> task + " has inherited an object that was swept");
     task.head = head;
     task.segments.addAll(old.segments);

@@ -9,6 +9,7 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.storage.Outputs;
 import dev.mayfly.simulation.world.World;
@@ -58,6 +59,9 @@ public record Plan(
       if (i + 1 < stages && !LaterStages.plans(stage) && world.chance(0.5)) {
         spec.addStages(drawMerging(world));
       }
+    }
+    if (world.chance(0.12)) {
+      return new Plan(key, analyst, GatewayKeys.RESULTS + key, false, spec.clearJar().build(), jar);
     }
     drawLimits(world, spec, 30_000);
     if (world.chance(0.15)) {
@@ -156,6 +160,11 @@ public record Plan(
   /** Whether a write replaces all of a table's files, and releases them. */
   public static boolean expires(WriteSpec write) {
     return write.getAction() == WriteSpec.Action.COMMIT && write.getPrivilegesCount() == 0;
+  }
+
+  /** Whether a gateway has sent it for its rows. */
+  public boolean isQuery() {
+    return output.startsWith(GatewayKeys.RESULTS);
   }
 
   /** Whether it removes the output at its path. */

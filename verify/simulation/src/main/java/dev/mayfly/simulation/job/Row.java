@@ -20,10 +20,16 @@ public record Row(int value, int route) {
     return ByteString.copyFrom(bytes.flip());
   }
 
+  /** The same rows in about this many bytes. */
+  public static ByteString padded(ByteString encoded, int bytes) {
+    return encoded.concat(ByteString.copyFrom(new byte[(bytes - encoded.size()) / BYTES * BYTES]));
+  }
+
+  /** No row has the value zero, so that begins the padding. */
   public static List<Row> decode(ByteString encoded) {
     ByteBuffer bytes = encoded.asReadOnlyByteBuffer();
     List<Row> rows = new ArrayList<>();
-    while (bytes.hasRemaining()) {
+    while (bytes.hasRemaining() && bytes.getInt(bytes.position()) != 0) {
       rows.add(new Row(bytes.getInt(), bytes.getInt()));
     }
     return rows;

@@ -166,6 +166,10 @@ public final class ManyDisks {
   }
 
   private void requireTrueState(Job job) {
+    if (job.wasAnswered()) {
+      // No disk has ever had its rows.
+      return;
+    }
     boolean succeeded = job.state() == JobState.SUCCEEDED;
     Invariant.ALL_OR_NOTHING.require(
         succeeded == mounted.hasPublished(job),

@@ -137,7 +137,7 @@ public final class Rewind implements Bucket.Watcher {
       for (Job job : core.state().jobs()) {
         Invariant.ALL_OR_NOTHING.require(
             job.state() != JobState.SUCCEEDED
-                || job.pruned()
+                || (job.pruned() && job.answer().isEmpty())
                 || bucket.get(job.manifest().toString()).isPresent(),
             () -> "job " + job.id() + " is shown as succeeded, but its result was lost");
       }

@@ -15,6 +15,7 @@ import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.Survivors;
 import dev.mayfly.protocol.Bundles;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.simulation.job.Blobs;
 import dev.mayfly.simulation.job.LaterStages;
 import dev.mayfly.simulation.job.Plan;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -62,6 +64,8 @@ final class TaskData {
   private final List<TableHead> bases = new ArrayList<>();
   private List<String> inputKeys = List.of();
   private int names;
+  private final Map<String, ByteString> logged = new HashMap<>();
+  private int logRoom;
 
   TaskData(Platform platform, Grant grant, String worker) {
     this.platform = platform;
@@ -70,6 +74,9 @@ final class TaskData {
     jobFolder = Layout.jobFolder(grant.getLease().getJob());
     attemptFolder = Layout.attemptFolder(grant.getLease().getToken(), worker);
     kept = new ArrayList<>(grant.getHead().getKeptList());
+    grant.getLoggedList().forEach(segment -> logged.put(segment.getKey(), segment.getContent()));
+    // Jobs with their own code don't ask for it.
+    logRoom = OwnCode.isIn(grant.getJar()) ? 0 : grant.getLogBytes();
   }
 
   /** Reads the JAR, the input and the saved state. It may be repeated. */
@@ -137,7 +144,7 @@ final class TaskData {
           for (List<Row> rows :
               code.wide() ? held.stream().map(List::of).toList() : List.of(held)) {
             String suffix = code.wide() ? LONG_NAME : ".rows";
-            checkpoint.addSegments(write(Row.encode(rows), suffix, objects));
+            checkpoint.addSegments(segment(Row.encode(rows), suffix, objects));
           }
           held.clear();
         }
@@ -154,6 +161,7 @@ final class TaskData {
     }
     if (grant.getIntermediate()
         && checkpoint.getSegmentsCount() > 0
+        && checkpoint.getSegmentsList().stream().noneMatch(ObjectRef::hasContent)
         && platform.world.chance(0.3)) {
       List<ObjectRef> members = List.copyOf(checkpoint.getSegmentsList());
       ObjectRef list = write(ByteString.copyFrom(Bundles.list(members)), ".bundle", objects);
@@ -231,6 +239,17 @@ final class TaskData {
     result.setStaged(staged);
   }
 
+  /** A few jobs fill all their room in the log, so that the leader has to store what they wrote. */
+  private ObjectRef segment(ByteString rows, String suffix, Map<String, ByteString> objects) {
+    if (rows.size() > logRoom || platform.world.chance(grant.getIntermediate() ? 0.4 : 0.03)) {
+      return write(rows, suffix, objects);
+    }
+    boolean fills = grant.getIntermediate() && jobFolder.hashCode() % 32 == 0;
+    ByteString bytes = fills ? Row.padded(rows, logRoom) : rows;
+    logRoom -= bytes.size();
+    return write(bytes, suffix, new HashMap<>()).toBuilder().setContent(bytes).build();
+  }
+
   private ObjectRef write(ByteString bytes, String suffix, Map<String, ByteString> objects) {
     String key = jobFolder + attemptFolder + ++names + suffix;
     objects.put(key, bytes);
@@ -278,6 +297,12 @@ final class TaskData {
   }
 
   private ByteString read(String key, Predicate<ByteString> intact) {
-    return platform.bucket.get(key).filter(intact).orElseThrow(() -> new LostObject(key));
+    platform.world.reachIf(
+        logged.containsKey(key),
+        code.merges() ? Branch.LOGGED_SEGMENT_MERGED : Branch.LOGGED_SEGMENT_READ);
+    return Optional.ofNullable(logged.get(key))
+        .or(() -> platform.bucket.get(key))
+        .filter(intact)
+        .orElseThrow(() -> new LostObject(key));
   }
 }

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -132,9 +134,10 @@ class GatewayLimitsTest {
         () -> planners.stream().allMatch(planner -> planner.info().command().isEmpty()));
   }
 
-  @Test
-  void aResultExpiresWithNoTombstone() throws Exception {
-    List<JsonNode> responses = ana.finish(ana.post(1, "SELECT 1 AS n"), 1);
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1 AS n", "SELECT n FROM UNNEST(sequence(1, 10000)) t(n)"})
+  void aResultExpiresWithNoTombstone(String inTheLogOrNot) throws Exception {
+    List<JsonNode> responses = ana.finish(ana.post(1, inTheLogOrNot), 1);
     JobStatus job = cluster.client().api().jobs().getFirst();
     assertThat(job.state()).isEqualTo(JobState.SUCCEEDED);
 
@@ -143,7 +146,7 @@ class GatewayLimitsTest {
       Eventually.until(prefix + " is empty", () -> cluster.keys(prefix).isEmpty());
     }
 
-    assertThat(cluster.client().api().status(job.id()).pruned()).isTrue();
+    Eventually.until("it is pruned", () -> cluster.client().api().status(job.id()).pruned());
     assertThat(RawClient.errorOf(ana.finish(responses.getFirst(), 1))).isEqualTo("ABANDONED_QUERY");
   }
 

@@ -52,6 +52,7 @@ final class Attempts {
   private final TaskRoom room;
   private final WriteAdmission writes;
   private final Grants grants;
+  private final LogRoom logRoom;
   private final Recalls recalls;
   private final Decision decision;
   private long sharedAtMs;
@@ -75,7 +76,9 @@ final class Attempts {
     this.placement = placement;
     this.budgets = budgets;
     writes = new WriteAdmission(context);
-    grants = new Grants(context, stages, queue, writes, placement.committers, transactions);
+    logRoom = new LogRoom(context);
+    grants =
+        new Grants(context, stages, queue, writes, placement.committers, logRoom, transactions);
     recalls = new Recalls(context, executors);
     decision =
         new Decision(context, executors, placement, writes, grants::meanTimeToLossMs, actions);
@@ -95,6 +98,7 @@ final class Attempts {
 
   /** Helps the stages that are held up, and merges what they have passed on. */
   void review() {
+    logRoom.review();
     decision.review(workforce.spareByJob());
   }
 
@@ -157,6 +161,7 @@ final class Attempts {
       decision.backupCommits(attempt);
     }
     proxy.commit(commit);
+    logRoom.logged(commit.getCheckpoint());
     proxy.reportTimeLeft(commit.getTimeLeftMs());
     if (commit.getKind() == Commit.Kind.HANDOFF) {
       proxy.enter(ExecutorProxy.State.RETIRING);
@@ -246,6 +251,7 @@ final class Attempts {
     ExecutorProxy proxy = executors.holder(lease);
     LiveAttempt attempt = proxy.attempt();
     proxy.end();
+    logRoom.ended(lease);
     if (lease.isBackup()) {
       backupChanged(lease.task());
     }

@@ -23,6 +23,7 @@ record Grants(
     FairQueue queue,
     WriteAdmission writes,
     Committers committers,
+    LogRoom logRoom,
     Transactions transactions) {
   /** Until a job has lost a worker, assume that one lasts this long. */
   private static final long ASSUMED_TIME_TO_LOSS_MS = 3_600_000;
@@ -43,6 +44,8 @@ record Grants(
             .setCode(task.stage().spec().getCode())
             .setPayload(task.payload())
             .addAllInputs(stages.inputsOf(task))
+            .addAllLogged(stages.loggedFor(task))
+            .setLogBytes(logRoom.shareOf(attempt.lease))
             .setOrigin(task.origin())
             .setStart(task.start())
             .setEnd(task.end())
@@ -70,7 +73,7 @@ record Grants(
     proxy.sendGrant(grant);
   }
 
-  private static boolean mayBePublished(Stage stage) {
+  static boolean mayBePublished(Stage stage) {
     Stage last = stage.job().stages().getLast();
     return stage.equals(last)
         || ((last.commits() || last.job().isOpen())

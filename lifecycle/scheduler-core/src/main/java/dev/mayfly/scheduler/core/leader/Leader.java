@@ -285,6 +285,7 @@ public final class Leader {
         transactions.decided(record.getCatalog());
         vouching.decided(record);
       }
+      case SEAL -> publisher.answering.decided(record.getSeal());
       case SET_CAP -> caps.changed();
       case PUT -> puts.decided(record, verdict);
       case VOUCH, RAISE_LEVEL -> vouching.decided(record);
@@ -292,7 +293,6 @@ public final class Leader {
           END_LEASE,
           BILL,
           ROLL_BACK,
-          SEAL,
           PUBLISH,
           ADOPT,
           FAIL,
@@ -356,6 +356,7 @@ public final class Leader {
 
   private void begin(Job job) {
     queue.open(job);
+    publisher.answering.begin(job);
     advance(job);
     transactions.begin(job);
   }

@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.core.leader.history.LostManifests;
 import dev.mayfly.scheduler.core.leader.history.ReceiptShelf;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.tables.Transactions;
+import dev.mayfly.scheduler.core.state.Answers;
 import dev.mayfly.scheduler.core.state.Groups;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.LoggedVersions;
@@ -42,6 +43,8 @@ public final class Publisher {
   /** Its format is no manifest's, so a reader that knows of no tombstones refuses it. */
   public static final ByteString TOMBSTONE =
       ByteString.copyFromUtf8("{\"formatVersion\":2,\"removed\":true}");
+
+  final Answering answering;
 
   private final LeaderContext context;
   private final Chores chores;
@@ -73,6 +76,7 @@ public final class Publisher {
     this.chores = chores;
     this.recovery = recovery;
     receipts = new ReceiptShelf(context, chores, vouching);
+    answering = new Answering(context, vouching, transactions, this::advance);
   }
 
   /** Takes the next step, if there is one. Every step can be repeated. */
@@ -100,6 +104,7 @@ public final class Publisher {
   void jobEnded(Job job) {
     inherited.remove(job);
     checked.remove(job);
+    answering.jobEnded(job);
   }
 
   private void step(Job job) {
@@ -116,7 +121,11 @@ public final class Publisher {
             }
           });
     } else if (job.readyToSeal() && transactions.maySeal(job)) {
-      check(job);
+      if (Answers.canEnd(context.state, job)) {
+        answering.end(job);
+      } else {
+        storeAndCheck(job);
+      }
     } else if (job.state() == JobState.PUBLISHING && !job.changesCatalog()) {
       BooleanSupplier sinceCheck = checked.remove(job);
       if (sinceCheck != null && sinceCheck.getAsBoolean()) {
@@ -128,6 +137,16 @@ public final class Publisher {
                 context.serve(job, () -> receipts.write(job, () -> writeManifest(job, unbroken))));
       }
     }
+  }
+
+  /** Some of a query's result may be in the log, although the rest has proved too large. */
+  private void storeAndCheck(Job job) {
+    int epoch = job.epoch();
+    chores.store(
+        job,
+        job.changesCatalog() ? List.of() : job.outputSegments(),
+        () -> job.readyToSeal() && job.epoch() == epoch,
+        () -> check(job));
   }
 
   private void check(Job job) {

@@ -56,6 +56,7 @@ final class Recovery {
         job.stages().stream()
             .flatMap(stage -> stage.segments().stream())
             .map(listed -> Bundles.stored(listed.getObject()))
+            .filter(segment -> !segment.hasContent())
             .toList();
     if (segments.isEmpty() || !auditing.add(job)) {
       return;

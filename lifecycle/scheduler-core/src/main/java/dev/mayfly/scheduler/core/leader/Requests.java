@@ -256,12 +256,14 @@ final class Requests {
     if (record.getSubmit().hasSpec()) {
       room.decided(record.getSubmit());
     }
-    if (!record.hasReserve() && verdict.outcome() == Outcome.DONE) {
+    if (!record.hasReserve()
+        && record.getPruned().getAnswersBeforeMs() == 0
+        && verdict.outcome() == Outcome.DONE) {
       // The answer does not wait for this marker, which shows later if the log loses the request.
-      // A gateway's query changes nothing, and its check would wait behind that marker.
+      // A gateway's query changes nothing, and as a rule ends with no marker at all.
       Job job = record.hasSubmit() ? context.state.job(record.getSubmit().getJob()) : null;
       if (job != null && job.output().startsWith(GatewayKeys.RESULTS)) {
-        vouching.markSoon();
+        vouching.markSoon(() -> !job.wasAnswered());
       } else {
         vouching.mark(() -> {});
       }

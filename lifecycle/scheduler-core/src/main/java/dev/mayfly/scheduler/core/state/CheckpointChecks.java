@@ -8,6 +8,7 @@ import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.protocol.LoggedSegments;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,6 +47,10 @@ final class CheckpointChecks {
     if (checkpoint.getState().getInline().size() > Limits.INLINE_STATE) {
       return Optional.of(
           "a checkpoint holds over " + Limits.INLINE_STATE + " bytes of state inline");
+    }
+    if (LoggedSegments.bytesOf(checkpoint.getSegmentsList()) > LoggedSegments.ATTEMPT_BYTES) {
+      return Optional.of(
+          "a checkpoint holds over " + LoggedSegments.ATTEMPT_BYTES + " bytes of segments");
     }
     if (task.stage().equals(task.job().stages.getLast())
         && checkpoint.getSegmentsList().stream().anyMatch(ObjectRef::hasBundle)) {

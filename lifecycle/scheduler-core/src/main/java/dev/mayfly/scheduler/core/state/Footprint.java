@@ -32,7 +32,7 @@ public final class Footprint {
     long bytes =
         JOB + of(job.reservation) + of(job.spec) + of(job.failure) + job.commit.getSerializedSize();
     // Until then, its files are its tasks' segments.
-    bytes += job.state.ended() ? of(job.files) : 0;
+    bytes += job.state.ended() ? of(job.files) + of(job.answer) : 0;
     bytes += MESSAGE * (job.tries.size() + job.spec.getOutput().getColumnsCount());
     bytes += ofParts(job.transaction()) + 2L * job.notice.length();
     if (!job.findings.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.Answer;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.JobFailure;
@@ -63,6 +64,9 @@ public final class Job {
   CommitSummary commit = CommitSummary.getDefaultInstance();
   Rejection rejection = Rejection.NOT_REJECTED;
   boolean holdsKey;
+
+  /** Its result, if the log holds that, until it expires. */
+  @Nullable Answer answer;
 
   /** Where its analyst is charged, once it is in a state. */
   @Nullable Spending spending;
@@ -158,6 +162,25 @@ public final class Job {
   /** Whether its result was removed, or a prune has been allowed to delete it. */
   public boolean pruned() {
     return pruned;
+  }
+
+  public Optional<Answer> answer() {
+    return Optional.ofNullable(answer);
+  }
+
+  /** Whether it has succeeded with an answer in the log, and so has no manifest. */
+  public boolean wasAnswered() {
+    return state == JobState.SUCCEEDED && !changesCatalog() && seal.getVersion() == 0;
+  }
+
+  /** The bytes of rows that the log holds for it: in its segments, its kept work and its answer. */
+  public long loggedBytes() {
+    long bytes =
+        (answer == null ? 0 : answer.getSerializedSize()) + (kept == null ? 0 : kept.loggedBytes);
+    for (Stage stage : stages) {
+      bytes += stage.loggedBytes;
+    }
+    return bytes;
   }
 
   public JobState state() {
@@ -360,7 +383,10 @@ public final class Job {
     stages.forEach(
         stage ->
             stage.tasks.forEach(
-                task -> task.segments.forEach(segment -> segments.put(segment.getKey(), segment))));
+                task ->
+                    task.segments.stream()
+                        .filter(segment -> !segment.hasContent())
+                        .forEach(segment -> segments.put(segment.getKey(), segment))));
 
     boolean needed = transaction().getWritesList().stream().anyMatch(WriteSpec::getStaged);
     return new Proposal(id(), analyst(), transaction(), needed ? staged() : null, segments);

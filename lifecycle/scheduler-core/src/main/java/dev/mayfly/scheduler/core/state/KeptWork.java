@@ -6,6 +6,7 @@ import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SavedWork;
 import dev.mayfly.protocol.Bundles;
+import dev.mayfly.protocol.LoggedSegments;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,6 +27,7 @@ public final class KeptWork {
   final SortedMap<Integer, KeptStage> stages = new TreeMap<>();
 
   private long taskBytes;
+  long loggedBytes;
 
   KeptWork(long untilMs, JobSpec spec, Findings findings) {
     this.untilMs = untilMs;
@@ -68,11 +70,19 @@ public final class KeptWork {
   void add(KeptStage stage) {
     stages.put(stage.number(), stage);
     taskBytes += Footprint.of(stage);
+    loggedBytes += loggedBytesOf(stage);
   }
 
   void remove(KeptStage stage) {
     stages.remove(stage.number());
     taskBytes -= Footprint.of(stage);
+    loggedBytes -= loggedBytesOf(stage);
+  }
+
+  private static long loggedBytesOf(KeptStage stage) {
+    return stage.tasks().stream()
+        .mapToLong(task -> LoggedSegments.bytesOf(task.getSegmentsList()))
+        .sum();
   }
 
   /** The keys of the objects that it names, in the wanted folders at least. */

@@ -8,6 +8,7 @@ import dev.mayfly.proto.MarkSwept;
 import dev.mayfly.proto.PublishJob;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.SealJob;
+import dev.mayfly.protocol.LoggedSegments;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import java.util.List;
@@ -44,6 +45,9 @@ final class OutputRules {
       endings.failKeepingWork(job, unfit.get(), at);
       return Verdict.REFUSED;
     }
+    if (seal.hasAnswersAfter()) {
+      return answer(job, seal.getAnswersAfter(), at);
+    }
     long newest = seal.getSeen().getVersion();
     for (Job other : state.byPath.at(job.output())) {
       newest = Math.max(newest, other.seal.getVersion());
@@ -54,7 +58,7 @@ final class OutputRules {
       return Verdict.REFUSED;
     }
     job.state = JobState.PUBLISHING;
-    job.files = job.toPublish();
+    job.files = job.toPublish().stream().map(LoggedSegments::withoutContent).toList();
     job.seal =
         Seal.newBuilder()
             .setVersion(newest + 1)
@@ -68,6 +72,15 @@ final class OutputRules {
     }
     state.lineage.sealed(job);
     changes.accept(new Change.Sealed(job));
+    return Verdict.DONE;
+  }
+
+  private Verdict answer(Job job, long judgedAfter, long at) {
+    if (!Answers.canEnd(state, job) || state.catalog.rightsChanged() > judgedAfter) {
+      return Verdict.REFUSED;
+    }
+    job.answer = Answers.of(job);
+    endings.endJob(job, JobState.SUCCEEDED, at);
     return Verdict.DONE;
   }
 
@@ -116,6 +129,10 @@ final class OutputRules {
   }
 
   Verdict markPruned(MarkPruned mark) {
+    if (mark.getAnswersBeforeMs() > 0) {
+      Answers.dropBefore(state, mark.getAnswersBeforeMs());
+      return Verdict.DONE;
+    }
     Job job = state.job(mark.getJob());
     if (job == null || job.seal.getVersion() == 0) {
       return Verdict.refused(Refusal.Reason.NOT_FOUND, "job " + mark.getJob() + " has no result");

@@ -179,6 +179,7 @@ public final class Snapshots {
     if (job.failure != null) {
       saved.setFailure(job.failure);
     }
+    job.answer().ifPresent(saved::setAnswer);
     if (job.kept != null) {
       saved.setKept(job.kept.save());
     }
@@ -226,6 +227,7 @@ public final class Snapshots {
     job.sources = saved.getSourcesList().stream().mapToLong(Long::longValue).toArray();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;
+    job.answer = saved.hasAnswer() ? saved.getAnswer() : null;
     load(saved.getTalliesList(), job.tallies);
     for (SavedStage savedStage : saved.getStagesList()) {
       Stage stage = new Stage(job, job.stages.size(), savedStage.getSpec());

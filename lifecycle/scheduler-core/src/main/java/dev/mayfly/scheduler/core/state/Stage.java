@@ -7,6 +7,7 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Usage;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.protocol.LoggedSegments;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -51,6 +52,9 @@ public final class Stage {
 
   /** Of its tasks' segments, replaced or not. */
   long noteBytes;
+
+  /** Of those of its tasks' segments that are in the log. */
+  long loggedBytes;
 
   /** The {@link Footprint} of its tasks. */
   long taskBytes;
@@ -120,6 +124,31 @@ public final class Stage {
 
   public long noteBytes() {
     return noteBytes;
+  }
+
+  public long loggedBytes() {
+    return loggedBytes;
+  }
+
+  /** Its segments that are in the log. Some of them may have been merged. */
+  public List<ObjectRef> loggedSegments() {
+    return tasks.stream()
+        .flatMap(task -> task.segments.stream())
+        .filter(ObjectRef::hasContent)
+        .toList();
+  }
+
+  /**
+   * The stages whose segments its tasks may read: its inputs, and those of the tasks that planned
+   * it.
+   */
+  public List<Stage> sources() {
+    return Stream.concat(
+            Stream.of(this),
+            job.stages.subList(0, index).stream().filter(earlier -> earlier.plannedTheRest))
+        .flatMap(stage -> stage.inputs().stream())
+        .distinct()
+        .toList();
   }
 
   public int taskCount() {
@@ -250,12 +279,14 @@ public final class Stage {
   void weigh(List<ObjectRef> segments, int sign) {
     segments.forEach(segment -> noteBytes += (long) sign * segment.getNote().size());
     taskBytes += sign * Footprint.of(segments);
+    loggedBytes += sign * LoggedSegments.bytesOf(segments);
   }
 
   void dropTasks() {
     tasks = List.of();
     taskBytes = 0;
     merges = null;
+    loggedBytes = 0;
     String name = spec.getName();
     int kept = Math.min(NAME_KEPT, name.codePointCount(0, name.length()));
     spec =

@@ -60,6 +60,8 @@ final class VouchingRules {
           job, "the cluster lost part of its history while this job ran; submit it again", at);
     }
     endings.dropAllWork(at);
+    // They may show rows that are now lost, or rest on rights that are.
+    Answers.dropBefore(state, Long.MAX_VALUE);
     return Verdict.DONE;
   }
 

@@ -127,6 +127,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     TimeRoutes times = new TimeRoutes(services.driver(), services.log(), services.timelines());
     UserRoutes people = new UserRoutes(services.driver(), services.log(), keeper);
     PutRoutes puts = new PutRoutes(services.driver());
+    AnswerRoutes answers = new AnswerRoutes(services.driver(), services.log());
     CatalogRoutes catalog =
         new CatalogRoutes(
             requests,
@@ -169,6 +170,8 @@ public final class Api implements RequestHandler, AutoCloseable {
                 "GET " + JOB + "/seal",
                 0,
                 evenIfStale(ifSeen(new SealRoutes(services.driver())::sealed))),
+            new Route("GET " + JOB + "/answer", 0, onLeader(answers::answer)),
+            new Route("POST /v1/answers/expire", SMALL_BODY, onLeader(answers::expire)),
             new Route("GET /v1/workers", 0, evenBeforeALook(_ -> jobs.workers())),
             new Route("GET /v1/cluster", 0, evenBeforeALook(_ -> jobs.cluster())),
             new Route(

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.context;
 
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Effect.StorageWork;
 import dev.mayfly.scheduler.core.Event;
@@ -72,6 +73,26 @@ public final class Chores {
             start(
                 new Chore(
                     job, work, wanted, result -> context.serve(job, () -> then.accept(result)))));
+  }
+
+  /** Stores those of some segments that are in the log, under their own keys. */
+  public void store(Job job, List<ObjectRef> segments, BooleanSupplier wanted, Runnable then) {
+    List<ObjectRef> logged = segments.stream().filter(ObjectRef::hasContent).toList();
+    int[] left = {logged.size()};
+    for (ObjectRef segment : logged) {
+      run(
+          job,
+          new Effect.Put(segment.getKey(), segment.getContent()),
+          wanted,
+          _ -> {
+            if (--left[0] == 0) {
+              then.run();
+            }
+          });
+    }
+    if (logged.isEmpty()) {
+      then.run();
+    }
   }
 
   /** As {@link #run}, for work that is always wanted, and that any job may be waiting for. */

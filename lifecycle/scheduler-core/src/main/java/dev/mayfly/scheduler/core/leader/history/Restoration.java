@@ -91,7 +91,7 @@ final class Restoration {
   private void survey(Contents shelved, List<String> stored) {
     // A job that this log has not seen to its last sweep may have published in the lost history.
     context.state.jobs().stream()
-        .filter(job -> !job.changesCatalog())
+        .filter(job -> !job.changesCatalog() && !job.wasAnswered())
         .filter(job -> !job.swept() || job.seal().getVersion() > 0)
         .forEach(job -> at(job.output()).jobs.add(job));
     shelved.lost().forEach(each -> at(each.path()).receipts.add(each));

@@ -16,11 +16,12 @@ import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Markers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -40,7 +41,7 @@ public final class Vouching {
   /** A MinIO node that dies can leave one key locked for 100 s, while any other can be written. */
   private static final long STUCK_MARKER_MS = 10_000;
 
-  /** A short query has asked for a marker of its own by then. */
+  /** A short query has ended by then, or has asked for a marker of its own. */
   private static final long SOON_MS = 250;
 
   /** Old markers are deleted this many at a time. */
@@ -59,6 +60,8 @@ public final class Vouching {
 
     default void applied() {}
   }
+
+  private record Owed(long sinceMs, BooleanSupplier wanted) {}
 
   /** A marker that storage has yet to take. */
   private record Write(MarkerKey marker, List<Waiter> served, long sinceMs) {}
@@ -79,8 +82,8 @@ public final class Vouching {
   /** The marker after a stuck one is awaited for good, so a slow store is not outrun for ever. */
   private boolean mayPassOver = true;
 
-  /** Since when a marker has been owed for which nobody waits. */
-  private @Nullable Long owedSinceMs;
+  /** The markers for which nobody waits, oldest first. */
+  private final Queue<Owed> owed = new ArrayDeque<>();
 
   private boolean tidying;
   private long listings;
@@ -174,9 +177,9 @@ public final class Vouching {
     return judged != null && judged.shows(marker);
   }
 
-  /** Has a marker begun within a moment, unless another begins sooner. */
-  public void markSoon() {
-    owedSinceMs = Objects.requireNonNullElse(owedSinceMs, context.nowMs());
+  /** Has a marker begun in a moment if it is still wanted, unless another begins sooner. */
+  public void markSoon(BooleanSupplier wanted) {
+    owed.add(new Owed(context.nowMs(), wanted));
   }
 
   /**
@@ -229,9 +232,11 @@ public final class Vouching {
   }
 
   public void tick() {
-    if (owedSinceMs != null && context.since(owedSinceMs) >= SOON_MS) {
-      owedSinceMs = null;
-      mark(() -> {});
+    while (!owed.isEmpty() && context.since(owed.element().sinceMs()) >= SOON_MS) {
+      if (owed.remove().wanted().getAsBoolean()) {
+        owed.clear();
+        mark(() -> {});
+      }
     }
     Write stuck = writing;
     if (stuck != null && mayPassOver && context.since(stuck.sinceMs()) >= STUCK_MARKER_MS) {
@@ -302,7 +307,7 @@ public final class Vouching {
 
   /** It also serves those who have asked since its intent was proposed. */
   private void write(Rounds.Draft draft) {
-    owedSinceMs = null;
+    owed.clear();
     Write write = new Write(draft.marker(), take(awaitingMarker), context.nowMs());
     writing = write;
     ByteString bytes = draft.bytes();

@@ -2,11 +2,13 @@ package dev.mayfly.scheduler.core.leader.placement;
 
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.protocol.LoggedSegments;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.leader.context.Chores;
@@ -57,6 +59,7 @@ public final class StageOpener {
 
   private final FairQueue queue;
   private final Chores chores;
+  private final LoggedInputs logged;
   private final Predicate<Stage> mayOpen;
   private final Map<Stage, Listing> listings = new HashMap<>();
 
@@ -73,6 +76,7 @@ public final class StageOpener {
     this.mayOpen = mayOpen;
     this.queue = queue;
     this.chores = chores;
+    logged = new LoggedInputs(chores);
   }
 
   /** Whether the task may be granted now. */
@@ -93,10 +97,12 @@ public final class StageOpener {
         heldBack.add(job);
         continue;
       }
-      if (stage.inputs().stream()
-          .filter(input -> inline(input, stage).isEmpty() && !store(input))
-          .toList()
-          .isEmpty()) {
+      boolean listed =
+          stage.inputs().stream()
+              .filter(input -> inline(input, stage).isEmpty() && !store(input))
+              .toList()
+              .isEmpty();
+      if (logged.areReadyFor(stage, () -> advance(job)) && listed) {
         open.add(stage);
         stage.tasks().stream()
             .filter(Task::runnable)
@@ -116,6 +122,7 @@ public final class StageOpener {
   public void reopen(Job job, List<Stage> changed) {
     changed.forEach(listings::remove);
     changed.forEach(shortLists::remove);
+    changed.forEach(logged::forget);
     changed.forEach(open::remove);
     job.stages().forEach(open::remove);
     queue.clear(job);
@@ -159,6 +166,14 @@ public final class StageOpener {
         .toList();
   }
 
+  /** The segments in the log that a grant for this task carries. */
+  public List<ObjectRef> loggedFor(Task task) {
+    Merge merge = task.merge();
+    return merge == null
+        ? logged.of(task.stage())
+        : merge.inputs().stream().filter(ObjectRef::hasContent).map(LoggedInputs::bare).toList();
+  }
+
   /** The list itself, if the reader's grants have room for it beside those of its other inputs. */
   private Optional<Blob> inline(Stage input, Stage reader) {
     int room = Limits.INLINE_LISTS / reader.spec().getInputsCount();
@@ -179,7 +194,14 @@ public final class StageOpener {
   }
 
   private static SegmentList listOf(List<ListedSegment> segments) {
-    return SegmentList.newBuilder().setFormatVersion(LIST_FORMAT).addAllSegments(segments).build();
+    SegmentList.Builder list = SegmentList.newBuilder().setFormatVersion(LIST_FORMAT);
+    for (ListedSegment each : segments) {
+      list.addSegments(
+          each.getObject().hasContent()
+              ? each.toBuilder().setObject(LoggedSegments.withoutContent(each.getObject())).build()
+              : each);
+    }
+    return list.build();
   }
 
   private static Listing list(Stage stage) {
