@@ -15,11 +15,13 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.state.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Small segments and results travel in the log, within bounds. */
@@ -48,6 +50,56 @@ class SmallDataTest {
         .noneMatch(work -> work instanceof Effect.Put || work instanceof Effect.WriteManifest);
     rig.failOver();
     assertThat(answerOf(job)).contains("ab");
+  }
+
+  @Test
+  void aFloodOfSmallQueriesNeedsNoCleanUpAndPushesOnlyItsLikeOutOfTheHistory() {
+    String night = rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    worker.finish();
+    List<Effect.StorageWork> asked = new ArrayList<>();
+    rig.storageFails = work -> !asked.add(work);
+    List<String> flood = new ArrayList<>();
+    while (flood.size() < 20) {
+      flood.add(query(stage(1)));
+      worker.finishInLog("a");
+    }
+
+    rig.passSeconds(150);
+    assertThat(flood).allMatch(job -> answerOf(job).isPresent());
+    rig.passSeconds(40);
+
+    assertThat(rig.core.state().jobs())
+        .map(Job::id)
+        .contains(night)
+        .doesNotContain(flood.getFirst());
+    assertThat(asked).noneMatch(work -> flood.stream().anyMatch(work.toString()::contains));
+  }
+
+  @Test
+  void aFloodOfSmallChangesPushesOnlyItsLikeOutOfTheHistory() {
+    String night = rig.submit(ANA, stage(1));
+    rig.dial().finish();
+    String first = tables.define(ANA, creation("t"));
+    IntStream.range(0, 10).forEach(number -> tables.define(ANA, creation("t" + number)));
+
+    rig.now = rig.now.plus(Duration.ofHours(1));
+    rig.passSeconds(5);
+
+    assertThat(rig.core.state().jobs()).map(Job::id).contains(night).doesNotContain(first);
+  }
+
+  @Test
+  void whatTheLeaderStoredForAnAnsweredQueryIsSwept() {
+    String job = query(stage(1), stage(100, 0));
+    ScriptedWorker worker = rig.dial();
+    String stored = worker.finishInLog("r".repeat(200_000));
+    IntStream.range(0, 100).forEach(_ -> worker.finishInLog(""));
+    assertThat(answerOf(job)).isPresent();
+
+    rig.passSeconds(5);
+
+    assertThat(rig.objects).doesNotContain(stored);
   }
 
   @Test

@@ -35,11 +35,9 @@ final class CostMeter {
   /** A live lease is priced up to now, which can be past the end that the log then gives it. */
   private Map<Job, Double> costs() {
     Map<Job, Double> costs = new LinkedHashMap<>();
-    for (Job job : context.state.jobs()) {
-      if (!job.swept()) {
-        double dollars = JobCosts.of(job, context.wallMs()).dollars();
-        costs.put(job, Math.max(dollars, counted.getOrDefault(job, 0.0)));
-      }
+    for (Job job : context.state.unsweptJobs()) {
+      double dollars = JobCosts.of(job, context.wallMs()).dollars();
+      costs.put(job, Math.max(dollars, counted.getOrDefault(job, 0.0)));
     }
     return costs;
   }

@@ -15,10 +15,12 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
+import dev.mayfly.scheduler.core.state.Answers;
 import dev.mayfly.scheduler.core.state.FailedSends;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Markers;
 import dev.mayfly.scheduler.core.state.StatementLine;
+import dev.mayfly.scheduler.core.state.Tally;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -53,6 +55,12 @@ final class Janitor {
 
   private static final int LARGE_KEYS = 1000;
 
+  /** A client repeats the request for its rows for two minutes, so even a flood leaves it those. */
+  private static final long ANSWER_KEPT_MS = 180_000;
+
+  /** A job's last worker may idle for this many timeouts, and is billed to it. */
+  private static final int BILLED_TIMEOUTS = 6;
+
   /** How long a sweep that storage refuses keeps its place while others wait. */
   private static final long TURN_MS = 60_000;
 
@@ -74,6 +82,9 @@ final class Janitor {
 
   private final Set<Job> largeInTurn = new HashSet<>();
 
+  /** The queries whose folders are empty, as far as their clients and the leaders go. */
+  private final Set<Job> bare = new HashSet<>();
+
   /** The jobs that the last round found work for, and that have yet to get a place. */
   private final Deque<Job> due = new ArrayDeque<>();
 
@@ -81,12 +92,14 @@ final class Janitor {
   private final Set<Job> overLimit = new HashSet<>();
 
   private long roundAtMs;
+  private long walkAtMs;
 
   /** What a job needs next. */
   private enum Need {
     NOTHING,
     SWEEP,
     LAST_SWEEP,
+    NO_SWEEP,
     FORGETTING
   }
 
@@ -97,13 +110,25 @@ final class Janitor {
     this.chores = chores;
   }
 
-  /** The history may hold tens of thousands of jobs, so only a round goes through them all. */
+  /** Call when a job has started, or this leader has inherited it. */
+  void begin(Job job) {
+    if (Answers.suit(context.state, job) && job.tally(Tally.GRANTS) == 0 && !job.mayHaveUploads()) {
+      bare.add(job);
+    }
+  }
+
+  void jobEnded(Job job) {
+    if (chores.takeWrittenFor(job) || !JobHistory.isFleeting(job)) {
+      bare.remove(job);
+    }
+  }
+
+  /** The history may hold tens of thousands of jobs, so few rounds go through them all. */
   void tick() {
     if (context.since(roundAtMs) >= ROUND_MS) {
       roundAtMs = context.nowMs();
       expireReservations();
       if (vouching.trusted()) {
-        new OverdueTries(context).review();
         findDue();
       }
     }
@@ -121,11 +146,16 @@ final class Janitor {
     if (busy.size() >= MOST_AT_ONCE || largeInTurn.size() >= MOST_LARGE) {
       endFailingTurns();
     }
-    overLimit.clear();
-    overLimit.addAll(JobHistory.beyond(context.settings.maxHistory(), context.state.jobs()));
-    overLimit.addAll(memory.crowdedOut());
-    due.clear();
-    for (Job job : context.state.jobs()) {
+    boolean walks = context.since(walkAtMs) >= JobHistory.pauseMs(context.state);
+    if (walks) {
+      walkAtMs = context.nowMs();
+      new OverdueTries(context).review();
+      overLimit.clear();
+      overLimit.addAll(JobHistory.beyond(context.settings.maxHistory(), context.state.jobs()));
+      overLimit.addAll(memory.crowdedOut());
+    }
+    due.removeIf(job -> walks || !job.swept() || putBack.contains(job));
+    for (Job job : walks ? context.state.jobs() : context.state.unsweptJobs()) {
       context.serve(
           job,
           () -> {
@@ -194,6 +224,9 @@ final class Janitor {
           : Need.NOTHING;
     } else if (!job.state().ended()) {
       return Need.NOTHING;
+    } else if (bare.contains(job)) {
+      long billedMs = BILLED_TIMEOUTS * context.settings.idleTimeout().toMillis();
+      return now > job.endedAtMs() + Math.min(billedMs, zombieMs()) ? Need.NO_SWEEP : Need.NOTHING;
     } else if (now > job.closedAtMs() + zombieMs()) {
       return Need.LAST_SWEEP;
     }
@@ -210,6 +243,7 @@ final class Janitor {
             && now < job.reservationExpiresAtMs();
     return (old || overLimit.contains(job))
         && !asked
+        && (job.answer().isEmpty() || now > job.endedAtMs() + Math.min(ANSWER_KEPT_MS, zombieMs()))
         && now > job.firstTriedAtMs()
         && !StatementLine.endsAnEarlierTry(context.state, job);
   }
@@ -227,6 +261,10 @@ final class Janitor {
         sweep(job, () -> busy.remove(job));
       }
       case LAST_SWEEP -> sweep(job, () -> markSwept(job));
+      case NO_SWEEP -> {
+        busy.add(job);
+        markSwept(job);
+      }
       case FORGETTING -> forget(job);
     }
   }
@@ -245,6 +283,7 @@ final class Janitor {
         sweptWhileKept.remove(job);
         sweptWhileRunningAtMs.remove(job);
         large.remove(job);
+        bare.remove(job);
       }
     }
   }
@@ -284,6 +323,11 @@ final class Janitor {
   }
 
   private void forget(Job job) {
+    if (JobHistory.isFleeting(job)) {
+      busy.add(job);
+      markForgotten(job);
+      return;
+    }
     BooleanSupplier turn = beginTurn(job);
     FailedSends.of(context.state, job)
         .ifPresentOrElse(
@@ -310,9 +354,11 @@ final class Janitor {
                 : Layout.logFolder(job.id()),
             ""),
         keys -> keys,
-        () ->
-            context.propose(
-                LogRecord.newBuilder().setForget(ForgetJob.newBuilder().setJob(job.id()))));
+        () -> markForgotten(job));
+  }
+
+  private void markForgotten(Job job) {
+    context.propose(LogRecord.newBuilder().setForget(ForgetJob.newBuilder().setJob(job.id())));
   }
 
   private void deleteUnder(

@@ -1,33 +1,66 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.protocol.GatewayKeys;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.KeySend;
+import dev.mayfly.scheduler.core.state.PlanLoad;
+import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.Tally;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Keeps gateways' small queries, which are many, from pushing other jobs out of the history. */
-final class JobHistory {
+/** Keeps small statements, which are many, from pushing other jobs out of the history. */
+public final class JobHistory {
   private static final long SMALL_WORKER_MS = 60_000;
+
+  /** Each has its own limit. If memory is short, an earlier kind goes before a later. */
+  enum Kind {
+    SMALL_QUERY,
+    SMALL_CHANGE,
+    OTHER
+  }
 
   private JobHistory() {}
 
-  /** The reservation with which a gateway closes a statement that it did not run counts as one. */
-  static boolean isSmallQuery(Job job) {
-    return job.output().startsWith(GatewayKeys.RESULTS)
-        && !KeySend.isKeptBy(job)
-        && job.tally(Tally.WORKER_MILLIS) < SMALL_WORKER_MS;
+  /** The reservation with which a gateway closes a statement that it did not run is a query. */
+  static Kind kindOf(Job job) {
+    if (job.tally(Tally.WORKER_MILLIS) >= SMALL_WORKER_MS) {
+      return Kind.OTHER;
+    } else if (job.output().startsWith(GatewayKeys.RESULTS) && !KeySend.isKeptBy(job)) {
+      return Kind.SMALL_QUERY;
+    }
+    return job.changesCatalog() && job.state() == JobState.SUCCEEDED
+        ? Kind.SMALL_CHANGE
+        : Kind.OTHER;
   }
 
-  /** The ended jobs beyond the newest {@code most} small queries, and as many others. */
+  /**
+   * Whether it is a small query that was answered from the log, and whose tasks each ran once and
+   * wrote nothing. It has no zombie, and its timeline is not stored.
+   */
+  public static boolean isFleeting(Job job) {
+    return job.wasAnswered()
+        && kindOf(job) == Kind.SMALL_QUERY
+        && job.tally(Tally.STORAGE_WRITES) == 0
+        && job.tally(Tally.GRANTS) == PlanLoad.tasks(job);
+  }
+
+  /**
+   * How long to wait between two walks through the whole history, so that they take 1% of the time.
+   */
+  static long pauseMs(State state) {
+    return state.jobs().size() / 5;
+  }
+
+  /** The ended jobs beyond the newest {@code most} of each kind. */
   static Set<Job> beyond(int most, Collection<Job> oldestFirst) {
     Set<Job> excess = new HashSet<>();
     oldestFirst.stream()
         .filter(job -> job.state().ended())
-        .collect(Collectors.partitioningBy(JobHistory::isSmallQuery))
+        .collect(Collectors.groupingBy(JobHistory::kindOf))
         .values()
         .forEach(kind -> excess.addAll(kind.subList(0, Math.max(0, kind.size() - most))));
     return excess;

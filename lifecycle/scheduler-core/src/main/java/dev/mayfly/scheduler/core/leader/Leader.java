@@ -347,6 +347,7 @@ public final class Leader {
         recovery.jobEnded(job);
         publisher.jobEnded(job);
         transactions.jobEnded(job);
+        janitor.jobEnded(job);
         FailedSends.of(context.state, job)
             .ifPresent(send -> chores.runForAll(new Effect.Put(send.key(), send.bytes()), _ -> {}));
         context.emit(new Effect.JobEnded(job.id()));
@@ -357,6 +358,7 @@ public final class Leader {
   private void begin(Job job) {
     queue.open(job);
     publisher.answering.begin(job);
+    janitor.begin(job);
     advance(job);
     transactions.begin(job);
   }

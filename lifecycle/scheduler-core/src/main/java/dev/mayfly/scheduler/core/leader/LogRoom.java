@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.state.Stage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Says how many bytes of segments each attempt may put in the log. Every member holds those in its
@@ -40,7 +41,6 @@ final class LogRoom {
   /** As of the last review. */
   private long held;
 
-  private long inAnswers;
   private long sinceReview;
 
   LogRoom(LeaderContext context) {
@@ -50,13 +50,13 @@ final class LogRoom {
   }
 
   void review() {
-    held = 0;
-    inAnswers = 0;
     sinceReview = 0;
-    for (Job job : context.state.jobs()) {
-      held += job.loggedBytes();
-      inAnswers += job.wasAnswered() ? job.loggedBytes() : 0;
-    }
+    held =
+        context.state.answerBytes()
+            + Stream.concat(
+                    context.state.activeJobs().stream(), context.state.resumableJobs().stream())
+                .mapToLong(Job::loggedBytes)
+                .sum();
   }
 
   /** It stays the same for as long as the lease lasts. */
@@ -81,7 +81,10 @@ final class LogRoom {
         || (Grants.mayBePublished(stage) && !answers)) {
       return 0;
     }
-    long ofStage = answers ? Math.min(ANSWER_BYTES, (limit / 2 - inAnswers) / 256) : STAGE_BYTES;
+    long ofStage =
+        answers
+            ? Math.min(ANSWER_BYTES, (limit / 2 - context.state.answerBytes()) / 256)
+            : STAGE_BYTES;
     return LongStream.of(
             Math.min(ofStage / stage.taskCount(), ofStage - stage.loggedBytes()),
             JOB_BYTES - job.loggedBytes() - promisedTo.getOrDefault(job, 0L),

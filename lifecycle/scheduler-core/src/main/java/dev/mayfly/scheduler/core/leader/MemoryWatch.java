@@ -28,6 +28,8 @@ final class MemoryWatch {
   private final Map<Job, Long> unswept = new HashMap<>();
 
   private long held;
+  private long ofSwept;
+  private long sweptWeighedAtMs = LeaderContext.NEVER;
 
   MemoryWatch(LeaderContext context) {
     this.context = context;
@@ -40,12 +42,14 @@ final class MemoryWatch {
     unswept.keySet().removeIf(Job::swept);
     Map<Job, Long> running = new LinkedHashMap<>();
     long leaving = 0;
-    held = 0;
-    for (Job job : context.state.jobs()) {
+    if (context.since(sweptWeighedAtMs) >= JobHistory.pauseMs(context.state)) {
+      sweptWeighedAtMs = context.nowMs();
+      ofSwept = context.state.jobs().stream().filter(Job::swept).mapToLong(Footprint::of).sum();
+    }
+    held = ofSwept;
+    for (Job job : context.state.unsweptJobs()) {
       long bytes =
-          job.state().ended() && !job.swept()
-              ? unswept.computeIfAbsent(job, Footprint::of)
-              : Footprint.of(job);
+          job.state().ended() ? unswept.computeIfAbsent(job, Footprint::of) : Footprint.of(job);
       held += bytes;
       if (failing.contains(job)) {
         leaving += bytes;
@@ -102,12 +106,12 @@ final class MemoryWatch {
                 .formatted(held >> 20, limit >> 20));
   }
 
-  /** The jobs that the history has no room for: small queries first, and the oldest first. */
+  /** The jobs that the history has no room for: small statements first, and the oldest first. */
   Set<Job> crowdedOut() {
     var swept =
         context.state.jobs().stream()
             .filter(Job::swept)
-            .sorted(Comparator.comparing(job -> !JobHistory.isSmallQuery(job)))
+            .sorted(Comparator.comparing(JobHistory::kindOf))
             .toList();
     Set<Job> out = new HashSet<>();
     long bytes = 0;

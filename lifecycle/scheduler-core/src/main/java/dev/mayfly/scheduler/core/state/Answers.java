@@ -23,7 +23,12 @@ public final class Answers {
   public static boolean canEnd(State state, Job job) {
     return suit(state, job)
         && job.badRecords == 0
+        && !job.toPublish().isEmpty()
         && job.toPublish().stream().allMatch(ObjectRef::hasContent);
+  }
+
+  static long bytesOf(Job job) {
+    return job.answer == null ? 0 : job.answer.getSerializedSize();
   }
 
   static Answer of(Job job) {
@@ -43,6 +48,7 @@ public final class Answers {
     before(state, timeMs)
         .forEach(
             job -> {
+              state.answerBytes -= bytesOf(job);
               job.answer = null;
               job.pruned = true;
             });

@@ -164,6 +164,19 @@ public final class Job {
     return pruned;
   }
 
+  /** Whether it has not ended, and a client may have uploaded something to its folder. */
+  public boolean mayHaveUploads() {
+    return tries.size() > 1
+        || !resumes().isEmpty()
+        || spec.getJar().hasStored()
+        || spec.getResume().getRecipe().hasStored()
+        || stages.stream()
+            .anyMatch(
+                stage ->
+                    stage.spec.getCode().hasStored()
+                        || stage.tasks.stream().anyMatch(task -> task.payload().hasStored()));
+  }
+
   public Optional<Answer> answer() {
     return Optional.ofNullable(answer);
   }
@@ -173,10 +186,9 @@ public final class Job {
     return state == JobState.SUCCEEDED && !changesCatalog() && seal.getVersion() == 0;
   }
 
-  /** The bytes of rows that the log holds for it: in its segments, its kept work and its answer. */
+  /** Of the segments that the log holds for it, with those of its kept work. */
   public long loggedBytes() {
-    long bytes =
-        (answer == null ? 0 : answer.getSerializedSize()) + (kept == null ? 0 : kept.loggedBytes);
+    long bytes = kept == null ? 0 : kept.loggedBytes;
     for (Stage stage : stages) {
       bytes += stage.loggedBytes;
     }

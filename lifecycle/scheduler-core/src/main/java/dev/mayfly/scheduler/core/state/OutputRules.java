@@ -80,6 +80,7 @@ final class OutputRules {
       return Verdict.REFUSED;
     }
     job.answer = Answers.of(job);
+    state.answerBytes += Answers.bytesOf(job);
     endings.endJob(job, JobState.SUCCEEDED, at);
     return Verdict.DONE;
   }
@@ -124,6 +125,7 @@ final class OutputRules {
       return Verdict.REFUSED;
     }
     job.swept = true;
+    state.unswept.remove(job);
     job.files = List.of();
     return Verdict.DONE;
   }

@@ -33,6 +33,7 @@ public final class State {
   private final Map<String, Job> jobs = new LinkedHashMap<>();
   private final Set<Job> active = new LinkedHashSet<>();
 
+  final Set<Job> unswept = new LinkedHashSet<>();
   final JobIndex byPath = new JobIndex();
   final JobIndex activeByPath = new JobIndex();
   private final JobIndex activeByAnalyst = new JobIndex();
@@ -54,6 +55,7 @@ public final class State {
   Catalog catalog = new Catalog(SavedCatalog.getDefaultInstance());
   private final DepartedEntries departed = new DepartedEntries();
   UserDirectory users = UserDirectory.EMPTY;
+  long answerBytes;
   long lastToken;
 
   /** The random number of the last record that doubted the log or the bucket, or gave up a loss. */
@@ -98,6 +100,16 @@ public final class State {
   /** The jobs that have not ended, oldest first. Each holds its output path. */
   public Collection<Job> activeJobs() {
     return Collections.unmodifiableCollection(active);
+  }
+
+  /** The jobs that have yet to have their last sweep, oldest first. They are far fewer than all. */
+  public Collection<Job> unsweptJobs() {
+    return Collections.unmodifiableCollection(unswept);
+  }
+
+  /** Of all the answers that the log holds. */
+  public long answerBytes() {
+    return answerBytes;
   }
 
   public Collection<Job> activeJobsOf(String analyst) {
@@ -240,6 +252,10 @@ public final class State {
   void add(Job job) {
     jobs.put(job.id(), job);
     job.spending = spending;
+    answerBytes += Answers.bytesOf(job);
+    if (!job.swept) {
+      unswept.add(job);
+    }
     keys.add(job);
     byPath.add(job.output(), job);
     if (!job.state.ended()) {
@@ -257,6 +273,8 @@ public final class State {
 
   void forget(Job job) {
     jobs.remove(job.id());
+    unswept.remove(job);
+    answerBytes -= Answers.bytesOf(job);
     keys.forget(job);
     byPath.remove(job.output(), job);
     closedTries.forgotten(job);

@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.times.Decision;
 import dev.mayfly.scheduler.api.times.JobTimes;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.leader.JobHistory;
 import dev.mayfly.scheduler.core.report.JobRecord;
 import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -114,8 +115,8 @@ public final class TimelineArchive implements AutoCloseable {
 
   /** A swept job may be forgotten at any moment, and then nothing would delete its timeline. */
   private static List<Ended> recentlyEnded(SchedulerCore core) {
-    return core.state().jobs().stream()
-        .filter(job -> job.state().ended() && !job.swept())
+    return core.state().unsweptJobs().stream()
+        .filter(job -> job.state().ended() && !JobHistory.isFleeting(job))
         .map(job -> new Ended(job.id(), job.tally(Tally.GRANTS), job.tally(Tally.FENCED)))
         .toList();
   }

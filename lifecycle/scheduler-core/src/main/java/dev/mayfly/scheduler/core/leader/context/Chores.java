@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.core.Event.ChoreResult;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +58,9 @@ public final class Chores {
   /** Those of either kind that can explain a wait, which is asked about every job. */
   private final Set<Chore> telling = new LinkedHashSet<>();
 
+  /** The running jobs for which this leader has written something. */
+  private final Set<Job> writtenFor = new HashSet<>();
+
   private long lastListingMs;
   private long slowestListingMs;
   private long slowestListingAtMs;
@@ -67,12 +71,20 @@ public final class Chores {
 
   /** Calls {@code then} with the first success, unless the work is no longer wanted by then. */
   public void run(Job job, StorageWork work, BooleanSupplier wanted, Consumer<ChoreResult> then) {
+    if (work instanceof Effect.Put && !job.state().ended()) {
+      writtenFor.add(job);
+    }
     context.serve(
         job,
         () ->
             start(
                 new Chore(
                     job, work, wanted, result -> context.serve(job, () -> then.accept(result)))));
+  }
+
+  /** Call once, when a job has ended. Returns whether this leader has stored anything for it. */
+  public boolean takeWrittenFor(Job job) {
+    return writtenFor.remove(job);
   }
 
   /** Stores those of some segments that are in the log, under their own keys. */
