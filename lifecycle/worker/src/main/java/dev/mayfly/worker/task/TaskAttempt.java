@@ -74,7 +74,9 @@ public final class TaskAttempt implements AutoCloseable {
     }
     jobFolder = Layout.jobFolder(grant.getLease().getJob());
     String folder = jobFolder + Layout.attemptFolder(grant.getLease().getToken(), workerId);
-    intake.log.allow(grant.getLogBytes());
+    // A logged segment would bring its note into the log, which has no more room for this job's.
+    intake.log.allow(
+        sandbox.bundlesSegmentsOf(grant.getLease().getJob()) ? 0 : grant.getLogBytes());
     writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity, turns, intake.log);
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
     end = grant.getEnd();

@@ -15,7 +15,6 @@ import dev.mayfly.proto.StagedTable;
 import dev.mayfly.proto.Survivors;
 import dev.mayfly.protocol.Bundles;
 import dev.mayfly.protocol.Layout;
-import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.simulation.job.Blobs;
 import dev.mayfly.simulation.job.LaterStages;
 import dev.mayfly.simulation.job.Plan;
@@ -75,8 +74,7 @@ final class TaskData {
     attemptFolder = Layout.attemptFolder(grant.getLease().getToken(), worker);
     kept = new ArrayList<>(grant.getHead().getKeptList());
     grant.getLoggedList().forEach(segment -> logged.put(segment.getKey(), segment.getContent()));
-    // Jobs with their own code don't ask for it.
-    logRoom = OwnCode.isIn(grant.getJar()) ? 0 : grant.getLogBytes();
+    logRoom = grant.getLogBytes();
   }
 
   /** Reads the JAR, the input and the saved state. It may be repeated. */

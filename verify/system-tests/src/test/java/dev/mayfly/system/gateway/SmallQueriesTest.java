@@ -16,7 +16,8 @@ import tools.jackson.databind.JsonNode;
 /** A small query's segments and rows travel in the log. */
 class SmallQueriesTest {
   private static final String TWO_STAGES =
-      "SELECT k % 2, count(*) FROM (SELECT DISTINCT k FROM s.t) GROUP BY 1 ORDER BY 1";
+      "SELECT k % 2, count(*) FROM (SELECT DISTINCT k FROM s.t) WHERE k <= (SELECT max(k) FROM s.t)"
+          + " GROUP BY 1 ORDER BY 1";
 
   @Test
   void itsRowsOutlastTheSchedulerAndAreOnlyForItsUser(@TempDir Path dir) throws Exception {

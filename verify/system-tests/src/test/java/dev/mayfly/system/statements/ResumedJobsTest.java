@@ -314,7 +314,18 @@ class ResumedJobsTest {
 
   @Test
   void aCancelGivesTheWorkUp() throws Exception {
-    String failed = failureOf(withABadRate("dropped"), "CREATE TABLE due AS " + QUERY);
+    Analyst sql = withABadRate("dropped");
+    // So that the work is too large to be kept in the log.
+    sql.run(
+        "CREATE TABLE many AS SELECT sin(400 * x + y) AS v FROM UNNEST(sequence(1, 400)) a(x),"
+            + " UNNEST(sequence(1, 400)) b(y)");
+    String failed =
+        failureOf(
+            sql,
+            "CREATE TABLE due AS "
+                + QUERY.replace(
+                    "sum(v) FROM uses",
+                    "count(DISTINCT a.v) FROM many a JOIN many b ON a.v = b.v"));
     assertThat(cluster.keys(Layout.jobFolder(failed))).isNotEmpty();
     assertThat(mayfly("cancel", failed).assertSucceeded()).contains("its kept work is given up");
     Eventually.until("the work is swept", () -> cluster.keys(Layout.jobFolder(failed)).isEmpty());

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.protocol.LoggedSegments;
+import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Answers;
 import dev.mayfly.scheduler.core.state.Job;
@@ -76,6 +77,8 @@ final class LogRoom {
     Job job = stage.job();
     boolean answers = stage.equals(job.stages().getLast()) && Answers.suit(context.state, job);
     if (context.state.level() < LoggedSegments.FIRST_LEVEL
+        // Such a job starts its own JVMs, beside which a trip to the store is nothing.
+        || OwnCode.isIn(job.spec().getJar())
         || stage.spec().hasMerges()
         || stage.taskCount() > MOST_TASKS
         || (Grants.mayBePublished(stage) && !answers)) {

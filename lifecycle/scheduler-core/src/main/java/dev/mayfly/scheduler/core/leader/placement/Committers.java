@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader.placement;
 
 import dev.mayfly.proto.CommitAhead;
 import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.state.Groups;
@@ -48,14 +49,16 @@ public final class Committers {
   }
 
   /** Whether the task's worker will commit, or be told to prepare for that. */
-  boolean areWantedFor(Task task) {
-    return task.stage().commits() || (willCommit(task.job()) && lacksOne(task));
+  boolean areWantedFor(Task task, WorkerClass size) {
+    return task.stage().commits() || (willCommit(task.job()) && lacksOne(task, size));
   }
 
-  private boolean lacksOne(Task task) {
+  /** The commit stage may ask for any of the sizes that the job has used. */
+  private boolean lacksOne(Task task, WorkerClass size) {
     Map<Executor, Long> own = chosen.computeIfAbsent(task.job(), _ -> new LinkedHashMap<>());
     own.keySet().removeIf(executor -> !executor.serves());
-    return own.size() < (task.stage().taskCount() < TASKS_FOR_TWO ? 1 : 2);
+    return own.keySet().stream().filter(executor -> executor.workerClass().equals(size)).count()
+        < (task.stage().taskCount() < TASKS_FOR_TWO ? 1 : 2);
   }
 
   /** What the grant of a task tells its worker of the job's commit, if anything. */
@@ -67,7 +70,7 @@ public final class Committers {
     } else if (!willCommit(job)) {
       return Optional.empty();
     }
-    boolean wanted = lacksOne(task);
+    boolean wanted = lacksOne(task, executor.workerClass());
     Map<Executor, Long> own = Objects.requireNonNull(chosen.get(job));
     if (wanted) {
       own.putIfAbsent(executor, context.nowMs() + (executor.isCommitter() ? 0 : LOADING_MS));

@@ -52,9 +52,14 @@ final class IdleExecutors {
   }
 
   /** One that is silent may be frozen, which would cost more than loading the library. */
-  SequencedSet<Executor> committersAmong(SequencedSet<Executor> candidates) {
+  SequencedSet<Executor> committersAmong(
+      SequencedSet<Executor> candidates, @Nullable String notOn) {
     SequencedSet<Executor> warm = new LinkedHashSet<>(idleCommitters);
-    warm.removeIf(executor -> !candidates.contains(executor) || executor.silenceMs() > 0);
+    warm.removeIf(
+        executor ->
+            !candidates.contains(executor)
+                || executor.silenceMs() > 0
+                || executor.host().equals(notOn));
     return warm;
   }
 

@@ -261,8 +261,8 @@ public final class Placement {
       return;
     }
     SequencedSet<Executor> warm =
-        task.lease() == null && !next.retry() && committers.areWantedFor(task)
-            ? committers.bestOf(idle.committersAmong(candidates), task)
+        committers.areWantedFor(task, newest.workerClass())
+            ? committers.bestOf(idle.committersAmong(candidates, suspectFor(task)), task)
             : candidates;
     SequencedSet<Executor> preferred = warm.isEmpty() ? candidates : warm;
     Executor executor = task.equals(hinted) ? newest : executorFor(task, preferred).orElse(newest);
@@ -279,10 +279,15 @@ public final class Placement {
             (double) Math.max(0, context.wallMs() - next.sinceWallMs()) / 1000));
   }
 
+  /** The host that holds the task, or on which it last failed. */
+  private @Nullable String suspectFor(Task task) {
+    Lease holder = task.lease();
+    return holder == null ? hosts.lastFailedOn(task) : holder.host();
+  }
+
   /** Workers on one host share its network, so a narrow stage is spread over the hosts. */
   private Optional<Executor> executorFor(Task task, SequencedSet<Executor> candidates) {
-    Lease holder = task.lease();
-    String suspect = holder == null ? hosts.lastFailedOn(task) : holder.host();
+    String suspect = suspectFor(task);
     return suitable(candidates, task.job())
         .limit(HOST_SEARCH)
         .min(
@@ -312,7 +317,9 @@ public final class Placement {
     found.stream().limit(queue.waiting()).forEach(Executor::keepSandbox);
     for (WorkerClass each : context.classes.all()) {
       if (found.size() < wanted && mix.mayStart(each) == 0) {
+        Set<Executor> awaited = committers.awaited();
         idle.shared(each).stream()
+            .sorted(Comparator.comparing(awaited::contains))
             .limit((long) wanted - found.size())
             .filter(executor -> !executor.engaged())
             .forEach(found::add);
