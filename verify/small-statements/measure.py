@@ -155,7 +155,9 @@ class Bench:
 
     def fill(self, name: str, tables: list[str]) -> None:
         count = self.crowd(
-            name, len(tables), lambda client, n: client.sql(f"INSERT INTO {tables[n]} VALUES (1, 1)")
+            name,
+            len(tables),
+            lambda client, n: client.sql(f"INSERT INTO {tables[n]} VALUES (1, 1)"),
         )
         counts = " UNION ALL ".join(f"SELECT count(*) n FROM {table}" for table in set(tables))
         self.client().expect(f"SELECT sum(n) FROM ({counts})", [[count]])
@@ -176,7 +178,9 @@ class Bench:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mayfly")
-    parser.add_argument("loads", nargs="+", help="query, stages, insert, spread or update, as query:100")
+    parser.add_argument(
+        "loads", nargs="+", help="query, stages, insert, spread or update, as query:100"
+    )
     parser.add_argument("--cluster")
     parser.add_argument("--workers", default="24")
     parser.add_argument("--planners", default="16")

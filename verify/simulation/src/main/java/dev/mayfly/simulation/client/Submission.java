@@ -138,8 +138,12 @@ public final class Submission {
     later(
         world.between(10, 1500),
         () -> {
-          bucket.put(Layout.jobFolder(job) + Layout.uploadName("jar"), plan.jar());
-          bucket.put(Layout.jobFolder(job) + Plan.MENDED.getStored().getName(), Plan.MENDED_INPUT);
+          // A gateway uploads only what its plan names.
+          if (!plan.isQuery()) {
+            bucket.put(Layout.jobFolder(job) + Layout.uploadName("jar"), plan.jar());
+            bucket.put(
+                Layout.jobFolder(job) + Plan.MENDED.getStored().getName(), Plan.MENDED_INPUT);
+          }
           if (world.chance(terminated ? 0.3 : 0.95)) {
             call(
                 () -> number -> new Event.Submit(number, caller, job, plan.submitted()),

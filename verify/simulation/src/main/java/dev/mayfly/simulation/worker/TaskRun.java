@@ -186,7 +186,7 @@ final class TaskRun {
         new Saved(
             sequel,
             checkpoint,
-            Usage.getDefaultInstance(),
+            Usage.newBuilder().setStorageWrites(snapshot.objects().size()).build(),
             Duration.ofMillis(1),
             snapshot.objects().values().stream().mapToLong(ByteString::size).sum(),
             snapshot.objects().size());
