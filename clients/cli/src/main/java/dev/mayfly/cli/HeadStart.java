@@ -1,9 +1,12 @@
 package dev.mayfly.cli;
 
+import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.rehearsal.Samples;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.sql.Sql;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -24,30 +27,68 @@ final class HeadStart {
   }
 
   private final List<Thread> threads = new ArrayList<>();
+  private boolean leavesOutSql;
 
   /** Starts nothing, as for a process that has run commands before. */
   HeadStart() {}
 
-  static HeadStart of(String command) {
+  static HeadStart of(String... arguments) {
     HeadStart start = new HeadStart();
-    switch (command) {
-      case "sql", "submit" -> {
-        if (command.equals("sql")) {
-          start.run(() -> Sql.compile(QUERY));
+    switch (arguments.length == 0 ? "" : arguments[0]) {
+      case "sql" -> {
+        start.leavesOutSql = hasGateways(List.of(arguments));
+        if (!start.leavesOutSql) {
+          start.forSql();
         }
-        start.run(() -> PlanTraining.run(false));
-        start.run(
-            () ->
-                SchedulerApi.rehearse(
-                    List.of(Samples.reservation(), Samples.plan()),
-                    List.of(Samples.cluster(), Samples.job(JobState.RESERVED))));
       }
-      case "jobs", "status", "wait", "cancel" ->
-          start.run(
-              () -> SchedulerApi.rehearse(List.of(), List.of(Samples.job(JobState.SUCCEEDED))));
+      case "submit" -> start.forPlans();
+      case "jobs", "status", "wait", "cancel" -> start.forStatus();
       default -> {}
     }
     return start;
+  }
+
+  /** A wrong guess only costs time. */
+  private static boolean hasGateways(List<String> arguments) {
+    String folder = ".mayfly";
+    for (int at = 1; at < arguments.size(); at++) {
+      if (arguments.get(at - 1).equals("--cluster")) {
+        folder = arguments.get(at);
+      } else if (arguments.get(at).startsWith("--cluster=")) {
+        folder = arguments.get(at).substring("--cluster=".length());
+      }
+    }
+    try {
+      return !Profile.read(Path.of(folder)).gateways().isEmpty();
+    } catch (IOException | IllegalArgumentException reportedLater) {
+      return false;
+    }
+  }
+
+  private void forSql() {
+    run(() -> Sql.compile(QUERY));
+    forPlans();
+  }
+
+  private void forPlans() {
+    run(() -> PlanTraining.run(false));
+    run(
+        () ->
+            SchedulerApi.rehearse(
+                List.of(Samples.reservation(), Samples.plan()),
+                List.of(Samples.cluster(), Samples.job(JobState.RESERVED))));
+  }
+
+  void forStatus() {
+    run(() -> SchedulerApi.rehearse(List.of(), List.of(Samples.job(JobState.SUCCEEDED))));
+  }
+
+  /** Makes up for what was left out because a gateway was expected to plan. */
+  void forSqlAfterAll() {
+    if (leavesOutSql) {
+      leavesOutSql = false;
+      forSql();
+    }
   }
 
   /** A failure is dropped, since the command would meet it too, and report it. */

@@ -105,7 +105,7 @@ public final class Main {
           "mayfly: the argument '%s' is not %s".formatted(changed.get(), Arguments.charset()));
       System.exit(BAD_USAGE);
     }
-    HeadStart start = HeadStart.of(arguments.length == 0 ? "" : arguments[0]);
+    HeadStart start = HeadStart.of(arguments);
     System.exit(run(terminal, start, arguments));
   }
 

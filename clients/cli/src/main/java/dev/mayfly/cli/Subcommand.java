@@ -2,6 +2,7 @@ package dev.mayfly.cli;
 
 import dev.mayfly.cli.text.Terminal;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.http.WaitLimits;
@@ -23,6 +24,28 @@ public abstract class Subcommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     root().headStart.await();
     return run() ? 0 : 1;
+  }
+
+  /** Returns what a call gives that waits and uses no JSON, and readies that library meanwhile. */
+  protected final <T> T whileJsonLoads(Parallel.Call<T> call) throws IOException {
+    root().headStart.forStatus();
+    T result = call.run();
+    awaitHeadStart();
+    return result;
+  }
+
+  /** Readies the libraries that plan SQL, side by side. */
+  protected final void loadPlanners() throws IOException {
+    root().headStart.forSqlAfterAll();
+    awaitHeadStart();
+  }
+
+  private void awaitHeadStart() throws IOException {
+    try {
+      root().headStart.await();
+    } catch (InterruptedException e) {
+      throw Parallel.interrupted();
+    }
   }
 
   protected final Terminal terminal() {

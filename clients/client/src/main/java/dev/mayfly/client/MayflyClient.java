@@ -83,6 +83,11 @@ public final class MayflyClient implements AutoCloseable {
     return new MayflyClient(api.actingFor(token, gatewaySecret), connections, notices);
   }
 
+  /** The same client, whose plannings give their notices to another. Close only this one. */
+  public MayflyClient telling(Consumer<String> other) {
+    return new MayflyClient(api, connections, other);
+  }
+
   /** The name of the bucket. */
   public String bucket() {
     return connections.settings().bucket();

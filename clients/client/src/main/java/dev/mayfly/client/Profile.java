@@ -91,12 +91,19 @@ public record Profile(List<URI> schedulers, String token, Map<String, String> en
     return environment.keySet().stream().anyMatch(name -> name.startsWith(StorageSettings.PREFIX));
   }
 
-  /** The gateways that run its SQL if it has no storage. */
+  /** The gateways that plan its SQL. Without storage, it can run none but through them. */
   public List<URI> gateways() {
     return Arrays.stream(environment.getOrDefault(GATEWAYS, "").split(",", -1))
         .filter(url -> !url.isBlank())
         .map(url -> URI.create(url.strip()))
         .toList();
+  }
+
+  /** The same, with these gateways beside the bucket. */
+  public Profile planningAt(List<URI> gateways) {
+    Map<String, String> all = new HashMap<>(environment);
+    all.put(GATEWAYS, gateways.stream().map(URI::toString).collect(Collectors.joining(",")));
+    return new Profile(schedulers, token, all);
   }
 
   /** The same, with these gateways in place of the bucket. */

@@ -135,6 +135,9 @@ record Launch(Path folder, ClusterSpec spec) {
           topology.urls(Role.SCHEDULER),
           storage,
           spec.tls() ? certifiedHosts(topology) : List.of());
+      if (spec.gateways() > 0) {
+        Profile.read(folder).planningAt(topology.urls(Role.GATEWAY)).write(folder);
+      }
       return start(topology);
     } catch (IOException | RuntimeException e) {
       // It never took a job, so it should not bind the next try to its options. The logs stay.

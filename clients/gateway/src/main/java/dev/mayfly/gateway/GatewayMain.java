@@ -115,9 +115,14 @@ public final class GatewayMain {
             new Reception(
                 cluster,
                 new Routes(
-                    cursors, flow, iceberg, schedulers.getFirst().resolve("/"), tls != null)));
+                    cursors,
+                    flow,
+                    new Handovers(planning),
+                    iceberg,
+                    schedulers.getFirst().resolve("/"),
+                    tls != null)));
     planning.warmUp();
-    new Housekeeping(cluster.own(), resultLifetime).start();
+    new Housekeeping(cluster.own(), resultLifetime, new Adoptions(cluster, planning)).start();
     return server;
   }
 }

@@ -2,11 +2,13 @@ package dev.mayfly.gateway;
 
 import dev.mayfly.gateway.planning.Pipe;
 import dev.mayfly.gateway.planning.PlanAnswer;
-import dev.mayfly.gateway.planning.PlanRequest;
+import dev.mayfly.gateway.planning.PlannerTask;
 import dev.mayfly.gateway.protocol.ErrorName;
 import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.gateway.protocol.StatementError;
 import dev.mayfly.gateway.session.Interpreter;
+import dev.mayfly.gateway.session.PlannerTasks;
+import dev.mayfly.gateway.session.Rehearsal;
 import dev.mayfly.statements.Statements;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -18,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -26,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /** A planner's process. It ends when its gateway closes the pipe or dies, even in mid-plan. */
 public final class PlannerMain {
   private static final long STACK_BYTES = 16 << 20;
+  private static final long LEAST_HEAP_TO_REHEARSE = 200 << 20;
 
   private PlannerMain() {}
 
@@ -75,14 +79,26 @@ public final class PlannerMain {
     Interpreter.warmUp();
     try {
       pipe.send(Json.MAPPER.writeValueAsBytes(true));
+      if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_TO_REHEARSE) {
+        Thread.ofPlatform().daemon().start(() -> rehearse(cluster, thread));
+      }
       while (true) {
-        PlanRequest request = pipe.receive(PlanRequest.class);
+        PlannerTask request = pipe.receive(PlannerTask.class);
         thread.execute(
-            () ->
-                reply(pipe, new Interpreter(cluster.actingFor(request.token()), request).answer()));
+            () -> reply(pipe, PlannerTasks.answer(cluster.actingFor(request.token()), request)));
       }
     } catch (IOException gatewayHasGone) {
       Runtime.getRuntime().halt(0);
+    }
+  }
+
+  private static void rehearse(Cluster cluster, ExecutorService thread) {
+    try {
+      Rehearsal.run(thread);
+      cluster.probe();
+    } catch (IOException | InterruptedException | ExecutionException e) {
+      LoggerFactory.getLogger(PlannerMain.class)
+          .info("a planner has not warmed up fully: {}", e.toString());
     }
   }
 

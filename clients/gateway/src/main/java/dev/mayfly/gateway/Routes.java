@@ -1,5 +1,6 @@
 package dev.mayfly.gateway;
 
+import dev.mayfly.client.http.PlanningGateways;
 import dev.mayfly.gateway.flow.Cursor;
 import dev.mayfly.gateway.flow.Cursors;
 import dev.mayfly.gateway.flow.StatementFlow;
@@ -21,7 +22,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of Trino's client protocol, and the way to Iceberg's. Each call blocks its caller. */
-record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI page, boolean tls) {
+record Routes(
+    Cursors cursors,
+    StatementFlow flow,
+    Handovers handovers,
+    IcebergCatalog iceberg,
+    URI page,
+    boolean tls) {
   private static final String STATEMENT = "/v1/statement";
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
 
@@ -59,6 +66,9 @@ record Routes(Cursors cursors, StatementFlow flow, IcebergCatalog iceberg, URI p
     }
     if (IcebergCatalog.serves(exchange)) {
       return iceberg.answer(user, exchange);
+    }
+    if (exchange.path().equals(PlanningGateways.ROUTE)) {
+      return exchange.method().equals("POST") ? handovers.answer(user, body) : Response.empty(405);
     }
     if (exchange.path().equals(STATEMENT)) {
       return switch (exchange.method()) {

@@ -3,6 +3,8 @@ package dev.mayfly.statements;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.FolderChoice;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.protocol.ManifestKey;
@@ -34,30 +36,37 @@ import java.util.stream.Stream;
 record EarlierInputs(Planning planning, List<Script> steps, String output) {
   List<String> in(StoreCatalog storage) throws IOException {
     List<String> inputs = new ArrayList<>();
-    for (Script step : steps.stream().flatMap(EarlierInputs::withoutTemporaryTables).toList()) {
-      try {
-        inputs.addAll(planning.run(storage.aside(), catalog -> of(step, catalog)));
-      } catch (SqlException | BadInputException e) {
-        // That is no change if it was so the first time too, since the file drops what this
-        // reads.
-        inputs.add("unreadable");
+    for (Script step : steps) {
+      if (namesATemporaryTable(step) || !addInputsOf(step, storage, inputs)) {
+        for (Script part : tableByTable(step)) {
+          if (!addInputsOf(part, storage, inputs)) {
+            // That is no change if it was so the first time too, since the file drops that table.
+            inputs.add("unreadable");
+          }
+        }
       }
     }
     return inputs;
   }
 
-  /**
-   * Those have gone, so a step that names one counts as reading all of each other table that it
-   * names.
-   */
-  private static Stream<Script> withoutTemporaryTables(Script step) {
-    List<TableName> named =
-        step.settings().temporary().isEmpty()
-            ? List.of()
-            : UsedNames.in(step).read().stream().map(TableReference::name).toList();
-    if (named.stream().noneMatch(TableName::isTemporary)) {
-      return Stream.of(step);
+  private boolean addInputsOf(Script step, StoreCatalog storage, List<String> inputs)
+      throws IOException {
+    try {
+      inputs.addAll(planning.run(storage.aside(), catalog -> of(step, catalog)));
+      return true;
+    } catch (SqlException | BadInputException e) {
+      return false;
     }
+  }
+
+  private static boolean namesATemporaryTable(Script step) {
+    return !step.settings().temporary().isEmpty()
+        && UsedNames.in(step).read().stream().anyMatch(table -> table.name().isTemporary());
+  }
+
+  /** A step that reads a table which has gone counts as reading all of each other that it names. */
+  private static List<Script> tableByTable(Script step) {
+    List<TableName> named = UsedNames.in(step).read().stream().map(TableReference::name).toList();
     Stream<String> declared =
         step.tables().keySet().stream()
             .filter(
@@ -78,7 +87,8 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
                     step.place(),
                     step.settings(),
                     List.of(),
-                    List.of()));
+                    List.of()))
+        .toList();
   }
 
   private List<String> of(Script step, CatalogReader catalog) throws IOException {
@@ -87,7 +97,9 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
             .source()
             .orElse(null);
     if (source == null) {
-      return List.of();
+      return step.statement() instanceof Statement.CreateExternalTable create && isDropped(create)
+          ? filesOf(create, catalog.storage().aside())
+          : List.of();
     }
     StoreCatalog found = catalog.storage().aside();
     for (Read read : source.reads()) {
@@ -107,6 +119,23 @@ record EarlierInputs(Planning planning, List<Script> steps, String output) {
         found.outputsRead().stream()
             .filter(key -> !ManifestKey.parse(key).orElseThrow().path().equals(own));
     return Stream.concat(Stream.of(found.inputListing().text()), versions.sorted()).toList();
+  }
+
+  private boolean isDropped(Statement.Change made) {
+    return steps.stream()
+        .anyMatch(
+            step ->
+                step.statement() instanceof Statement.Drop drop
+                    && drop.target().name().equals(made.target().name()));
+  }
+
+  /** No later step can be planned with that table any more. */
+  private static List<String> filesOf(Statement.CreateExternalTable create, StoreCatalog found)
+      throws IOException {
+    var _ = found.survey(create.table().location(), Catalog.HiddenFiles.AUTO, FolderChoice.ALL);
+    return Stream.concat(
+            Stream.of(found.inputListing().text()), found.outputsRead().stream().sorted())
+        .toList();
   }
 
   private boolean isWritten(EntryName name) {

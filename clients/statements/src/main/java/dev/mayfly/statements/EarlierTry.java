@@ -1,7 +1,7 @@
 package dev.mayfly.statements;
 
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.scheduler.api.catalog.KeyTry;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.statements.plan.RetryGuard;
 import java.time.Instant;
@@ -91,7 +91,7 @@ public record EarlierTry(Map<String, String> origin) {
    * includes the clock, or one day's key would be spent on the next day's rows.
    *
    * @param sentAt the clock of any earlier send of the statement or its file
-   * @param found as {@link KeyTry#found}, of those that have failed
+   * @param found as {@link SendNotes#found}, of those that have failed
    */
   EarlierTry sentAgain(@Nullable Instant sentAt, Map<String, String> found) {
     EarlierTry then = sentAt == null ? this : with(SessionOrigin.ofClock(sentAt));
@@ -100,7 +100,7 @@ public record EarlierTry(Map<String, String> origin) {
       return sameDay ? NONE : then;
     }
     Map<String, String> notes = new HashMap<>();
-    found.forEach((name, note) -> notes.put(KeyTry.FOUND + name, note));
+    found.forEach((name, note) -> notes.put(SendNotes.FOUND + name, note));
     return (sameDay ? this : then).with(notes).retried();
   }
 
@@ -140,7 +140,7 @@ public record EarlierTry(Map<String, String> origin) {
         .removeIf(
             name ->
                 !Set.of(RESUMES, RETRIES, REPLAYS).contains(name)
-                    && !name.startsWith(KeyTry.FOUND));
+                    && !name.startsWith(SendNotes.FOUND));
     return next.madeFrom(marks);
   }
 }

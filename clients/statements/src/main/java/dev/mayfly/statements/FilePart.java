@@ -1,6 +1,6 @@
 package dev.mayfly.statements;
 
-import dev.mayfly.client.submit.RecipeInSource;
+import dev.mayfly.client.submit.Recipe;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,18 +57,16 @@ record FilePart(
       String sql, List<Script> scripts, Session session, Instant received) {
     AtomicReference<@Nullable Instant> sentAt = new AtomicReference<>();
     int joined =
-        session.key() == null ? 0 : (int) scripts.stream().takeWhile(FilePart::canJoin).count();
+        session.key() == null
+            ? 0
+            : IntStream.range(0, scripts.size())
+                    .filter(at -> canJoin(scripts.get(at)))
+                    .max()
+                    .orElse(-1)
+                + 1;
     List<FilePart> parts = new ArrayList<>();
     for (int at = 0; at < scripts.size(); at = parts.getLast().end) {
-      if (session.key() != null && at > 0 && canJoin(scripts.get(at))) {
-        Script before = scripts.get(at - 1);
-        throw before
-            .place()
-            .error(
-                SqlException.Code.NOT_SUPPORTED,
-                "A file with a key is one transaction, and %s runs only after that has committed. Put it after all other changes"
-                    .formatted(((Statement.Change) before.statement()).type()));
-      }
+
       parts.add(
           new FilePart(
               sql,
@@ -80,6 +79,20 @@ record FilePart(
       refuseTemporaryTables(parts.getLast().script());
     }
     return parts;
+  }
+
+  /** Refuses upkeep among a file's changes. Such a file can only be a repeat of what 0.6.0 ran. */
+  void requireUpkeepLast() {
+    for (Script script : scripts.subList(first, end - 1)) {
+      if (!canJoin(script)) {
+        throw script
+            .place()
+            .error(
+                SqlException.Code.NOT_SUPPORTED,
+                "A file with a key is one transaction, and %s runs only after that has committed. Put it after all other changes"
+                    .formatted(((Statement.Change) script.statement()).type()));
+      }
+    }
   }
 
   private static boolean canJoin(Script script) {
@@ -122,7 +135,7 @@ record FilePart(
   /** What says which part of a text a job was made from. */
   Map<String, String> origin() {
     Map<String, String> origin =
-        new HashMap<>(Map.of(RecipeInSource.SQL, sql, LATER, String.valueOf(scripts.size() - end)));
+        new HashMap<>(Map.of(Recipe.SQL, sql, LATER, String.valueOf(scripts.size() - end)));
     if (isJoined()) {
       origin.put(JOINED, "");
     }
@@ -132,7 +145,7 @@ record FilePart(
   /** The part that a job was made from, if it was. */
   static Optional<FilePart> in(Map<String, String> origin) {
     String later = origin.get(LATER);
-    String sql = origin.get(RecipeInSource.SQL);
+    String sql = origin.get(Recipe.SQL);
     if (later == null) {
       return Optional.empty();
     } else if (sql == null) {

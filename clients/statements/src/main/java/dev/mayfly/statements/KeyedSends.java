@@ -3,14 +3,11 @@ package dev.mayfly.statements;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.scheduler.api.CloseRequest;
-import dev.mayfly.scheduler.api.Closing;
-import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
-import dev.mayfly.scheduler.api.catalog.KeyTry;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
 import dev.mayfly.statements.plan.RetryGuard;
 import java.io.IOException;
 import java.time.Instant;
@@ -18,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,10 +72,12 @@ record KeyedSends(
   /** What a try notes whatever its plan is. A mended retry may write names that it does not. */
   static Map<String, String> notesFor(CommitKeyStatus known) {
     return Map.of(
-        KeyTry.SEQUENCE,
+        SendNotes.SEQUENCE,
         String.valueOf(known.sequence()),
-        KeyTry.FOUND + KeyTry.REST,
-        KeyTry.asOf(0));
+        SendNotes.FOUND + SendNotes.PLACE,
+        "@" + known.sequence(),
+        SendNotes.FOUND + SendNotes.REST,
+        SendNotes.asOf(0));
   }
 
   /** Leaves what a retry needs to know of a try that has failed with no job. */
@@ -91,26 +89,13 @@ record KeyedSends(
     long timeMs = new EarlierTry(origin).clock().orElseThrow().toEpochMilli();
     boolean isLate = new EarlierTry(origin).isLate();
     try {
+      // A late try has only the first one's notes to hand on.
       Map<String, String> notes = new LinkedHashMap<>(isLate ? Map.of() : found());
       notes.putAll(origin);
-      KeyTry all = KeyTry.of(key, timeMs, notes);
-      // A late try has only the first one's notes to hand on.
-      for (KeyTry part : isLate ? List.of(all) : all.inParts(Closing.MOST_DETAIL)) {
-        leave(key, part);
-      }
+      client.api().catalog().leave(SendNotes.of(key, timeMs, notes));
     } catch (IOException e) {
       failure.addSuppressed(e);
     }
-  }
-
-  private void leave(CommitKey sent, KeyTry notes) throws IOException {
-    // A key is closed once, so other notes take another.
-    String closed =
-        JobSource.clockKeyOf(JobSource.tagOf(sent))
-            + KeyTry.tagOf(new TreeMap<>(notes.found()).toString());
-    Closing closing = Closing.refused(notes.text(Closing.MOST_DETAIL));
-    var _ =
-        client.api().catalog().close(new CloseRequest(closed, System.currentTimeMillis(), closing));
   }
 
   private Map<String, String> found() throws IOException {
@@ -120,7 +105,8 @@ record KeyedSends(
     } catch (RefusedException hidden) {
       return targets.stream()
           .collect(
-              Collectors.toMap(name -> KeyTry.FOUND + KeyTry.tagOf(name), _ -> KeyTry.asOf(0)));
+              Collectors.toMap(
+                  name -> SendNotes.FOUND + SendNotes.tagOf(name), _ -> SendNotes.asOf(0)));
     }
   }
 }

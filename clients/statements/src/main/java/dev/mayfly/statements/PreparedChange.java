@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A change of the catalog, with its key and its tries. Each try plans it anew. */
 public final class PreparedChange implements TryPlanner {
+  private static final long PLANNING_STACK_BYTES = 16 << 20;
+
   private final MayflyClient client;
   private final String type;
   private final KeyedSends sends;
@@ -81,6 +83,24 @@ public final class PreparedChange implements TryPlanner {
         : first;
   }
 
+  /** Its tries return with their first phase, and leave the rest to a thread. */
+  TryPlanner withPhasesBeside() {
+    return (before, options, reserved) -> {
+      Map<String, Follower> senders = new HashMap<>();
+      Outcome first = firstPhases(senders).start(before, options, reserved);
+      if (first instanceof Outcome.Change(_, JobStatus job) && senders.containsKey(job.id())) {
+        var _ = sendBeside(Objects.requireNonNull(senders.get(job.id())), job);
+      }
+      return first;
+    };
+  }
+
+  private static FutureTask<JobStatus> sendBeside(Follower sender, JobStatus job) {
+    var sending = new FutureTask<>(() -> sender.follow(job));
+    Thread.ofPlatform().daemon().name("phases").stackSize(PLANNING_STACK_BYTES).start(sending);
+    return sending;
+  }
+
   /**
    * Starts each try's job, and leaves under its id what submits the rest, if it has several phases.
    */
@@ -106,8 +126,7 @@ public final class PreparedChange implements TryPlanner {
     if (sender == null) {
       return follower.follow(job);
     }
-    var sending = new FutureTask<>(() -> sender.follow(job));
-    Thread.ofPlatform().daemon().name("phases").start(sending);
+    FutureTask<JobStatus> sending = sendBeside(sender, job);
     try {
       JobStatus followed = follower.follow(job);
       try {
@@ -197,11 +216,20 @@ public final class PreparedChange implements TryPlanner {
    * @throws StatementFailedException if its last try has failed
    */
   public Outcome.Finished commit(String name, Follower follower) throws IOException {
+    return commit(name, follower, null);
+  }
+
+  /** The same, given the job of its first try if a gateway has made that. */
+  public Outcome.Finished commit(String name, Follower follower, @Nullable JobStatus first)
+      throws IOException {
     Map<String, Follower> senders = new HashMap<>();
     TryPlanner planner = firstPhases(senders);
     var tries = new Tries(client, job -> followBeside(senders.remove(job.id()), follower, job));
-    while (true) {
-      Outcome outcome = planner.start(EarlierTry.NONE, plain -> plain.named(name), _ -> {});
+    for (JobStatus made = first; ; made = null) {
+      Outcome outcome =
+          made == null
+              ? planner.start(EarlierTry.NONE, plain -> plain.named(name), _ -> {})
+              : new Outcome.Change(type, made);
       if (!(outcome instanceof Outcome.Change started)) {
         return (Outcome.Finished) outcome;
       }
@@ -219,8 +247,12 @@ public final class PreparedChange implements TryPlanner {
 
   /** The same, under a plain name. */
   public Outcome.Finished commit() throws IOException {
-    return commit(
-        submissions.after(EarlierTry.NONE, _ -> {}).name(), job -> client.await(job.id()));
+    return commit(firstTry().name(), job -> client.await(job.id()));
+  }
+
+  /** Its submit, as far as that is known before its key has been asked about. */
+  public Submission firstTry() {
+    return submissions.after(EarlierTry.NONE, _ -> {});
   }
 
   private Outcome.Finished finished(CommitStatus commit, boolean sentBefore) {

@@ -141,6 +141,7 @@ public final class PreparedSql {
       EarlierTry earlier,
       Consumer<@Nullable Follower> rest)
       throws IOException {
+    file.requireUpkeepLast();
     Place place = ((Statement.Change) script.statement()).target().place();
     boolean isRetry = !earlier.equals(EarlierTry.NONE);
     if (script.statement() instanceof Statement.RefreshMaterializedView
@@ -240,13 +241,25 @@ public final class PreparedSql {
   public TryPlanner planner(QueryOutput output) throws IOException {
     return changeType().isPresent()
         ? asChange()
-        : (_, options, reserved) -> startQuery(output, options, reserved);
+        : (_, options, reserved) ->
+            startQuery(
+                true,
+                output::write,
+                planning ->
+                    inSession(
+                        output.submission("query", List.of(hash()), planning), file.received()),
+                options,
+                reserved);
   }
 
   private Outcome startQuery(
-      QueryOutput output, UnaryOperator<Submission> options, Consumer<String> reserved)
+      boolean mayAnswer,
+      Function<Plan, Output> output,
+      Function<Submission.Transacting, Submission> submission,
+      UnaryOperator<Submission> options,
+      Consumer<String> reserved)
       throws IOException {
-    Optional<Outcome.Rows> answer = answer();
+    Optional<Outcome.Rows> answer = mayAnswer ? answer() : Optional.empty();
     if (answer.isPresent()) {
       return answer.get();
     }
@@ -254,10 +267,10 @@ public final class PreparedSql {
     Function<Plan, Output> write =
         rows -> {
           columns.set(rows.schema());
-          return output.write(rows);
+          return output.apply(rows);
         };
-    Submission query = output.submission("query", List.of(hash()), storage -> plan(storage, write));
-    JobStatus job = client.submit(options.apply(inSession(query, file.received())), reserved);
+    JobStatus job =
+        client.submit(options.apply(submission.apply(storage -> plan(storage, write))), reserved);
     return new Outcome.Query(job, columns.get());
   }
 
@@ -293,7 +306,9 @@ public final class PreparedSql {
           new CommitKeyStatus(
               new EarlierKeys(client.api().catalog()).repeatOf(file, e), null, null);
     }
-    if (known.repeat() != null && !file.isJoined()) {
+    if (known.repeat() == null) {
+      file.requireUpkeepLast();
+    } else if (!file.isJoined()) {
       new UndoneColumns(
               planningAt(file.received()),
               script.steps().stream().map(step -> (Statement.Change) step.statement()).toList())
@@ -323,6 +338,19 @@ public final class PreparedSql {
         .describedAs(description())
         .madeFrom(SessionOrigin.of(session, now))
         .madeFrom(file.origin());
+  }
+
+  /**
+   * What makes the tries of a query that is published. One that is only printed may need no job.
+   */
+  TryPlanner publisher(String name, ResultFiles files, String output) {
+    return (_, options, reserved) ->
+        startQuery(
+            output.startsWith(Layout.PRINTED),
+            files::write,
+            planning -> publishing(name, files, planning, output),
+            options,
+            reserved);
   }
 
   /** The submit of a query that is published. Its planning must write the same files. */

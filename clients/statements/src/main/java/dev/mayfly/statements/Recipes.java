@@ -3,16 +3,15 @@ package dev.mayfly.statements;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Recipe;
-import dev.mayfly.client.submit.RecipeInSource;
 import java.io.IOException;
 import java.util.Optional;
 
-/** Reads the {@link Recipe} that a job's source keeps, which outlasts its work. */
+/** Reads the {@link Recipe} that the log keeps of a try, which outlasts its job's work. */
 final class Recipes {
   private Recipes() {}
 
   static Optional<Recipe> of(MayflyClient client, String job) throws IOException {
-    return RecipeInSource.read(client.api().source(job));
+    return Recipe.of(client.api().source(job));
   }
 
   static EarlierTry earlierTry(MayflyClient client, String job) throws IOException {

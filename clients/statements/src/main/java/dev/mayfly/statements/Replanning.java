@@ -9,12 +9,13 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.statements.catalog.SystemTables;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a job's planner again from its {@link Recipe}, for a resume or for its next try. */
+/** Makes a planner from a {@link Recipe}: for a resume, for a next try, or in a gateway. */
 final class Replanning {
   private Replanning() {}
 
@@ -27,6 +28,39 @@ final class Replanning {
   static TryPlanner of(MayflyClient client, JobStatus job, Recipe recipe, @Nullable Path jar)
       throws IOException {
     return plain(client, job, recipe.origin(), jar).with(plain -> withOptions(plain, recipe));
+  }
+
+  /**
+   * The same in a gateway, which has no JAR, and goes on to other statements while a thread plans
+   * the later phases. It is empty unless the recipe has a statement's whole text.
+   */
+  static Optional<TryPlanner> inGateway(
+      MayflyClient client, String name, Recipe recipe, boolean trusted) throws IOException {
+    Map<String, String> origin = new HashMap<>(recipe.origin());
+    if (!origin.containsKey(Recipe.SQL)) {
+      return Optional.empty();
+    }
+    origin.put(SessionOrigin.TRUSTED, String.valueOf(trusted));
+    return ofSql(client, name, recipe.output(), origin)
+        .map(
+            planner ->
+                planner instanceof PreparedChange change ? change.withPhasesBeside() : planner)
+        .map(planner -> planner.with(plain -> withOptions(plain, recipe)));
+  }
+
+  private static Optional<TryPlanner> ofSql(
+      MayflyClient client, String name, String output, Map<String, String> origin)
+      throws IOException {
+    PreparedSql sql =
+        FilePart.in(origin)
+            .map(part -> new PreparedSql(client, new SystemTables(List.of()), part))
+            .orElse(null);
+    if (sql == null) {
+      return Optional.empty();
+    }
+    return output.equals(Submission.NO_OUTPUT)
+        ? Optional.of(sql.asChange())
+        : ResultFiles.in(origin).map(files -> sql.publisher(name, files, output));
   }
 
   private static Submission withOptions(Submission plain, Recipe recipe) {
@@ -45,17 +79,9 @@ final class Replanning {
       throws IOException {
     String output = job.output();
     boolean commits = output.equals(Submission.NO_OUTPUT);
-    PreparedSql sql =
-        FilePart.in(origin)
-            .map(part -> new PreparedSql(client, new SystemTables(List.of()), part))
-            .orElse(null);
-    ResultFiles files = ResultFiles.in(origin).orElse(null);
-    if (sql != null && commits) {
-      return sql.asChange();
-    } else if (sql != null && files != null) {
-      return TryPlanner.of(
-          client,
-          sql.publishing(job.name(), files, storage -> sql.plan(storage, files::write), output));
+    Optional<TryPlanner> sql = ofSql(client, job.name(), output, origin);
+    if (sql.isPresent()) {
+      return sql.get();
     }
     ClassOrigin code =
         ClassOrigin.in(origin, jar)

@@ -1,6 +1,6 @@
 package dev.mayfly.statements;
 
-import dev.mayfly.client.submit.RecipeInSource;
+import dev.mayfly.client.submit.Recipe;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.SqlSettings;
@@ -19,6 +19,8 @@ final class SessionOrigin {
   /** Present if its user has declared that newer work is to be replaced. */
   static final String REPLACES_NEWER = "replaces newer";
 
+  static final String TRUSTED = "trusted";
+
   private SessionOrigin() {}
 
   /** The time is the one that the statement took for the present. */
@@ -27,10 +29,10 @@ final class SessionOrigin {
     Map<String, String> origin = new HashMap<>();
     Optional.ofNullable(sql.schema()).ifPresent(schema -> origin.put("schema", schema));
     Optional.ofNullable(session.key()).ifPresent(key -> origin.put("key", key));
-    origin.put(RecipeInSource.TRY, "1");
+    origin.put(Recipe.TRY, "1");
     origin.put("dialect", sql.dialect().name());
     origin.put("zone", sql.timeZone().getId());
-    origin.put("trusted", String.valueOf(session.trusted()));
+    origin.put(TRUSTED, String.valueOf(session.trusted()));
     if (session.replacesNewer()) {
       origin.put(REPLACES_NEWER, "");
     }
@@ -40,12 +42,11 @@ final class SessionOrigin {
   }
 
   static Map<String, String> ofClock(Instant now) {
-    return Map.of(
-        RecipeInSource.CLOCK, String.valueOf(ChronoUnit.NANOS.between(Instant.EPOCH, now)));
+    return Map.of(Recipe.CLOCK, String.valueOf(ChronoUnit.NANOS.between(Instant.EPOCH, now)));
   }
 
   static Optional<Session> in(Map<String, String> origin) {
-    String clock = origin.get(RecipeInSource.CLOCK);
+    String clock = origin.get(Recipe.CLOCK);
     if (clock == null) {
       return Optional.empty();
     }
@@ -64,10 +65,7 @@ final class SessionOrigin {
             parameters);
     var session =
         new Session(
-            sql,
-            origin.get("key"),
-            JobLimits.DEFAULTS,
-            Boolean.parseBoolean(origin.get("trusted")));
+            sql, origin.get("key"), JobLimits.DEFAULTS, Boolean.parseBoolean(origin.get(TRUSTED)));
     return Optional.of(
         session
             .replacingNewer(origin.containsKey(REPLACES_NEWER))

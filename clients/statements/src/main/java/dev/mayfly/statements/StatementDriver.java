@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.api.StatementStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,11 +70,7 @@ public record StatementDriver(MayflyClient client, Follower follower) {
     try {
       Recipe recipe = Recipes.of(client, due.job().id()).orElseThrow(Recipes::tooLong);
       TryPlanner planner = Replanning.of(client, due.job(), recipe, null);
-      if (Objects.requireNonNull(due.next()).key().startsWith(StatementStatus.NextTry.AFTER)) {
-        return planner;
-      }
-      // A gateway's client that has gone never waits for its statement, and may have sent it again.
-      return isMadeByItsSender(due) ? null : asRetry(planner);
+      return isOfAPoller(due) && isMadeByItsSender(due) ? null : forAnother(due, planner);
     } catch (BadInputException notHere) {
       if (isMadeByItsSender(due)) {
         return null;
@@ -82,9 +79,16 @@ public record StatementDriver(MayflyClient client, Follower follower) {
     }
   }
 
-  private static TryPlanner asRetry(TryPlanner planner) {
-    return (earlier, options, reserved) ->
-        planner.with(earlier.retried()::passOn).start(earlier.retried(), options, reserved);
+  private static boolean isOfAPoller(StatementStatus due) {
+    return !Objects.requireNonNull(due.next()).key().startsWith(StatementStatus.NextTry.AFTER);
+  }
+
+  /** A gateway's client that has gone never waits for its statement, and may have sent it again. */
+  private static TryPlanner forAnother(StatementStatus due, TryPlanner planner) {
+    return !isOfAPoller(due)
+        ? planner
+        : (earlier, options, reserved) ->
+            planner.with(earlier.retried()::passOn).start(earlier.retried(), options, reserved);
   }
 
   /**
@@ -93,6 +97,19 @@ public record StatementDriver(MayflyClient client, Follower follower) {
    */
   public void start(StatementStatus due, TryPlanner planner) throws IOException {
     tries().start(due, planner);
+  }
+
+  /** The same in a gateway, from what the log has kept. It returns false if that is not enough. */
+  public boolean startKept(StatementStatus due, boolean trusted) throws IOException {
+    Recipe recipe = Recipes.of(client, due.job().id()).orElse(null);
+    Optional<TryPlanner> planner =
+        recipe == null
+            ? Optional.empty()
+            : Replanning.inGateway(client, due.job().name(), recipe, trusted);
+    if (planner.isPresent()) {
+      start(due, forAnother(due, planner.get()));
+    }
+    return planner.isPresent();
   }
 
   /**

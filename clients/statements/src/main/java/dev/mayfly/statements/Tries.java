@@ -6,7 +6,7 @@ import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.submit.NoJobNeeded;
-import dev.mayfly.client.submit.RecipeInSource;
+import dev.mayfly.client.submit.Recipe;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.CloseRequest;
 import dev.mayfly.scheduler.api.Closing;
@@ -54,6 +54,9 @@ record Tries(MayflyClient client, Follower follower) {
     boolean repeat = first.repeat();
     while (true) {
       job = follower.follow(job);
+      if (job.state() == JobState.CANCELLED) {
+        var _ = statementOf(job);
+      }
       if (job.state() != JobState.FAILED) {
         return repeat ? job.asRepeat() : job;
       }
@@ -118,7 +121,7 @@ record Tries(MayflyClient client, Follower follower) {
     // all.
     String text = client.api().source(due.job().id()).text();
     TryPlanner asSent =
-        earlier.origin().containsKey(RecipeInSource.SQL)
+        earlier.origin().containsKey(Recipe.SQL)
             ? planner.with(plain -> plain.describedAs(text))
             : planner;
     try {
@@ -142,7 +145,8 @@ record Tries(MayflyClient client, Follower follower) {
         plain
             .named(ended.name())
             .limitedTo(ended.limits())
-            .madeFrom(Map.of(RecipeInSource.TRY, String.valueOf(next.number())));
+            .resumingIfKept(ended.hasLostItsSender() ? ended.id() : null)
+            .madeFrom(Map.of(Recipe.TRY, String.valueOf(next.number())));
     // An output's own key must be spent by whichever try succeeds.
     return plain.key() == null
         ? numbered.withKey(next.key()).firstTriedAt(ended.endedAt())
@@ -188,7 +192,7 @@ record Tries(MayflyClient client, Follower follower) {
   }
 
   private StatementStatus statementOf(JobStatus job) throws IOException {
-    return client.api().catalog().statement(job.id());
+    return client.api().catalog().outcome(job.id());
   }
 
   static UnavailableException stillOpen(String job, String problem) {

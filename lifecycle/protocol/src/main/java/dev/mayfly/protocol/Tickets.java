@@ -55,6 +55,24 @@ public final class Tickets {
     return signature("operator");
   }
 
+  /** Lets a gateway act for the user with this id, which has no dot. */
+  public String signProxy(String user, Instant expires) {
+    String claims = user + "." + expires.toEpochMilli();
+    return claims + "." + signature("proxy " + claims);
+  }
+
+  /** The id in such a text, if this cluster signed it and it has not expired. */
+  public Optional<String> userOfProxy(String text, Instant now) {
+    String[] parts = text.split("\\.", -1);
+    return parts.length == 3
+            && MessageDigest.isEqual(
+                signature("proxy " + parts[0] + "." + parts[1]).getBytes(UTF_8),
+                parts[2].getBytes(UTF_8))
+            && now.toEpochMilli() < Long.parseLong(parts[1])
+        ? Optional.of(parts[0])
+        : Optional.empty();
+  }
+
   /** Shows that a scheduler of this cluster stored these bytes of a user. */
   public String signUser(byte[] user) {
     return HexFormat.of()

@@ -1,6 +1,7 @@
 package dev.mayfly.cli.jobs;
 
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
@@ -11,6 +12,8 @@ import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.SqlSettings;
@@ -89,10 +92,13 @@ public final class SqlCommand extends SubmittingCommand {
   /** A query, and how its job writes the rows. */
   private record Request(QueryText text, PreparedSql sql, ResultFiles files) {}
 
-  /** Those of the result, as the query was last planned. */
+  /** Those of the result, as the query was last planned. A gateway tells only their names. */
   private @Nullable Schema columns;
 
   private boolean hasCommitted;
+
+  /** The parts of a keyed file tell each other their key's clock, so one process plans them all. */
+  private boolean mayHandOver;
 
   @Override
   protected boolean run() throws IOException {
@@ -105,6 +111,11 @@ public final class SqlCommand extends SubmittingCommand {
     try (MayflyClient client = explain ? connect() : connectPatiently()) {
 
       List<PreparedSql> all = new Statements(client).prepareAll(text.sql(), session);
+      mayHandOver =
+          !explain && !profile().gateways().isEmpty() && (all.size() == 1 || key() == null);
+      if (!mayHandOver) {
+        loadPlanners();
+      }
       succeeded =
           (all.size() == 1 || runAllButLast(client, text, all)) && run(client, text, all.getLast());
       return succeeded;
@@ -115,6 +126,45 @@ public final class SqlCommand extends SubmittingCommand {
         terminal().note("the file's earlier changes have committed");
       }
     }
+  }
+
+  @Override
+  protected Optional<JobStatus> handOver(MayflyClient client, Submission first) throws IOException {
+    Optional<HandingOver.Started> started = Optional.empty();
+    // An output's own key can't be closed, so no other process may be left with a try of it.
+    if (mayHandOver && first.key() == null) {
+      var handing = new HandingOver(client.api(), profile().gateways(), first);
+      Thread withdrawal =
+          atExit(
+              () -> {
+                String job = handing.withdraw();
+                if (job != null && !first.output().startsWith(Layout.PRINTED)) {
+                  terminal().note("job " + job + " is accepted, and goes on");
+                } else if (job != null) {
+                  var _ = client.api().cancel(job);
+                }
+                return true;
+              },
+              "the statement may still start");
+      try {
+        started = handing.settle(whileJsonLoads(handing::send), terminal()::note);
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(withdrawal);
+      }
+    }
+    if (started.isEmpty()) {
+      loadPlanners();
+    }
+    started
+        .map(HandingOver.Started::columns)
+        .ifPresent(
+            names ->
+                columns =
+                    new Schema(
+                        names.stream()
+                            .map(name -> new Schema.Column(name, Type.VARCHAR))
+                            .toList()));
+    return started.map(HandingOver.Started::job);
   }
 
   private Session session() {
@@ -197,11 +247,7 @@ public final class SqlCommand extends SubmittingCommand {
       PreparedSql query = key != null && retries() ? sql.retrying(key) : sql;
       return submit(client, submission(request(text, query), output()));
     }
-    Optional<Outcome.Rows> answer = sql.answer();
-    if (answer.isPresent()) {
-      PrintedResult.print(answer.get(), style(), terminal());
-      return true;
-    }
+
     return print(client, text, sql);
   }
 
@@ -210,10 +256,17 @@ public final class SqlCommand extends SubmittingCommand {
     var request =
         new Request(text, sql, new ResultFiles(style.format(), style.format().equals("csv")));
     String path = PrintedResult.newPath(client);
-    if (!runForItself(client, submission(request, path))) {
+    // Nothing of it is kept for a key to return.
+    Submission unkeyed = withOptions(submission(request, path)).retrying(false).withKey(null);
+    JobStatus first = handOver(client, unkeyed).orElse(null);
+    Optional<Outcome.Rows> answer = first == null ? sql.answer() : Optional.empty();
+    if (answer.isPresent()) {
+      PrintedResult.print(answer.get(), style, terminal());
+      return true;
+    } else if (!runForItself(client, unkeyed, first)) {
       return false;
     }
-    PrintedResult.print(client, path, Objects.requireNonNull(columns), style, terminal());
+    PrintedResult.print(client, path, columns == null ? sql.columns() : columns, style, terminal());
     return true;
   }
 

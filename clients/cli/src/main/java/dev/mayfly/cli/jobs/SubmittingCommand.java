@@ -166,13 +166,22 @@ public abstract class SubmittingCommand extends FollowingCommand {
         .named(name == null ? plain.name() : name);
   }
 
+  /** The job that a gateway has started for a first try, if the profile has one that would. */
+  protected Optional<JobStatus> handOver(MayflyClient client, Submission first) throws IOException {
+    return Optional.empty();
+  }
+
   /**
    * Runs a job whose result only this command would read, so it is cancelled if the command ends.
    * Returns whether it succeeded.
+   *
+   * @param first its job, if a gateway has started that
    */
-  protected final boolean runForItself(MayflyClient client, Submission plain) throws IOException {
+  protected final boolean runForItself(
+      MayflyClient client, Submission unkeyed, @Nullable JobStatus first) throws IOException {
     // The job may run before the answer to its plan has come.
-    AtomicReference<@Nullable String> reserved = new AtomicReference<>();
+    AtomicReference<@Nullable String> reserved =
+        new AtomicReference<>(first == null ? null : first.id());
     Thread cancel =
         atExit(
             () -> {
@@ -183,12 +192,13 @@ public abstract class SubmittingCommand extends FollowingCommand {
                   || api().cancel(id).state().ended();
             },
             "its job may still run");
-    // Nothing of it is kept for a key to return.
-    Submission unkeyed = withOptions(plain).retrying(false).withKey(null);
+
     TryPlanner planner =
         (earlier, options, check) ->
             TryPlanner.of(client, unkeyed).start(earlier, options, check.andThen(reserved::set));
-    JobStatus job = driverOf(client).finish(client.submit(unkeyed, reserved::set), planner);
+    JobStatus job =
+        driverOf(client)
+            .finish(first == null ? client.submit(unkeyed, reserved::set) : first, planner);
     Runtime.getRuntime().removeShutdownHook(cancel);
     return job.state() == JobState.SUCCEEDED || conclude(job);
   }
@@ -202,7 +212,8 @@ public abstract class SubmittingCommand extends FollowingCommand {
 
   protected final boolean submit(MayflyClient client, Submission plain) throws IOException {
     abandonSubmitsAtExit(client);
-    JobStatus job = client.submit(withOptions(plain));
+    Optional<JobStatus> started = handOver(client, withOptions(plain));
+    JobStatus job = started.isPresent() ? started.get() : client.submit(withOptions(plain));
     if (job.repeat()) {
       terminal().note(JobText.repeat(job));
       if (job.state() == JobState.SUCCEEDED) {
@@ -231,10 +242,13 @@ public abstract class SubmittingCommand extends FollowingCommand {
       throws IOException {
     requireNoOutput(change.type());
     try {
+      JobStatus first = handOver(client, change.firstTry().named(shown(plainName))).orElse(null);
       Outcome outcome =
-          detach
-              ? change.start(EarlierTry.NONE, plain -> plain.named(shown(plainName)), _ -> {})
-              : change.commit(shown(plainName), job -> follow(client, job));
+          !detach
+              ? change.commit(shown(plainName), job -> follow(client, job), first)
+              : first == null
+                  ? change.start(EarlierTry.NONE, plain -> plain.named(shown(plainName)), _ -> {})
+                  : new Outcome.Change(change.type(), first);
       if (outcome instanceof Outcome.Change started) {
         report(started.job(), List.of(started.job().id()));
       } else if (outcome instanceof Outcome.Finished done) {
@@ -258,7 +272,8 @@ public abstract class SubmittingCommand extends FollowingCommand {
   protected final boolean changeFirst(MayflyClient client, PreparedChange change, String plainName)
       throws IOException {
     try {
-      Outcome.Finished done = change.commit(shown(plainName), job -> follow(client, job));
+      JobStatus first = handOver(client, change.firstTry().named(shown(plainName))).orElse(null);
+      Outcome.Finished done = change.commit(shown(plainName), job -> follow(client, job), first);
       noteEarlierBadRecords(client, done);
       terminal().note(CommitText.of(done));
       if (done.repeat() && onChange() == OnChange.RERUN && !hasNoResult(client)) {

@@ -1,15 +1,19 @@
 package dev.mayfly.client.http;
 
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.http.Transport.Request;
 import dev.mayfly.scheduler.api.CloseRequest;
 import dev.mayfly.scheduler.api.PhaseStatus;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.StatementStatus;
+import dev.mayfly.scheduler.api.TryHeading;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.KeyQuestion;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +31,27 @@ public final class CatalogApi {
     return leader
         .call(Request.get(SchedulerApi.path(job) + "/statement"))
         .as(StatementStatus.class);
+  }
+
+  /**
+   * The same, for a caller that reports a failure. The bucket has what a retry must know by then.
+   */
+  public StatementStatus outcome(String job) throws IOException {
+    return leader
+        .call(Request.get(SchedulerApi.path(job) + "/statement?final=true"))
+        .as(StatementStatus.class);
+  }
+
+  /** Leaves what a retry must know of a keyed change that has failed with no job. */
+  public void leave(SendNotes notes) throws IOException {
+    try {
+      var _ = leader.call(Request.write("POST", "/v1/failed-sends", notes));
+    } catch (RefusedException e) {
+      if (e.refusal().reason() != Refusal.Reason.NOT_FOUND) {
+        throw e;
+      }
+      var _ = close(TryHeading.closing(notes, System.currentTimeMillis()));
+    }
   }
 
   /** Waits up to a second for a job to need its next phase, and shows that its sender is there. */

@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.api.AcceptedLoss;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.Drain;
+import dev.mayfly.scheduler.api.DueTry;
 import dev.mayfly.scheduler.api.Incidents;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobSource;
@@ -58,6 +59,7 @@ public final class SchedulerApi implements LeaderChecks {
   private final Transport transport;
   private final LeaderCalls leader;
   private final Consumer<String> notices;
+  private volatile int lastLevel;
 
   /**
    * Connects to nothing yet.
@@ -250,7 +252,24 @@ public final class SchedulerApi implements LeaderChecks {
 
   /** Describes the fleet and the queue. */
   public ClusterStatus cluster() throws IOException {
-    return get("/v1/cluster", ClusterStatus.class);
+    ClusterStatus cluster = get("/v1/cluster", ClusterStatus.class);
+    lastLevel = Objects.requireNonNullElse(cluster.level(), 0);
+    return cluster;
+  }
+
+  /** The cluster's level as {@link #cluster} last told it, or zero if that has not. */
+  public int lastLevel() {
+    return lastLevel;
+  }
+
+  /** For a gateway, the tries that it is to make. */
+  public List<DueTry> dueTries() throws IOException {
+    return List.of(get("/v1/due-tries", DueTry[].class));
+  }
+
+  /** This user's way to gateways that plan. */
+  public PlanningGateways planningAt(List<URI> gateways) {
+    return new PlanningGateways(transport, gateways);
   }
 
   /**

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.SignedIn;
+import dev.mayfly.scheduler.api.StatementTry;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,17 +25,21 @@ final class Transport {
   private static final Duration CONNECT = Duration.ofSeconds(2);
   private static final int MAX_REPLY_BYTES = 256 << 20;
 
-  // A newer scheduler may say more than this client knows.
-  private static final JsonMapper JSON =
-      JsonMapper.builder()
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          // An older one refuses a field that it does not know.
-          .withConfigOverride(
-              SubmitRequest.Phase.class,
-              phase ->
-                  phase.setIncludeAsProperty(
-                      JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null)))
-          .build();
+  /** A command that hands its statement to a gateway loads Jackson only after that. */
+  private static final class Json {
+    private static final JsonInclude.Value UNLESS_NULL =
+        JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null);
+
+    // A newer scheduler may say more than this client knows.
+    static final JsonMapper MAPPER =
+        JsonMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            // An older one refuses a field that it does not know.
+            .withConfigOverride(
+                SubmitRequest.Phase.class, type -> type.setIncludeAsProperty(UNLESS_NULL))
+            .withConfigOverride(StatementTry.class, type -> type.setIncludeAsProperty(UNLESS_NULL))
+            .build();
+  }
 
   private final String token;
   private final @Nullable String gatewaySecret;
@@ -55,8 +60,9 @@ final class Transport {
   }
 
   static void rehearse(List<Object> requests, List<Object> replies) {
-    requests.forEach(JSON::writeValueAsBytes);
-    replies.forEach(reply -> JSON.readValue(JSON.writeValueAsBytes(reply), reply.getClass()));
+    requests.forEach(Json.MAPPER::writeValueAsBytes);
+    replies.forEach(
+        reply -> Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(reply), reply.getClass()));
   }
 
   /** What to send, to whichever member, and how long that member is asked to hold it. */
@@ -70,7 +76,7 @@ final class Transport {
     }
 
     static Request write(String method, String path, Object body) {
-      return new Request(method, path, JSON.writeValueAsBytes(body), Duration.ZERO);
+      return new Request(method, path, Json.MAPPER.writeValueAsBytes(body), Duration.ZERO);
     }
   }
 
@@ -87,7 +93,7 @@ final class Transport {
 
     <T> T as(Class<T> type) throws IOException {
       try {
-        return JSON.readValue(body, type);
+        return Json.MAPPER.readValue(body, type);
       } catch (JacksonException e) {
         throw new IOException(
             "%s answered HTTP %d, but not as a Mayfly scheduler does".formatted(member, status), e);

@@ -312,7 +312,12 @@ public final class StoreCatalog implements Catalog {
     FolderChoice folders = wanted.folders();
     List<InputFile> files =
         listings.keep(
-            location, wanted.hidden(), folders == null ? FolderChoice.ALL : folders, table.files());
+            location,
+            wanted.hidden(),
+            folders == null ? FolderChoice.ALL : folders,
+            table.files(),
+            (other, hidden, chosen) ->
+                aside().table(other, new Wanted(hidden, chosen, true)).files());
     return folders == null ? FileRuns.spellOut(files, _ -> true, lister()) : files;
   }
 

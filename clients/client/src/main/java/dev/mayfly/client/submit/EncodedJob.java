@@ -12,7 +12,11 @@ import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.StatementTry;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.TryHeading;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
@@ -21,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A planned job as bytes, ready to upload. All that can be wrong with it locally is behind it. */
@@ -42,12 +48,14 @@ final class EncodedJob {
   private final byte[] recipe;
 
   private final String source;
+  private final @Nullable StatementTry statement;
 
   EncodedJob(
       PlannedTransaction planned,
       @Nullable JobJar jobJar,
       Submission submission,
-      StoreCatalog catalog)
+      StoreCatalog catalog,
+      int level)
       throws IOException {
     this.planned = planned;
     graph = planned.graph();
@@ -88,12 +96,34 @@ final class EncodedJob {
     List<byte[]> uses = new ArrayList<>(code);
     uses.add(shipped);
     Optional<Recipe> kept = Recipe.of(submission, planned, catalog, jar);
-    source =
-        cut(RecipeInSource.of(submission, planned.transaction().key(), kept), Limits.JOB_SOURCE);
+    boolean isTyped = level >= StatementTry.LEVEL;
+    StatementTry made = tryOf(submission, kept, isTyped);
+    statement = isTyped ? made : null;
+    String heading = isTyped || made == null ? "" : TryHeading.of(made);
+    source = cut(heading + submission.description(), Limits.JOB_SOURCE);
     recipe = tasks == 0 || kept.isEmpty() ? new byte[0] : kept.get().encode();
     uses.add(recipe);
     graph.stages().forEach(stage -> stage.tasks().forEach(task -> uses.add(task.payload())));
     this.parts = new Parts(uses);
+  }
+
+  /** Null unless its client makes another try after a conflict. */
+  private @Nullable StatementTry tryOf(
+      Submission submission, Optional<Recipe> kept, boolean isTyped) throws IOException {
+    Map<String, String> origin = kept.map(Recipe::origin).orElse(submission.resumption().origin());
+    String number = origin.get(Recipe.TRY);
+    if (number == null) {
+      return null;
+    }
+    CommitKey key = planned.transaction().key();
+    long clockMs =
+        TimeUnit.NANOSECONDS.toMillis(Long.parseLong(origin.getOrDefault(Recipe.CLOCK, "0")));
+    return new StatementTry(
+        Integer.parseInt(number),
+        kept.isEmpty()
+            ? new byte[0]
+            : isTyped ? kept.get().forStatement() : kept.get().forHeading(submission.description()),
+        key == null ? null : SendNotes.of(key, clockMs, origin));
   }
 
   /** Identifies the submit, by its source if it has one and otherwise by its whole plan. */
@@ -218,7 +248,8 @@ final class EncodedJob {
             ? null
             : new SubmitRequest.Resumable(
                 parts.partFor(recipe), submission.resumption().repeatable()),
-        planned.phase());
+        planned.phase(),
+        statement);
   }
 
   /** Stepping back by a code point never parts a surrogate pair. */

@@ -6,9 +6,11 @@ import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.StatementStatus;
+import dev.mayfly.scheduler.api.StatementTry;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
@@ -19,12 +21,16 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * What a job leaves with the scheduler, so that any client of its user can plan it again.
@@ -44,7 +50,21 @@ public record Recipe(
     boolean allowLoop,
     boolean repeatable,
     Map<String, String> origin) {
+  /** In an origin, which try of its statement a job is. A job without it has only one. */
+  public static final String TRY = "try";
+
+  /** In an origin, what its statement took for the present, in nanoseconds. */
+  public static final String CLOCK = "clock";
+
+  /** In an origin, the text of a statement's file. */
+  public static final String SQL = "sql";
+
+  /** Below level 7, how much of the end of its job's source is that text. */
+  private static final String SQL_CHARACTERS = "sql characters";
+
   private static final int FORMAT = 1;
+  private static final int DEFLATED = 2;
+  private static final int MOST_INFLATED_BYTES = 64 << 20;
   private static final String LOOKUP = "lookup ";
 
   /** Empty for a result that is only printed, which nobody could fetch after a resume. */
@@ -117,8 +137,52 @@ public record Recipe(
     }
   }
 
+  /**
+   * That of a job which is a try of a statement. Its origin lacks {@link #SQL} if that was too
+   * long.
+   */
+  public static Optional<Recipe> of(JobSource source) throws IOException {
+    return decode(Base64.getDecoder().decode(source.recipe()))
+        .map(
+            recipe -> {
+              Map<String, String> origin = new HashMap<>(recipe.origin);
+              String characters = origin.remove(SQL_CHARACTERS);
+              if (characters != null && !source.cut()) {
+                origin.put(
+                    SQL,
+                    source.text().substring(source.text().length() - Integer.parseInt(characters)));
+              }
+              return recipe.withOrigin(origin);
+            });
+  }
+
+  /** As the log takes it. Without its text it still tells a retry the clock. */
+  byte[] forStatement() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(DEFLATED);
+    try (OutputStream out = new DeflaterOutputStream(bytes)) {
+      out.write(encode());
+    }
+    if (bytes.size() <= StatementTry.MOST_RECIPE_BYTES) {
+      return bytes.toByteArray();
+    }
+    Map<String, String> shorter = new HashMap<>(origin);
+    return shorter.remove(SQL) == null ? new byte[0] : withOrigin(shorter).forStatement();
+  }
+
+  /** As a {@link TryHeading} takes it, above this text. */
+  byte[] forHeading(String text) throws IOException {
+    Map<String, String> shorter = new HashMap<>(origin);
+    String sql = shorter.get(SQL);
+    if (sql != null && text.endsWith(sql)) {
+      shorter.remove(SQL);
+      shorter.put(SQL_CHARACTERS, String.valueOf(sql.length()));
+    }
+    return withOrigin(shorter).encode();
+  }
+
   /** Not as JSON, whose first use of a type would hold up each command's submit. */
-  byte[] encode() throws IOException {
+  public byte[] encode() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream out = new DataOutputStream(bytes);
     out.writeByte(FORMAT);
@@ -137,9 +201,14 @@ public record Recipe(
     return bytes.toByteArray();
   }
 
-  static Optional<Recipe> decode(byte[] bytes) throws IOException {
+  public static Optional<Recipe> decode(byte[] bytes) throws IOException {
     DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
-    if (in.read() != FORMAT) {
+    int format = in.read();
+    if (format == DEFLATED) {
+      try (InputStream plain = new InflaterInputStream(in)) {
+        return decode(plain.readNBytes(MOST_INFLATED_BYTES));
+      }
+    } else if (format != FORMAT) {
       return Optional.empty();
     }
     return Optional.of(

@@ -1,6 +1,7 @@
 package dev.mayfly.client.submit;
 
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +14,21 @@ import org.jspecify.annotations.Nullable;
  *     inputs. A job with code of its own inherits nothing without that
  * @param origin what its {@link Submission.Work} can be made from again, or nothing if only the
  *     program that submits it can do that
+ * @param drawnKey the random submit key of a job that has no other, if its sender has drawn that
  */
 public record Resumption(
-    @Nullable String job, boolean required, boolean repeatable, Map<String, String> origin) {
-  static final Resumption NONE = new Resumption(null, false, false, Map.of());
+    @Nullable String job,
+    boolean required,
+    boolean repeatable,
+    Map<String, String> origin,
+    @Nullable String drawnKey) {
+  static final Resumption NONE = new Resumption(null, false, false, Map.of(), null);
 
   public Resumption {
     origin = Map.copyOf(origin);
+  }
+
+  String drawKey() {
+    return drawnKey == null ? UUID.randomUUID().toString() : drawnKey;
   }
 }

@@ -262,20 +262,29 @@ public record Submission(
 
   /** Has it go on from a failed job's work, and be refused if that is no longer kept. */
   public Submission resuming(String job) {
-    return with(new Resumption(job, true, resumption.repeatable(), resumption.origin()));
+    return with(
+        new Resumption(
+            job, true, resumption.repeatable(), resumption.origin(), resumption.drawnKey()));
   }
 
   /** The same, but it then runs anew. It changes nothing if it already resumes a job. */
   public Submission resumingIfKept(@Nullable String job) {
     return resumption.job() != null
         ? this
-        : with(new Resumption(job, false, resumption.repeatable(), resumption.origin()));
+        : with(
+            new Resumption(
+                job, false, resumption.repeatable(), resumption.origin(), resumption.drawnKey()));
   }
 
   /** Sets {@link Resumption#repeatable}. */
   public Submission repeatable(boolean declared) {
     return with(
-        new Resumption(resumption.job(), resumption.required(), declared, resumption.origin()));
+        new Resumption(
+            resumption.job(),
+            resumption.required(),
+            declared,
+            resumption.origin(),
+            resumption.drawnKey()));
   }
 
   /** Adds to {@link Resumption#origin}. */
@@ -283,7 +292,23 @@ public record Submission(
     Map<String, String> origin = new HashMap<>(resumption.origin());
     origin.putAll(more);
     return with(
-        new Resumption(resumption.job(), resumption.required(), resumption.repeatable(), origin));
+        new Resumption(
+            resumption.job(),
+            resumption.required(),
+            resumption.repeatable(),
+            origin,
+            resumption.drawnKey()));
+  }
+
+  /** Sets {@link Resumption#drawnKey}. */
+  public Submission underDrawnKey(String drawn) {
+    return with(
+        new Resumption(
+            resumption.job(),
+            resumption.required(),
+            resumption.repeatable(),
+            resumption.origin(),
+            drawn));
   }
 
   private Submission with(Resumption changed) {

@@ -68,7 +68,7 @@ public final class Submitter {
   /** The same, and tells the job's id before the job can start. */
   public JobStatus submit(Submission submission, StoreCatalog bucket, Consumer<String> reserved)
       throws IOException {
-    String key = Objects.requireNonNullElseGet(submission.key(), () -> "" + UUID.randomUUID());
+    String key = submission.key() == null ? submission.resumption().drawKey() : submission.key();
     String basisBefore = null;
     for (int plans = 1; ; plans++) {
       KeyStatus known = submission.key() == null ? KeyStatus.UNUSED : api.key(key);
@@ -242,10 +242,10 @@ public final class Submitter {
         && new Manifests(store).keys(output).stream().anyMatch(key -> key.version() > read.get());
   }
 
-  private static EncodedJob encode(Submission submission, StoreCatalog catalog) throws IOException {
+  private EncodedJob encode(Submission submission, StoreCatalog catalog) throws IOException {
     try (JobJar jar = submission.jar() == null ? null : new JobJar(submission.jar())) {
       PlannedTransaction planned = plan(submission.work(), jar, catalog);
-      return new EncodedJob(planned, jar, submission, catalog);
+      return new EncodedJob(planned, jar, submission, catalog, api.lastLevel());
     } catch (NoClassDefFoundError e) {
       throw new BadInputException(
           "the job uses %s, which is not in %s"

@@ -15,6 +15,7 @@ import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.StatementTry;
 import dev.mayfly.storage.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -140,7 +141,8 @@ class SubmitterTest {
                     PlannedTransaction.ofQuery(graph, List.of()),
                     null,
                     Submission.of("job", null, graph, "out"),
-                    new StoreCatalog(new MemoryStore(), 1))
+                    new StoreCatalog(new MemoryStore(), 1),
+                    StatementTry.LEVEL)
                 .workersToStart())
         .isEqualTo(workers);
   }

@@ -139,6 +139,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
         Thread.sleep(POLL);
         yield Optional.of(cursor);
       }
+      case PlanAnswer.Taken _ -> throw new IllegalStateException("only a command hands over");
       case PlanAnswer.Unavailable(String problem) -> throw new UnavailableException(problem);
     };
   }
@@ -157,7 +158,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
             || (!statement.mayWrite() && error.name() != ErrorName.QUERY_REJECTED))) {
       throw new StatementException(error);
     }
-    Closing refused = closingFor(error);
+    Closing refused = error.asClosing();
     CloseRequest.Result result;
     if (cursor.after() == null) {
       result = close(user, cursor, refused);
@@ -202,7 +203,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
   private Optional<Cursor> follow(User user, Cursor.Running cursor, QueryResults results)
       throws IOException, InterruptedException {
     JobStatus job = remembered(() -> status(user, cursor));
-    return job.state() == JobState.FAILED
+    return job.state().ended() && job.state() != JobState.SUCCEEDED
         ? goOn(user, cursor, results)
         : report(user, cursor, job, results);
   }
@@ -210,7 +211,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
   /** Moves to wherever the statement of a job has got. */
   private Optional<Cursor> goOn(User user, Cursor.Running cursor, QueryResults results)
       throws IOException, InterruptedException {
-    StatementStatus statement = remembered(() -> user.api().catalog().statement(cursor.job()));
+    StatementStatus statement = remembered(() -> user.api().catalog().outcome(cursor.job()));
     JobStatus last = statement.asOneJob();
     Cursor.Planning origin = cursor.origin().joining(cursor.origin().hasJoined() || last.repeat());
     if (statement.next() != null) {
@@ -280,7 +281,7 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
       throws IOException {
     String failed = cursor.after();
     if (failed != null && updateType != null) {
-      String own = ownJob(user, cursor, closingFor(failure.error()));
+      String own = ownJob(user, cursor, failure.error().asClosing());
       CatalogApi api = user.api().catalog();
       if (own != null && !own.equals(failed)) {
         JobStatus its = api.statement(own).asOneJob();
@@ -340,10 +341,6 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
           Manifest.parse("the seal", sealed.getBytes(StandardCharsets.UTF_8)));
     }
     return user.api().status(cursor.job(), POLL);
-  }
-
-  private static Closing closingFor(StatementError error) {
-    return Closing.refused(error.name() + ": " + error.message());
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.mayfly.gateway.planning;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.mayfly.gateway.protocol.Content;
 import dev.mayfly.gateway.protocol.StatementError;
+import dev.mayfly.statements.Handover;
 import org.jspecify.annotations.Nullable;
 
 /** What came of giving a statement to a planner. */
@@ -21,6 +22,9 @@ public sealed interface PlanAnswer {
 
   /** This planner has given it up, which does not show that no job was started. */
   record Failed(StatementError error) implements PlanAnswer {}
+
+  /** What has come of a statement that a command handed over. */
+  record Taken(Handover.Answer answer) implements PlanAnswer {}
 
   /** The cluster has no room for it yet. */
   record Queued() implements PlanAnswer {}

@@ -23,7 +23,8 @@ public record PlanRequest(
     long receivedAt,
     long clock,
     String output,
-    boolean onlyLooks) {
+    boolean onlyLooks)
+    implements PlannerTask {
   /** Leaves out the token. */
   @Override
   public String toString() {

@@ -41,8 +41,17 @@ final class PlannerProcess {
     return process.isAlive();
   }
 
+  /** Whether it has warmed up. Only for one that is idle. */
+  boolean isWarm() {
+    try {
+      return isAlive() && (ready || pipe.in().available() > 0);
+    } catch (IOException ended) {
+      return false;
+    }
+  }
+
   /** If no answer comes, the process has ended by the time this returns. */
-  PlanAnswer plan(PlanRequest request, Duration limit) {
+  PlanAnswer plan(PlannerTask request, Duration limit) {
     try {
       ready = ready || within(START, () -> pipe.receive(Boolean.class));
       return within(

@@ -46,7 +46,7 @@ public final class Planners {
 
   /** Begins a try unless it is under way here, and waits a moment for its answer. */
   public Optional<PlanAnswer> answer(
-      String user, String submitKey, Parallel.Call<PlanRequest> request)
+      String user, String submitKey, Parallel.Call<PlannerTask> request)
       throws IOException, InterruptedException {
     CompletableFuture<PlanAnswer> answer = answers.find(submitKey);
     if (answer == null) {
@@ -74,8 +74,20 @@ public final class Planners {
     }
   }
 
+  /** Whether a try is being planned here, or its answer waits. */
+  public boolean has(String submitKey) {
+    return answers.find(submitKey) != null;
+  }
+
+  /** Whether a try of this user's would be begun at once, by a planner that has warmed up. */
+  public synchronized boolean areReadyFor(String user) {
+    Semaphore share = shares.get(user);
+    return (share == null || share.availablePermits() > 0)
+        && idle.stream().anyMatch(PlannerProcess::isWarm);
+  }
+
   private void begin(
-      CompletableFuture<PlanAnswer> answer, Parallel.Call<PlanRequest> request, Semaphore share) {
+      CompletableFuture<PlanAnswer> answer, Parallel.Call<PlannerTask> request, Semaphore share) {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -89,7 +101,7 @@ public final class Planners {
         });
   }
 
-  private PlanAnswer plan(PlanRequest request) throws IOException {
+  private PlanAnswer plan(PlannerTask request) throws IOException {
     PlannerProcess planner = take();
     try {
       return planner.plan(request, limit);
@@ -109,7 +121,10 @@ public final class Planners {
   private synchronized PlannerProcess take() throws IOException {
     warmUp();
     busy++;
-    return idle.removeFirst();
+    PlannerProcess next =
+        idle.stream().filter(PlannerProcess::isWarm).findFirst().orElse(idle.getFirst());
+    idle.remove(next);
+    return next;
   }
 
   private synchronized void giveBack(PlannerProcess planner) {

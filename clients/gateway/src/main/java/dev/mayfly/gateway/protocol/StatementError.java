@@ -1,5 +1,6 @@
 package dev.mayfly.gateway.protocol;
 
+import dev.mayfly.scheduler.api.Closing;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -26,5 +27,10 @@ public record StatementError(ErrorName name, String message, int line, int colum
         error.putObject("failureInfo").put("type", name.name()).put("message", text);
     failure.putArray("suppressed");
     failure.putArray("stack");
+  }
+
+  /** As the reason why a statement has no further try. */
+  public Closing asClosing() {
+    return Closing.refused(name + ": " + message);
   }
 }

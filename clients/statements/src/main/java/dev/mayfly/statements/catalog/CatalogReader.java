@@ -7,6 +7,7 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.Threads;
 import dev.mayfly.client.WholeObjects;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.formats.IcebergOptions;
@@ -37,6 +38,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog and its heads, for one planning of one statement. Thread-safe. */
@@ -63,11 +67,14 @@ public final class CatalogReader implements CatalogSource {
   private final SystemTables system;
   private final Parallel.Call<SignedIn> user;
   private volatile int level;
+  private long sequence = Long.MAX_VALUE;
   private final Map<CatalogRequest, List<CatalogEntry>> listings = new HashMap<>();
   private final Set<EntryName> closed = ConcurrentHashMap.newKeySet();
 
   /** A write finds its conflicts from the reads of the very same object. */
   private final Map<Read, Table> tables = new ConcurrentHashMap<>();
+
+  private final Map<Read, Future<byte[]>> definitions = new ConcurrentHashMap<>();
 
   /** Every use of one in a statement reads the same version. */
   private final Map<List<?>, OutsideTable> outsideTables;
@@ -116,6 +123,11 @@ public final class CatalogReader implements CatalogSource {
     return bucket;
   }
 
+  /** That of the catalog's last commit at its first listing, or zero if it has had none. */
+  public synchronized long sequence() {
+    return listings.isEmpty() ? 0 : sequence;
+  }
+
   public String userName() throws IOException {
     return user.run().name();
   }
@@ -147,6 +159,7 @@ public final class CatalogReader implements CatalogSource {
       CatalogListing listing = entries.read(request);
       closed.addAll(listing.closed());
       level = Objects.requireNonNullElse(listing.level(), level);
+      sequence = Math.min(sequence, listing.sequence());
       known = listing.entries();
       listings.put(request, known);
     }
@@ -223,6 +236,23 @@ public final class CatalogReader implements CatalogSource {
     }
   }
 
+  /** Starts to read these entries' definitions, which a query would otherwise meet one by one. */
+  public void readAhead(List<CatalogEntry> named) {
+    List<CatalogEntry> defined =
+        named.stream()
+            .filter(entry -> entry.kind() == EntryKind.VIEW || entry.kind() == EntryKind.EXTERNAL)
+            .limit(Parallel.TRANSFERS)
+            .toList();
+    if (defined.size() > 1 && !(entries instanceof Overlay)) {
+      for (CatalogEntry entry : defined) {
+        var read = new FutureTask<>(() -> readDefinition(entry));
+        if (definitions.putIfAbsent(Read.of(entry), read) == null) {
+          Threads.start(read);
+        }
+      }
+    }
+  }
+
   /** That of a view, a materialized view or an external table. */
   public StoredDefinition definition(CatalogEntry entry) throws IOException {
     if (entry.kind() == EntryKind.MATERIALIZED_VIEW) {
@@ -232,6 +262,18 @@ public final class CatalogReader implements CatalogSource {
     if (own != null) {
       return StoredDefinition.read(own, nameOf(entry));
     }
+    Future<byte[]> ahead = definitions.get(Read.of(entry));
+    try {
+      return StoredDefinition.read(
+          ahead == null ? readDefinition(entry) : ahead.get(), nameOf(entry));
+    } catch (InterruptedException e) {
+      throw Parallel.interrupted();
+    } catch (ExecutionException e) {
+      throw Parallel.rethrown(e);
+    }
+  }
+
+  private byte[] readDefinition(CatalogEntry entry) throws IOException {
     Head head = Objects.requireNonNull(entry.head());
     try (InputStream in =
         storage.read(new InputFile(head.key(), head.size(), ""), 0, head.size())) {
@@ -244,7 +286,7 @@ public final class CatalogReader implements CatalogSource {
                 + head.key()
                 + " fails its checksum");
       }
-      return StoredDefinition.read(bytes, nameOf(entry));
+      return bytes;
     }
   }
 

@@ -89,14 +89,17 @@ final class Binder {
                 entryNames(tables).stream())
             .distinct()
             .toList();
-    names =
-        new ResolvedNames(
-            wanted.isEmpty()
-                ? List.of()
-                : catalog.list(
-                    CatalogRequest.selecting(wanted, isBlind() ? List.of() : entryNames(tables))
-                        .changing(NeededRights.of(script.statement()))
-                        .asOf(latestPast(tables))));
+    List<CatalogEntry> entries =
+        wanted.isEmpty()
+            ? List.of()
+            : catalog.list(
+                CatalogRequest.selecting(wanted, isBlind() ? List.of() : entryNames(tables))
+                    .changing(NeededRights.of(script.statement()))
+                    .asOf(latestPast(tables)));
+    if (!tables.isEmpty()) {
+      catalog.readAhead(entries);
+    }
+    names = new ResolvedNames(entries);
     return names;
   }
 

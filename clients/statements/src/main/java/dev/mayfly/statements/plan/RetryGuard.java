@@ -3,8 +3,8 @@ package dev.mayfly.statements.plan;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
-import dev.mayfly.scheduler.api.catalog.KeyTry;
 import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.sql.script.Place;
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a late try from undoing newer work. It is refused if others have changed what it
  * overwrites, deletes, drops, renames or rolls back since the first send. Each try notes what it
- * found under the names that it writes, and hands on the notes of the first.
+ * found under the names that it writes, and hands on the notes of the first. Any other name is
+ * judged by that try's place in the catalog.
  *
  * @param isLate whether it is a resume, or a send under a key that has failed
  * @param isOutdated whether some readings of its clock are out of date, which makes a try late too
@@ -58,15 +59,18 @@ public record RetryGuard(
   }
 
   /** The same, where the earlier tries have left none. */
-  public Map<String, String> newNotesOn(List<EntryName> names, List<CatalogEntry> entries) {
+  public Map<String, String> newNotesOn(List<EntryName> names, CatalogReader catalog) {
     // What a late try finds may be the newer work.
-    return origin.keySet().stream().anyMatch(name -> name.startsWith(KeyTry.FOUND))
-        ? Map.of()
-        : notesOn(names, entries);
+    if (origin.keySet().stream().anyMatch(name -> name.startsWith(SendNotes.FOUND))) {
+      return Map.of();
+    }
+    Map<String, String> notes = notesOn(names, catalog.listed());
+    notes.put(SendNotes.FOUND + SendNotes.PLACE, "@" + catalog.sequence());
+    return notes;
   }
 
   private static String noteOf(EntryName name) {
-    return KeyTry.FOUND + KeyTry.tagOf(name);
+    return SendNotes.FOUND + SendNotes.tagOf(name);
   }
 
   /**
@@ -145,9 +149,16 @@ public record RetryGuard(
         Found.parse(
             origin.getOrDefault(
                 noteOf(entry.name()),
-                origin.getOrDefault(KeyTry.FOUND + KeyTry.REST, KeyTry.asOf(0))));
-    if (!noted.id().equals(KeyTry.AS_OF)) {
+                origin.getOrDefault(SendNotes.FOUND + SendNotes.REST, SendNotes.asOf(0))));
+    if (!noted.id().equals(SendNotes.AS_OF)) {
       return noted;
+    }
+    String place = origin.get(SendNotes.FOUND + SendNotes.PLACE);
+    if (place != null
+        && entry.namedAt() != null
+        && entry.namedAt() > Found.parse(place).version()) {
+      // The name meant something else then, or nothing.
+      return new Found("", 0);
     }
     Instant time = noted.version() == 0 ? sentAt : Instant.ofEpochMilli(noted.version());
     return new Found(

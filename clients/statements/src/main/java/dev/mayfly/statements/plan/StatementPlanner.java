@@ -142,7 +142,7 @@ public final class StatementPlanner {
     return (graph == null
             ? PlannedTransaction.ofDefinitions(transaction, draft.uploads())
             : new PlannedTransaction(graph, transaction, draft.uploads()))
-        .noting(guard.newNotesOn(UsedNames.writtenBy(script), catalog.listed()));
+        .noting(guard.newNotesOn(UsedNames.writtenBy(script), catalog));
   }
 
   /**

@@ -56,7 +56,9 @@ final class Ending {
       writes.add(
           switch (each.write().action()) {
             case CREATE, ALTER, COMMIT ->
-                headed(each.write(), catalog.withId(each.id()).orElseThrow(), written);
+                each.write().kind() == EntryKind.ROLE
+                    ? each.write()
+                    : headed(each.write(), catalog.withId(each.id()).orElseThrow(), written);
             default -> each.write();
           });
     }

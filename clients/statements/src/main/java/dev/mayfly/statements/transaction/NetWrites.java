@@ -1,5 +1,6 @@
 package dev.mayfly.statements.transaction;
 
+import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Transaction;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of a transaction, in order, less those that its later steps make needless. An entry
- * has one write that gives it a head, and none at all if it was both created and dropped.
+ * has one write that gives it a head, and none at all if it was both created and dropped, unless it
+ * is a role.
  */
 final class NetWrites {
   /** The id is that of the entry that the write makes or changes. */
@@ -87,6 +89,9 @@ final class NetWrites {
     int made = placeOf(entry.id(), Write.Action.CREATE);
     if (entry.stored() != null) {
       remove(entry, Write.Action.COMMIT, Write.Action.ALTER);
+      all.add(new Noted(entry.id(), write));
+    } else if (entry.now().kind() == EntryKind.ROLE) {
+      // Its drop takes back what has been granted to it meanwhile.
       all.add(new Noted(entry.id(), write));
     } else if (made >= 0) {
       Write creation = all.get(made).write();

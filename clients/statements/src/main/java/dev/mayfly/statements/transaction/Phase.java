@@ -86,7 +86,7 @@ public final class Phase {
             moves,
             Outline.pins(steps, request, catalog, key),
             guard,
-            guard.newNotesOn(UsedNames.writtenBy(transaction), cluster.listed()),
+            guard.newNotesOn(UsedNames.writtenBy(transaction), cluster),
             cluster.level(),
             UUID.randomUUID().toString(),
             new ConcurrentHashMap<>());

@@ -68,6 +68,9 @@ public record PhaseSender(MayflyClient client, Planner planner) {
     } catch (UnavailableException | InterruptedIOException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
+      if (UnavailableException.isStorageDown(e)) {
+        throw new UnavailableException(String.valueOf(e.getMessage()));
+      }
       String why = Objects.requireNonNullElse(e.getMessage(), e.toString());
       client
           .api()
@@ -76,9 +79,12 @@ public record PhaseSender(MayflyClient client, Planner planner) {
               job.id(),
               new PhaseStatus.Failure(
                   before.number() + 1, why.substring(0, Math.min(why.length(), MOST_REASON))));
-      // The phase may have got in after all, or a conflict or a cancel may have been the cause.
+      // The phase may have got in after all, or a conflict, a loss or a cancel may have been the
+      // cause.
       JobStatus now = client.api().status(job.id());
-      if (now.failure() != null && why.startsWith(now.failure().message())) {
+      if (now.failure() != null
+          && !now.needsANewPlan()
+          && why.startsWith(now.failure().message())) {
         throw e;
       }
     } finally {

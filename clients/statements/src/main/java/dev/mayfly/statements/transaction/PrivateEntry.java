@@ -87,7 +87,8 @@ record PrivateEntry(
             now.head(),
             grants,
             now.viewReads(),
-            now.madeFromOutput());
+            now.madeFromOutput(),
+            now.namedAt());
     return new PrivateEntry(changed, stored, head, table, onlyAppends, inserts);
   }
 }

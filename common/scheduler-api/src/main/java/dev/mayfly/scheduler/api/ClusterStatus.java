@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param neverDialled invocations that ended or timed out without dialling in
  * @param fleetProblem why workers are not arriving, in the platform's or the worker's words
  * @param storageProblem why the leader can't use storage, if it can't
+ * @param level that of the cluster's formats, or null from a scheduler of 0.6.0
  */
 public record ClusterStatus(
     int slots,
@@ -25,10 +26,61 @@ public record ClusterStatus(
     @Nullable String fleetProblem,
     @Nullable String storageProblem,
     List<FunctionStatus> functions,
-    ClusterSpeeds speeds) {
+    ClusterSpeeds speeds,
+    @Nullable Integer level) {
   public ClusterStatus {
     functions = functions == null ? List.of() : List.copyOf(functions);
     speeds = speeds == null ? ClusterSpeeds.DEFAULTS : speeds;
+  }
+
+  /** One that does not say its level. */
+  public ClusterStatus(
+      int slots,
+      int workers,
+      int busy,
+      int starting,
+      int activeJobs,
+      long queuedTasks,
+      long invoked,
+      long throttled,
+      long neverDialled,
+      @Nullable String fleetProblem,
+      @Nullable String storageProblem,
+      List<FunctionStatus> functions,
+      ClusterSpeeds speeds) {
+    this(
+        slots,
+        workers,
+        busy,
+        starting,
+        activeJobs,
+        queuedTasks,
+        invoked,
+        throttled,
+        neverDialled,
+        fleetProblem,
+        storageProblem,
+        functions,
+        speeds,
+        null);
+  }
+
+  public ClusterStatus atLevel(int now) {
+    return new ClusterStatus(
+        slots,
+        workers,
+        busy,
+        starting,
+        activeJobs,
+        queuedTasks,
+        invoked,
+        throttled,
+        neverDialled,
+        fleetProblem,
+        storageProblem,
+        functions,
+        speeds,
+        now);
   }
 
   /** The same, saying only whether there are problems. */
@@ -47,6 +99,7 @@ public record ClusterStatus(
         fleetProblem == null ? null : hidden,
         storageProblem == null ? null : hidden,
         List.of(),
-        speeds);
+        speeds,
+        level);
   }
 }

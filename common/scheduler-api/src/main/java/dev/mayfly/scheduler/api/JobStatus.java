@@ -65,9 +65,15 @@ public record JobStatus(
     return failure != null && Failure.DAMAGED_PART.equals(failure.errorName());
   }
 
+  /** Whether nobody was left to plan its next phase, so that its next try goes on from its work. */
+  public boolean hasLostItsSender() {
+    return failure != null && Failure.SENDER_LOST.equals(failure.errorName());
+  }
+
   /** Whether it failed in a way that a new plan of its statement can avoid. */
   public boolean needsANewPlan() {
     return metADamagedPart()
+        || hasLostItsSender()
         || (commit != null && commit.outcome() == CommitStatus.Outcome.CONFLICT);
   }
 
@@ -286,6 +292,9 @@ public record JobStatus(
 
     /** The error's name if the client that submitted the job's phases has gone. */
     public static final String ABANDONED = "ABANDONED_QUERY";
+
+    /** The same on a cluster with gateways, where the statement goes on. */
+    public static final String SENDER_LOST = "SENDER_LOST";
   }
 
   /**

@@ -18,7 +18,8 @@ public record SubmitRequest(
     @Nullable JobLimits limits,
     @Nullable Transaction transaction,
     @Nullable Resumable resumable,
-    @Nullable Phase phase) {
+    @Nullable Phase phase,
+    @Nullable StatementTry statement) {
   /** The name of a job that lists a large table for a plan. */
   public static final String LISTING = "list files";
 
@@ -33,7 +34,7 @@ public record SubmitRequest(
       @Nullable JobLimits limits,
       @Nullable Transaction transaction,
       @Nullable Resumable resumable) {
-    this(name, jar, stages, format, columns, source, limits, transaction, resumable, null);
+    this(name, jar, stages, format, columns, source, limits, transaction, resumable, null, null);
   }
 
   /** For a job that does not use the catalog. */

@@ -13,7 +13,6 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Action;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.protocol.MarkerKey;
-import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.catalog.CancelledDeletions;
 import dev.mayfly.testports.KnownBug;
@@ -98,7 +97,7 @@ class BusyRestoresTest {
     JobSpec.Builder spec =
         JobSpec.newBuilder()
             .setName("query")
-            .setSource(JobSource.heading(1, "recipe") + "DELETE FROM t\nWHERE id = 7")
+            .setSource("try 1: recipe\n" + "DELETE FROM t\nWHERE id = 7")
             .setTransaction(
                 TransactionSpec.newBuilder().addWrites(tables.write(WriteSpec.Action.COMMIT, "t")));
     String job = Rig.idOf(rig.reserve(ANA, ""));

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.protocol.GatewayKeys;
-import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -83,7 +82,7 @@ class StatementLineTest {
 
   @Test
   void queriesThatLeaveTheHistoryNeitherBarATryNorReopenIt() {
-    String job = conflicted("a", JobSource.heading(1, ""));
+    String job = conflicted("a", "try 1: \n");
     String key = nextAfter(job).key();
     long endedAt = lastEnd();
     passManyQueries();

@@ -114,7 +114,8 @@ public final class FullSizeBench implements Callable<Integer> {
     Report report = options.newReport("full-size");
     Analyst.prepare();
     ClusterSpec.Builder spec =
-        ClusterSpec.builder().workers(workers).lifetime(lifetime).seed(options.seed());
+        // As `mayfly up` has.
+        ClusterSpec.builder().gateways(1).workers(workers).lifetime(lifetime).seed(options.seed());
     if (!workerSizes.isEmpty()) {
       spec.workerSizes(wantedSizes());
     }

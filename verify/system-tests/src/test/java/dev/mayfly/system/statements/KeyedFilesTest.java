@@ -545,6 +545,10 @@ class KeyedFilesTest {
         "CREATE TEMP TABLE t (day INT); CREATE OR REPLACE TABLE scratch AS SELECT * FROM t UNION"
             + " ALL SELECT * FROM files",
         "CREATE OR REPLACE TABLE scratch AS SELECT day, localtimestamp AS seen FROM files",
+        "CREATE TABLE t (day INT); CREATE TABLE scratch AS SELECT * FROM t UNION ALL SELECT * FROM"
+            + " files; DROP TABLE t",
+        "CREATE EXTERNAL TABLE OWN.e (day INT) LOCATION 'OWN/'; CREATE TABLE scratch AS SELECT *"
+            + " FROM e; DROP TABLE e",
         "CREATE MATERIALIZED VIEW IF NOT EXISTS scratch AS SELECT * FROM files; REFRESH"
             + " MATERIALIZED VIEW scratch"
       })
@@ -556,7 +560,7 @@ class KeyedFilesTest {
     sql.run("CREATE EXTERNAL TABLE %s.files (day INT) LOCATION '%1$s/'".formatted(name));
     Object[] retry = {
       "sql",
-      earlier + "; SELECT count(*) FROM scratch",
+      earlier.replace("OWN", name) + "; SELECT count(*) FROM scratch",
       "--schema=" + name,
       "--output=out/" + name,
       "--key=" + name,

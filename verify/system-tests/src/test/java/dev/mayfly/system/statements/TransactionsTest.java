@@ -164,10 +164,7 @@ class TransactionsTest {
     Analyst sql = withTables();
     String left =
         Proxied.leftAfterAPhase(cluster, sql.onDay(4), "CREATE TABLE made (n INT); " + NIGHT);
-    Eventually.until(
-        "it waits for its sender",
-        () -> String.valueOf(cluster.client().api().status(left).waitingFor()),
-        why -> why.contains("next statements"));
+    awaitItsSender(left);
     assertThat(sql.rows("SELECT * FROM stage")).isEmpty();
     assertThat(sql.rows("SHOW TABLES")).doesNotContain("made");
 
@@ -296,7 +293,7 @@ class TransactionsTest {
   void aLaterStepDoesNotSeeFilesThatHaveArrivedSinceAnEarlierOneReadThemAll() throws IOException {
     Analyst sql = withTables();
 
-    readTwiceWhileFilesArrive(sql, "whole", "");
+    readTwiceWhileFilesArrive(sql, "whole", "", "e");
 
     assertThat(sql.rows("SELECT * FROM facts ORDER BY day")).containsExactly("1", "2");
     assertThat(sql.rows("SELECT * FROM stage ORDER BY day")).containsExactly("1", "2");
@@ -306,14 +303,33 @@ class TransactionsTest {
   void itFailsIfTheEarlierOneReadOnlySomeFoldersAndThoseHaveChanged() throws IOException {
     Analyst sql = withTables();
 
-    assertThatThrownBy(() -> readTwiceWhileFilesArrive(sql, "some", "WHERE part = 'a'"))
+    assertThatThrownBy(() -> readTwiceWhileFilesArrive(sql, "some", "WHERE part = 'a'", "e"))
         .hasMessageContaining("the files at 'some/' have changed");
 
     assertThat(sql.rows("SELECT * FROM facts UNION ALL SELECT * FROM stage")).isEmpty();
   }
 
-  private static void readTwiceWhileFilesArrive(Analyst sql, String location, String firstFilter)
-      throws IOException {
+  @Test
+  void itFailsIfTheEarlierOneNamedThemByAnotherLocation() throws IOException {
+    Analyst sql = withTables();
+    assertThatThrownBy(() -> readTwiceWhileFilesArrive(sql, "twice", "", "globbed"))
+        .hasMessageContaining("the files at 'twice/*/*.csv' have changed");
+
+    assertThat(sql.rows("SELECT * FROM facts UNION ALL SELECT * FROM stage")).isEmpty();
+  }
+
+  @Test
+  void newFilesThatOnlyTheEarlierOneCouldHaveReadDoNoHarm() throws IOException {
+    Analyst sql = withTables();
+    cluster.store().put("apart-too/1.csv", "day\n7\n".getBytes(StandardCharsets.UTF_8));
+    readTwiceWhileFilesArrive(sql, "apart", "", "other");
+
+    assertThat(sql.rows("SELECT * FROM facts UNION ALL SELECT * FROM stage"))
+        .containsExactlyInAnyOrder("1", "2", "7");
+  }
+
+  private static void readTwiceWhileFilesArrive(
+      Analyst sql, String location, String firstFilter, String second) throws IOException {
     storeInBothParts(location, 1);
     AtomicInteger plans = new AtomicInteger();
     try (Proxied client = Proxied.to(cluster)) {
@@ -331,12 +347,14 @@ class TransactionsTest {
           .onDay(4)
           .run(
               """
-              CREATE EXTERNAL TABLE e (day INT, part VARCHAR) LOCATION '%s/';
-              INSERT INTO facts SELECT day FROM e %s;
+              CREATE EXTERNAL TABLE e (day INT, part VARCHAR) LOCATION '%1$s/';
+              CREATE EXTERNAL TABLE globbed (day INT) LOCATION '%1$s/*/*.csv';
+              CREATE EXTERNAL TABLE other (day INT) LOCATION '%1$s-too/';
+              INSERT INTO facts SELECT day FROM e %2$s;
               INSERT INTO total SELECT count(*) FROM facts;
-              INSERT INTO stage SELECT day FROM e
+              INSERT INTO stage SELECT day FROM %3$s
               """
-                  .formatted(location, firstFilter));
+                  .formatted(location, firstFilter, second));
     }
     assertThat(plans).as("the files arrived between phases").hasValueGreaterThan(1);
   }
@@ -349,30 +367,94 @@ class TransactionsTest {
     }
   }
 
-  @Test
-  void aPrivateFileThatStorageLosesCostsOnlyAnotherTry() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "COMMENT ON TABLE facts IS 'loaded' | parquet | false",
+        "COMMENT ON TABLE facts IS 'loaded' | avro | false",
+        "INSERT INTO total SELECT sum(day) FROM facts | parquet | false",
+        "INSERT INTO total SELECT sum(day) FROM facts | parquet | true",
+        "INSERT INTO total SELECT sum(day) FROM facts | avro | false",
+        "INSERT INTO total SELECT sum(day) FROM facts | avro | true",
+        "INSERT INTO total SELECT sum(day) FROM facts | heads | false",
+        "INSERT INTO total SELECT sum(day) FROM facts | heads | true"
+      })
+  void aPrivateObjectThatStorageLosesCostsOnlyAnotherTry(String next, String kind, boolean rots)
+      throws Exception {
     Analyst sql = withTables();
-    AtomicInteger plans = new AtomicInteger();
     List<String> lost = new CopyOnWriteArrayList<>();
-
     try (Proxied client = Proxied.to(cluster)) {
-      client
-          .proxy()
-          .follow(
-              request -> {
-                if (request.matches(Proxied.PLAN) && plans.getAndIncrement() == 1) {
-                  cluster.keys(Layout.jobFolder(request.split("/", -1)[3])).stream()
-                      .filter(key -> key.endsWith(".parquet"))
-                      .forEach(lost::add);
-                  cluster.store().delete(lost);
-                }
-                return Fate.PASS;
-              });
-      client.as(sql).onDay(4).run("INSERT INTO facts VALUES 4; COMMENT ON TABLE facts IS 'loaded'");
+      var _ =
+          client
+              .proxy()
+              .once(
+                  "GET /v1/jobs/.*/phase.*",
+                  request -> {
+                    String job = request.split("/", -1)[3];
+                    awaitItsSender(job);
+                    cluster.keys(Layout.jobFolder(job)).stream()
+                        .filter(key -> key.endsWith(kind))
+                        .forEach(lost::add);
+                    for (String key : lost) {
+                      if (rots) {
+                        cluster.rot(key);
+                      } else {
+                        cluster.store().delete(List.of(key));
+                      }
+                    }
+                    return Fate.PASS;
+                  });
+      client.as(sql).onDay(4).run("INSERT INTO facts VALUES 4; " + next);
     }
 
-    assertThat(lost).hasSize(1);
+    assertThat(lost).isNotEmpty();
     assertThat(sql.rows("SELECT * FROM facts WHERE day % 2 = 0")).containsExactly("4");
+    assertThat(sql.rows("SELECT * FROM total WHERE days % 2 = 0"))
+        .isEqualTo(next.startsWith("INSERT") ? List.of("4") : List.of());
+  }
+
+  private static void awaitItsSender(String job) throws Exception {
+    Eventually.until(
+        "it waits for its sender",
+        () -> String.valueOf(cluster.client().api().status(job).waitingFor()),
+        why -> why.contains("next statements"));
+  }
+
+  @Test
+  void aWrongValueInAPrivateFileIsNoLoss() throws IOException {
+    Analyst sql = withTables();
+    long before = conflictsSoFar();
+
+    sql.onDay(4)
+        .assertRefused(
+            "CREATE TEMP TABLE t AS SELECT 'n/a' AS day; INSERT INTO facts SELECT CAST(day AS INT)"
+                + " FROM t",
+            "n/a");
+
+    assertThat(conflictsSoFar()).isEqualTo(before);
+  }
+
+  @Test
+  void aRoleThatAFileCreatesAndDropsLeavesNoGrant() throws IOException {
+    Analyst sql = withTables();
+
+    sql.onDay(4)
+        .run(
+            "CREATE ROLE passing; GRANT SELECT ON facts TO ROLE passing; GRANT passing TO cy;"
+                + " CREATE TABLE t (n INT); GRANT SELECT ON t TO ROLE passing; DROP ROLE passing");
+
+    assertThat(sql.rows("SELECT grantee FROM information_schema.table_privileges"))
+        .doesNotContain("passing");
+    sql.onDay(5)
+        .run(
+            "CREATE ROLE passing; GRANT SELECT ON t TO ROLE passing; DROP ROLE passing; CREATE ROLE"
+                + " passing; GRANT INSERT ON t TO ROLE passing");
+    assertThat(
+            sql.rows(
+                "SELECT privilege_type FROM information_schema.table_privileges WHERE grantee ="
+                    + " 'passing'"))
+        .containsExactly("INSERT");
   }
 
   @Test

@@ -261,10 +261,8 @@ class UpgradeTest {
 
       // Its fourth and fifth statements make a materialized view, which must now come last.
       Path night = folder.resolve("night.sql");
-      Command.run(cluster, "sql", night, "--key=night").assertFailedWith("after all other changes");
-      Path beginning =
-          Files.write(folder.resolve("b.sql"), Files.readAllLines(night).subList(0, 5));
-      sql(cluster, beginning, "--key=night");
+      sql(cluster, night, "--key=night");
+      Command.run(cluster, "sql", night, "--key=new").assertFailedWith("after all other changes");
       sql(cluster, folder.resolve("kept.sql"), "--key=numbers");
       repeatSingleStatements(cluster, cy);
       assertThat(sql(cluster, "SELECT n FROM shop.notes ORDER BY n"))

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param head null for a schema or a role that was given none
  * @param viewReads the names that a view reads, whatever they mean when it is read
  * @param madeFromOutput whether it has ever been given rows that may have come from an output
+ * @param namedAt the sequence of the commit that created or last renamed it, if that was at level 7
  */
 public record CatalogEntry(
     String id,
@@ -21,7 +22,8 @@ public record CatalogEntry(
     @Nullable Head head,
     List<Grant> grants,
     List<EntryName> viewReads,
-    boolean madeFromOutput) {
+    boolean madeFromOutput,
+    @Nullable Long namedAt) {
 
   /** One that was made from no output. */
   public CatalogEntry(
@@ -33,6 +35,6 @@ public record CatalogEntry(
       @Nullable Head head,
       List<Grant> grants,
       List<EntryName> viewReads) {
-    this(id, name, kind, owner, version, head, grants, viewReads, false);
+    this(id, name, kind, owner, version, head, grants, viewReads, false, null);
   }
 }

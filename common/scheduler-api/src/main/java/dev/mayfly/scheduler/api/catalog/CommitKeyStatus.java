@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param running the caller's own job that is running the same statement under the key
  * @param resumable the caller's own job that has failed under the key, if its work is kept
  * @param clockMs what the key's last try, by the caller or a colleague, took for the present
- * @param found as {@link KeyTry#found}, from the first such tries that have failed for good
+ * @param found as {@link SendNotes#found}, from the first such tries that have failed for good
  * @param sequence that of the catalog's last commit, or zero
  * @param wasLost whether that last try belongs to a history that was lost
  */

@@ -46,7 +46,8 @@ public final class ApiForms {
                     new Grant(grant.getGrantee(), of(grant.getPrivilege()), grant.getGrantOption()))
             .toList(),
         entry.getViewReadsList().stream().map(ApiForms::of).toList(),
-        entry.getMadeFromOutput());
+        entry.getMadeFromOutput(),
+        entry.getNamedAt() == 0 ? null : entry.getNamedAt());
   }
 
   public static Transaction of(TransactionSpec spec) {

@@ -2,6 +2,8 @@ package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.Rejection;
 import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -73,9 +75,21 @@ final class Endings {
     failJob(job, JobFailure.newBuilder().setMessage(message).build(), at);
   }
 
+  /**
+   * Fails a job that has lost what its later phases were planned from. Its next try starts anew.
+   */
+  void failForANewPlan(Job job, String message, long at) {
+    job.rejection = Rejection.CONFLICT;
+    failJob(job, message, at);
+  }
+
   /** Fails a running job in a way that its user may mend, so its committed work is kept. */
   void failKeepingWork(Job job, JobFailure failure, long at) {
     endLeases(job, at);
+    if (PhaseRules.isALossOfItsOwn(job, failure)) {
+      failForANewPlan(job, failure.getMessage(), at);
+      return;
+    }
     // The client of such a job plans another at once.
     boolean isFollowed = failure.getErrorName().equals(JobStatus.Failure.DAMAGED_PART);
     Optional<KeptWork> work = isFollowed ? Optional.empty() : KeptWork.of(job, at);
@@ -128,7 +142,11 @@ final class Endings {
     }
     String key = job.transaction().getKey();
     job.holdsKey = false;
-    job.spec = job.spec.toBuilder().clearJar().clearOutput().clearTransaction().build();
+    JobSpec.Builder left = job.spec.toBuilder().clearJar().clearOutput().clearTransaction();
+    if (how == JobState.SUCCEEDED && left.hasStatement()) {
+      left.setStatement(left.getStatement().toBuilder().clearRecipe());
+    }
+    job.spec = left.build();
     endLeases(job, at);
     job.stages.forEach(Stage::dropTasks);
     state.deactivate(job);

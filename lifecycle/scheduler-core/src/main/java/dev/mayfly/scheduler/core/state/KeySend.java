@@ -1,20 +1,28 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.FoundName;
+import dev.mayfly.proto.SendSpec;
 import dev.mayfly.proto.Span;
+import dev.mayfly.proto.StatementSpec;
 import dev.mayfly.scheduler.api.Closing;
-import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.TryHeading;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
-import dev.mayfly.scheduler.api.catalog.KeyTry;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
 import dev.mayfly.scheduler.core.state.catalog.Spans;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/** One try of a keyed change, and what became of it. No record's effect depends on it. */
-public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
-  /** How a try has ended. */
+/**
+ * One send of a keyed change, and what became of it. No record's effect depends on it.
+ *
+ * @param atMs when the leader heard of it
+ */
+public record KeySend(String analyst, boolean admin, long atMs, SendNotes notes, End end) {
+  /** How a send has ended. */
   public enum End {
     /** It has not, or its statement has gone on after a conflict or still may. */
     OPEN,
@@ -29,32 +37,50 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
 
   /** Those in the history, oldest first. */
   public static List<KeySend> of(State state, CommitKey key) {
-    String tag = JobSource.tagOf(key);
-    return state.jobs().stream().flatMap(job -> of(state, job, tag).stream()).toList();
+    String tag = SendNotes.tagOf(key.key());
+    return state.jobs().stream()
+        .filter(job -> mayHave(job, tag))
+        .flatMap(job -> of(state, job).stream())
+        .filter(send -> send.notes.key().equals(tag))
+        .toList();
   }
 
-  /** A job, if it is a try of the key with this tag. */
-  static Optional<KeySend> of(State state, Job job, String tag) {
-    Optional<KeyTry> notes =
-        isKeptBy(job) && job.submitKey().startsWith(JobSource.clockKeyOf(tag))
-            ? Closing.parse(job.requestHash()).map(Closing::detail).flatMap(KeyTry::parse)
-            : JobSource.tryIn(job.spec().getSource(), tag);
-    return notes.map(
-        its ->
-            new KeySend(
-                job.analyst(),
-                job.reservation.getAdmin(),
-                its.loggedAt(job.reservedAtMs),
-                endOf(state, job, its)));
+  private static boolean mayHave(Job job, String tag) {
+    return job.spec().hasStatement()
+        ? job.spec().getStatement().getSend().getKey().equals(tag)
+        : job.spec().getSource().contains(tag) || job.submitKey().contains(tag);
   }
 
-  static boolean sawALostCommit(KeyTry notes, List<Span> eras) {
+  /** A job, if it is a try of a keyed change. */
+  static Optional<KeySend> of(State state, Job job) {
+    return notesOf(job)
+        .map(
+            notes ->
+                new KeySend(
+                    job.analyst(),
+                    job.reservation.getAdmin(),
+                    job.reservedAtMs,
+                    notes.loggedAt(job.reservedAtMs),
+                    endOf(state, job, notes)));
+  }
+
+  private static Optional<SendNotes> notesOf(Job job) {
+    if (job.spec().hasStatement()) {
+      return Optional.of(job.spec().getStatement())
+          .filter(StatementSpec::hasSend)
+          .map(made -> notesIn(made.getSend()));
+    }
+    return isKeptBy(job)
+        ? Closing.parse(job.requestHash()).flatMap(why -> TryHeading.notesIn(job.submitKey(), why))
+        : TryHeading.notesIn(job.spec().getSource());
+  }
+
+  static boolean sawALostCommit(SendNotes notes, List<Span> eras) {
     return notes.sequence() > 0
         && eras.stream().noneMatch(era -> Spans.holds(era, notes.sequence()));
   }
 
-  private static End endOf(State state, Job job, KeyTry notes) {
-
+  private static End endOf(State state, Job job, SendNotes notes) {
     // A job that the loss has only ended has failed like any other.
     if (CommitRules.wasGivenUp(job) && job.commit.hasId()) {
       return End.UNDONE;
@@ -69,33 +95,51 @@ public record KeySend(String analyst, boolean admin, KeyTry notes, End end) {
   }
 
   /**
-   * What each name meant to the first of some tries that failed. What a lost history had under a
-   * name says nothing of this one.
+   * What each name meant to the first of some sends that failed. What a later one found may already
+   * be newer work, and what a lost history had under a name says nothing of this one.
    *
    * @param isSpent whether the key's commit stands. The rest of its file then needs the notes
    */
   public static Map<String, String> firstFound(List<KeySend> oldestFirst, boolean isSpent) {
-    Map<String, String> found = new HashMap<>();
-    KeyTry first = null;
+    Map<String, String> found = Map.of();
     for (KeySend send : oldestFirst) {
-      switch (send.end) {
-        case OPEN, LOST -> {}
-        case FAILED -> {
-          first = first == null || found.isEmpty() ? send.notes : first;
-          // What a later one found under another name may already be newer work.
-          if (send.notes.sawTheSameAs(first)) {
-            send.notes.found().forEach(found::putIfAbsent);
-          }
-        }
-        case SUCCEEDED -> found.keySet().removeIf(_ -> !isSpent);
-        case UNDONE -> found.clear();
-      }
+      found =
+          switch (send.end) {
+            case OPEN, LOST -> found;
+            case FAILED -> found.isEmpty() ? send.notes.found() : found;
+            case SUCCEEDED -> isSpent ? found : Map.of();
+            case UNDONE -> Map.of();
+          };
     }
     return found;
   }
 
-  /** Whether a reservation keeps the notes of a try which had no job. */
+  /** Whether a reservation keeps the notes of a send which had no job, as below level 7. */
   public static boolean isKeptBy(Job job) {
-    return job.reservation.getKey().startsWith(JobSource.CLOCK_KEYS);
+    return job.reservation.getKey().startsWith(TryHeading.CLOSINGS);
+  }
+
+  public static SendSpec specOf(SendNotes notes) {
+    SendSpec.Builder send =
+        SendSpec.newBuilder()
+            .setKey(notes.key())
+            .setStatement(notes.statement())
+            .setClockMs(notes.clockMs())
+            .setSequence(notes.sequence());
+    new TreeMap<>(notes.found())
+        .forEach(
+            (name, meaning) ->
+                send.addFound(FoundName.newBuilder().setName(name).setMeaning(meaning)));
+    return send.build();
+  }
+
+  static SendNotes notesIn(SendSpec send) {
+    return new SendNotes(
+        send.getKey(),
+        send.getStatement(),
+        send.getClockMs(),
+        send.getSequence(),
+        send.getFoundList().stream()
+            .collect(Collectors.toMap(FoundName::getName, FoundName::getMeaning)));
   }
 }

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.Findings;
+import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.Phases;
 import dev.mayfly.proto.SetAside;
@@ -9,6 +10,7 @@ import dev.mayfly.proto.SubmitJob;
 import dev.mayfly.proto.TablePart;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import java.util.HashMap;
@@ -131,6 +133,24 @@ record PhaseRules(State state, Consumer<Change> changes) {
   /** Whether a phase has been planned from what a stage wrote, or may be at this moment. */
   static boolean isBuiltOn(Stage stage) {
     return stage.index() < stage.job().phaseStart() || stage.job().awaitsPhase();
+  }
+
+  /**
+   * Whether a failure is about an object that an earlier phase wrote. Planners and scans read those
+   * as they read any table's files, so they report a lost one as bad input. An error in a value has
+   * a name.
+   */
+  static boolean isALossOfItsOwn(Job job, JobFailure failure) {
+    String message = failure.getMessage();
+    return job.spec.hasPhases()
+        && failure.getErrorName().isEmpty()
+        && message.contains(Layout.ROOT)
+        && job.stages.stream()
+            .filter(PhaseRules::isBuiltOn)
+            .flatMap(stage -> stage.tasks.stream())
+            .flatMap(Task::objects)
+            .map(KeptFolders::folderOf)
+            .anyMatch(message::contains);
   }
 
   /** The stages of a stage's phase, from that one on. */

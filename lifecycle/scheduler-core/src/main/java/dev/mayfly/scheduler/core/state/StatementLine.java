@@ -4,10 +4,10 @@ import dev.mayfly.proto.Rejection;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.CloseRequest;
 import dev.mayfly.scheduler.api.Closing;
-import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.StatementStatus;
+import dev.mayfly.scheduler.api.TryHeading;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -71,14 +71,18 @@ public record StatementLine(
             line ->
                 line.next == null
                     ? "its next try, job " + line.last.id()
-                    : "its next try, since it needs a new plan; `mayfly wait %s` makes that try, and `mayfly cancel` gives it up"
+                    : "its next try, since it needs a new plan; `mayfly wait %s` makes that try if no gateway does, and `mayfly cancel` gives it up"
                         .formatted(job.id()));
   }
 
-  /** Whether a job met a conflict that has not been the end of its statement. */
+  /**
+   * Whether a job met a conflict that has not been the end of its statement. One that lost its
+   * sender may have stood for long, so another send takes it for failed.
+   */
   static boolean goesOnAfterAConflict(State state, Job job) {
     StatementLine step = step(state, job);
     return needsANewPlan(job)
+        && !failedAs(job, JobStatus.Failure.SENDER_LOST)
         && (!step.last.equals(job)
             || step.next != null
             || (step.closing != null && step.closing.cause() == Closing.Cause.JOINED));
@@ -147,7 +151,9 @@ public record StatementLine(
   /** The job that follows this one, or else the same one, as the end. */
   private static StatementLine step(State state, Job job) {
     Job heir = state.job(job.heir);
-    if (heir != null && heir.requestHash().equals(job.requestHash())) {
+    if (heir != null
+        && heir.requestHash().equals(job.requestHash())
+        && !(needsANewPlan(job) && heir.submitKey().equals(keyAfter(job)))) {
       return at(heir, true);
     } else if (!needsANewPlan(job)) {
       return at(job, false);
@@ -199,7 +205,9 @@ public record StatementLine(
     Optional<Integer> made =
         round.matches()
             ? Optional.of(Integer.valueOf(round.group(2)))
-            : JobSource.tryNumberIn(job.spec.getSource());
+            : job.spec.hasStatement()
+                ? Optional.of(job.spec.getStatement().getTryNumber())
+                : TryHeading.numberIn(job.spec.getSource());
     return made.filter(number -> number < StatementStatus.MOST_TRIES)
         .map(number -> new StatementStatus.NextTry(keyAfter(job), number + 1));
   }
@@ -226,8 +234,12 @@ public record StatementLine(
 
   private static boolean needsANewPlan(Job job) {
     return job.rejection == Rejection.CONFLICT
-        || (job.failure != null
-            && job.failure.getErrorName().equals(JobStatus.Failure.DAMAGED_PART));
+        || failedAs(job, JobStatus.Failure.DAMAGED_PART)
+        || failedAs(job, JobStatus.Failure.SENDER_LOST);
+  }
+
+  private static boolean failedAs(Job job, String errorName) {
+    return job.failure != null && job.failure.getErrorName().equals(errorName);
   }
 
   /** After a loss, a job may have succeeded although the log holds only its reservation. */

@@ -1,7 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.Ending;
-import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.RollBack;
 import dev.mayfly.proto.SplitTask;
 import dev.mayfly.scheduler.api.JobState;
@@ -65,9 +64,7 @@ final class TaskRules {
       return Verdict.DONE;
     }
     if (writers.stream().map(Task::stage).anyMatch(PhaseRules::isBuiltOn)) {
-      // Only a client can plan the later phases again.
-      job.rejection = Rejection.CONFLICT;
-      endings.failJob(job, detail, at);
+      endings.failForANewPlan(job, detail, at);
       return Verdict.DONE;
     }
     Set<Stage> reopened = new LinkedHashSet<>();

@@ -10,6 +10,7 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.state.FailedSends;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
@@ -279,5 +280,10 @@ public final class StoredOutputs {
     public boolean ownsAny(String analyst, List<ManifestKey> versions) throws IOException {
       return Lookups.inParallel(versions, version -> List.of(owner(version))).contains(analyst);
     }
+  }
+
+  /** Returns once the bucket has the notes of a send that has failed. */
+  public void keep(FailedSends.Stored send) throws IOException {
+    store.put(send.key(), send.bytes().toByteArray());
   }
 }

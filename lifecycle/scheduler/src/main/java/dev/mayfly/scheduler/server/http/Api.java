@@ -116,14 +116,15 @@ public final class Api implements RequestHandler, AutoCloseable {
     follower = new Follower(services.directory(), services.peers());
     member = new MemberRoutes(services.driver(), services.log(), services.directory());
     vouching = new VouchRoutes(services.driver(), services.log());
-    phases = new PhaseRoutes(services.driver(), services.log());
+    DueTries dueTries = new DueTries(services.driver(), users, !services.gateways().isEmpty());
+    phases = new PhaseRoutes(services.driver(), services.log(), dueTries::areMade);
     JobRoutes jobs = new JobRoutes(services, users);
     LevelRoutes level = new LevelRoutes(services, releases);
     ResumeRoutes resumes = new ResumeRoutes(services.driver(), services.log(), services.limits());
     SpendingRoutes spending = new SpendingRoutes(services, users);
     IncidentRoutes incidents = new IncidentRoutes(services);
     StatementRoutes statements =
-        new StatementRoutes(services.driver(), services.log(), services.time());
+        new StatementRoutes(services.driver(), services.log(), services.time(), services.outputs());
     TimeRoutes times = new TimeRoutes(services.driver(), services.log(), services.timelines());
     UserRoutes people = new UserRoutes(services.driver(), services.log(), keeper);
     PutRoutes puts = new PutRoutes(services.driver());
@@ -146,7 +147,12 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("GET " + JOB + "/phase", 0, onLeader(phases::status)),
             new Route("POST " + JOB + "/phase/fail", SMALL_BODY, onLeader(phases::fail)),
             new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(ifSeen(statements::cancel))),
-            new Route("GET " + JOB + "/statement", 0, evenBeforeALook(ifSeen(statements::status))),
+            new Route("GET " + JOB + "/statement", 0, evenBeforeALook(ifSeen(statements::outcome))),
+            new Route(
+                "POST /v1/failed-sends",
+                ReserveRequest.MOST_BYTES,
+                onLeader(statements::failedSend)),
+            new Route("GET /v1/due-tries", 0, onLeader(dueTries::list)),
             new Route("POST /v1/key/close", SMALL_BODY, onLeader(statements::close)),
             new Route(
                 "POST " + JOB + "/limits", SMALL_BODY, onLeader(ifSeen(resumes::raiseLimits))),

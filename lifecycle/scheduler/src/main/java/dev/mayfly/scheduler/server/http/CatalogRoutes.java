@@ -12,8 +12,8 @@ import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.KeyQuestion;
-import dev.mayfly.scheduler.api.catalog.KeyTry;
 import dev.mayfly.scheduler.api.catalog.Privilege;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event;
@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,8 +143,8 @@ record CatalogRoutes(
             .at(
                 Call.await(
                     driver.query(core -> core.state().catalog().lastServed().getSequence())));
-    Set<String> names = targets.stream().map(KeyTry::tagOf).collect(Collectors.toSet());
-    String statement = KeyTry.tagOf(key.statementHash());
+    Set<String> names = targets.stream().map(SendNotes::tagOf).collect(Collectors.toSet());
+    String statement = SendNotes.tagOf(key.statementHash());
     // A stranger's try must neither choose the day of this one, nor stop it.
     List<KeySend> sends =
         all.stream()
@@ -161,7 +162,11 @@ record CatalogRoutes(
     KeySend last = sends.getLast();
     Map<String, String> found = new HashMap<>(KeySend.firstFound(sends, status.repeat() != null));
     if (!sends.stream().allMatch(send -> send.analyst().equals(call.caller().analyst()))) {
-      found.keySet().removeIf(name -> !names.contains(name) && !name.equals(KeyTry.REST));
+      found
+          .keySet()
+          .removeIf(
+              name ->
+                  !names.contains(name) && !Set.of(SendNotes.REST, SendNotes.PLACE).contains(name));
     }
     return status.triedAt(
         last.notes().clockMs(),
@@ -176,6 +181,7 @@ record CatalogRoutes(
     try {
       return Stream.concat(
               FailedSends.read(key, caller.analyst(), eras, bucket).stream(), logged.stream())
+          .sorted(Comparator.comparingLong(KeySend::atMs))
           .toList();
     } catch (IOException e) {
       throw RefusedException.unavailable(

@@ -24,7 +24,9 @@ import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.StatementTry;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.TryHeading;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
@@ -36,6 +38,7 @@ import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -310,6 +313,9 @@ final class JobRoutes {
         plan.phase() == null || driver.level() >= PhaseStatus.LEVEL,
         "a job can be submitted in phases only from level " + PhaseStatus.LEVEL);
     Json.check(
+        plan.statement() == null || driver.level() >= StatementTry.LEVEL,
+        "a job can have a statement only from level " + StatementTry.LEVEL);
+    Json.check(
         plan.phase() == null || call.access().trusted(),
         "only a trusted user can submit a job in phases");
     JobSpec spec =
@@ -393,16 +399,22 @@ final class JobRoutes {
 
   JobSource source(Call call) {
     return read(core ->
-            Optional.ofNullable(core.state().job(call.job()))
-                .map(job -> source(job.spec().getSource())))
+            Optional.ofNullable(core.state().job(call.job())).map(job -> source(job.spec())))
         .orElseThrow(() -> unknown(call.job()));
   }
 
   /**
    * A client cuts a long text to fill the limit, less half a character at most, and marks its end.
    */
-  private static JobSource source(String text) {
-    return JobSource.of(text, text.length() >= Limits.JOB_SOURCE - 1 && text.endsWith("…"));
+  private static JobSource source(JobSpec spec) {
+    String text = spec.getSource();
+    boolean cut = text.length() >= Limits.JOB_SOURCE - 1 && text.endsWith("…");
+    return spec.hasStatement()
+        ? new JobSource(
+            text,
+            cut,
+            Base64.getEncoder().encodeToString(spec.getStatement().getRecipe().toByteArray()))
+        : TryHeading.apart(text, cut);
   }
 
   List<WorkerStatus> workers() {
@@ -410,7 +422,7 @@ final class JobRoutes {
   }
 
   ClusterStatus cluster() {
-    return read(SchedulerCore::cluster);
+    return read(SchedulerCore::cluster).atLevel(driver.level());
   }
 
   private JobStatus job(String id) {

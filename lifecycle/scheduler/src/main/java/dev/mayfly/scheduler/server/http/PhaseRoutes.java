@@ -18,6 +18,7 @@ import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,11 @@ final class PhaseRoutes implements AutoCloseable {
 
   private final Driver driver;
   private final ReplicatedLog log;
+  private final BooleanSupplier hasGateways;
   private final AbandonedJobs abandoned;
 
-  PhaseRoutes(Driver driver, ReplicatedLog log) {
+  PhaseRoutes(Driver driver, ReplicatedLog log, BooleanSupplier hasGateways) {
+    this.hasGateways = hasGateways;
     this.driver = driver;
     this.log = log;
     abandoned = new AbandonedJobs(driver, SILENCE, Job::isOpen, this::abandon);
@@ -103,17 +106,19 @@ final class PhaseRoutes implements AutoCloseable {
                 core ->
                     Optional.ofNullable(core.state().job(id))
                         .filter(Job::awaitsPhase)
-                        .map(job -> job.spec().getPhases().getNumber() + 1)))
-        .ifPresent(
-            phase ->
-                append(
-                    FailJob.newBuilder()
-                        .setJob(id)
-                        .setAwaitedPhase(phase)
-                        .setErrorName(JobStatus.Failure.ABANDONED)
-                        .setReason(
-                            "the client that planned its statements has gone, and none of them has"
-                                + " taken effect")));
+                        .map(this::abandonment)))
+        .ifPresent(this::append);
+  }
+
+  /** A gateway makes the next try, if the log has all that it needs for one. */
+  private FailJob.Builder abandonment(Job job) {
+    boolean goesOn = hasGateways.getAsBoolean() && !job.spec().getStatement().getRecipe().isEmpty();
+    return FailJob.newBuilder()
+        .setJob(job.id())
+        .setAwaitedPhase(job.spec().getPhases().getNumber() + 1)
+        .setErrorName(goesOn ? JobStatus.Failure.SENDER_LOST : JobStatus.Failure.ABANDONED)
+        .setReason(
+            "the client that planned its statements has gone, and none of them has taken effect");
   }
 
   private boolean append(FailJob.Builder failure) {

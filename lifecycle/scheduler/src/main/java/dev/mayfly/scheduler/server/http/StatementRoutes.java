@@ -12,22 +12,30 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.StatementStatus;
+import dev.mayfly.scheduler.api.StatementTry;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.Caller;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.state.FailedSends;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.KeySend;
 import dev.mayfly.scheduler.core.state.StatementLine;
+import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
+import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /** The routes that take all of a statement's jobs as one. Each method blocks its caller. */
-record StatementRoutes(Driver driver, ReplicatedLog log, InstantSource wall) {
+record StatementRoutes(
+    Driver driver, ReplicatedLog log, InstantSource wall, StoredOutputs outputs) {
   /** Each further look means that a client has taken a step meanwhile. */
   private static final int MOST_LOOKS = 30;
 
@@ -38,7 +46,45 @@ record StatementRoutes(Driver driver, ReplicatedLog log, InstantSource wall) {
     }
   }
 
-  StatementStatus status(Call call) {
+  /** A client that is about to report a failure asks with {@code final}. */
+  StatementStatus outcome(Call call) {
+    StatementStatus statement = status(call);
+    if (call.exchange().query("final") != null) {
+      await(
+              driver.query(
+                  core ->
+                      Optional.ofNullable(core.state().job(statement.job().id()))
+                          .flatMap(job -> FailedSends.of(core.state(), job))))
+          .ifPresent(this::keep);
+    }
+    return statement;
+  }
+
+  /** Takes the notes of a send that has failed with no job. */
+  Map<String, String> failedSend(Call call) {
+    SendNotes notes = SubmittedPlans.checked(call.json(SendNotes.class));
+    if (driver.level() < StatementTry.LEVEL) {
+      throw new RefusedException(Reason.NOT_FOUND, "this route needs level " + StatementTry.LEVEL);
+    }
+    Caller caller = call.caller();
+    long nowMs = driver.now().toEpochMilli();
+    var send =
+        new KeySend(
+            caller.analyst(), caller.admin(), nowMs, notes.loggedAt(nowMs), KeySend.End.FAILED);
+    keep(FailedSends.of(send, UUID.randomUUID().toString()));
+    return Map.of();
+  }
+
+  private void keep(FailedSends.Stored send) {
+    try {
+      outputs.keep(send);
+    } catch (IOException e) {
+      throw RefusedException.unavailable(
+          "the statement has failed, but storage has yet to take what its retry must know");
+    }
+  }
+
+  private StatementStatus status(Call call) {
     return read(core ->
             StatementLine.from(core.state(), call.job())
                 .map(line -> line.status(job -> core.job(job.id()).orElseThrow())))

@@ -14,18 +14,24 @@ import dev.mayfly.proto.Phases;
 import dev.mayfly.proto.ResumeSpec;
 import dev.mayfly.proto.Slice;
 import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.StatementSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.StatementTry;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.catalog.SendNotes;
+import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.core.state.KeySend;
 import dev.mayfly.scheduler.core.state.MergeRules;
 import dev.mayfly.scheduler.core.state.catalog.Proposal;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -49,6 +55,9 @@ final class SubmittedPlans {
 
   private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
   private static final Pattern UPLOAD = Pattern.compile(Layout.uploadName(SHA256.pattern()));
+
+  private static final Pattern TAG = Pattern.compile("\\w{1,16}");
+  private static final Pattern NOTE = Pattern.compile("[\\w-]{0,64}@\\d{1,18}");
 
   private SubmittedPlans() {}
 
@@ -87,6 +96,9 @@ final class SubmittedPlans {
       spec.setTransaction(TransactionSpec.getDefaultInstance());
     }
     Optional.ofNullable(plan.phase()).map(SubmittedPlans::phases).ifPresent(spec::setPhases);
+    Optional.ofNullable(plan.statement())
+        .map(SubmittedPlans::statement)
+        .ifPresent(spec::setStatement);
     if (stages.isEmpty()) {
       check(
           Proposal.commits(spec.getTransaction()) || spec.hasPhases(),
@@ -136,6 +148,34 @@ final class SubmittedPlans {
                   .orElse(0);
       limit(depths[at], Limits.JOB_STAGES, "a chain", "stages");
     }
+  }
+
+  private static StatementSpec statement(StatementTry made) {
+    check(made.number() > 0, "statement.number starts at 1");
+    byte[] recipe = required(made.recipe(), "statement.recipe");
+    limit(recipe.length, StatementTry.MOST_RECIPE_BYTES, "a statement's recipe", "bytes");
+    StatementSpec.Builder spec =
+        StatementSpec.newBuilder()
+            .setTryNumber(made.number())
+            .setRecipe(ByteString.copyFrom(recipe));
+    Optional.ofNullable(made.send())
+        .map(send -> KeySend.specOf(checked(send)))
+        .ifPresent(spec::setSend);
+    return spec.build();
+  }
+
+  /** The key becomes part of an object's name, and other users' clients read the notes. */
+  static SendNotes checked(SendNotes send) {
+    Map<String, String> found = required(send.found(), "found");
+    limit(found.size(), 2 * Transaction.MOST_WRITES + 2, "a send", "notes");
+    check(
+        matches(TAG, send.key())
+            && matches(TAG, send.statement())
+            && send.clockMs() >= 0
+            && found.entrySet().stream()
+                .allMatch(note -> matches(TAG, note.getKey()) && matches(NOTE, note.getValue())),
+        "a send's notes are malformed");
+    return send;
   }
 
   private static Phases phases(SubmitRequest.Phase phase) {

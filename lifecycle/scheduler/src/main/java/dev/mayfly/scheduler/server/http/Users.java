@@ -16,6 +16,8 @@ import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,8 +33,12 @@ import org.jspecify.annotations.Nullable;
  * The users file counts only until it knows of any. Thread-safe.
  */
 public final class Users {
+  /** A transaction that outlasts its gateway's token loses its sender, and is taken up again. */
+  private static final Duration PROXY_LIFETIME = Duration.ofHours(12);
+
   private final byte[] gatewaySecret;
   private final byte[] operatorSecret;
+  private final Tickets secrets;
   private final LocalUsers local;
   private final @Nullable UsersFile file;
   private Supplier<UserDirectory> log = () -> UserDirectory.EMPTY;
@@ -47,6 +53,7 @@ public final class Users {
   Users(Path path, Tickets secrets, LongSupplier nanos) throws IOException {
     gatewaySecret = secrets.gatewaySecret().getBytes(UTF_8);
     operatorSecret = secrets.operatorSecret().getBytes(UTF_8);
+    this.secrets = secrets;
     local = new LocalUsers(path);
     UsersFile first = null;
     try {
@@ -111,12 +118,28 @@ public final class Users {
     }
     return served()
         .withToken(hash)
+        .or(() -> gateway == null ? Optional.empty() : proxiedBy(token))
         .map(
             user ->
                 new Access(
                     new Caller(user.getName(), user.getTrust() == Trust.ADMIN),
                     user.getTrust() != Trust.UNTRUSTED,
                     gateway != null));
+  }
+
+  /** A token with which a gateway acts for a user, unless that user has been removed. */
+  Optional<String> proxyFor(String name) {
+    return present(name)
+        .filter(user -> user.getName().equals(name))
+        .findFirst()
+        .map(user -> secrets.signProxy(user.getId(), Instant.now().plus(PROXY_LIFETIME)));
+  }
+
+  private Optional<UserRecord> proxiedBy(String token) {
+    return secrets
+        .userOfProxy(token, Instant.now())
+        .flatMap(served()::byId)
+        .filter(user -> !user.getRemoved());
   }
 
   private synchronized UserDirectory served() {

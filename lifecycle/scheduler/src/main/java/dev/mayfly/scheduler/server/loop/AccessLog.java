@@ -13,7 +13,7 @@ import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.proto.UserRecord;
 import dev.mayfly.proto.WriteSpec;
-import dev.mayfly.scheduler.api.JobSource;
+import dev.mayfly.scheduler.api.TryHeading;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
 import dev.mayfly.scheduler.core.state.Job;
@@ -115,7 +115,7 @@ public final class AccessLog {
 
   private void started(Job job, State state) {
     running.add(job);
-    String text = JobSource.of(job.spec().getSource(), false).text();
+    String text = TryHeading.apart(job.spec().getSource(), false).text();
     ObjectNode line =
         line("start", job, job.submittedAtMs())
             .put("text", text.substring(0, Math.min(text.length(), TEXT_CHARACTERS)));

@@ -4,7 +4,7 @@ import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.GrantRecord;
 import dev.mayfly.protocol.CatalogObjects;
-import dev.mayfly.scheduler.api.JobSource;
+import dev.mayfly.scheduler.api.TryHeading;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.state.Job;
 import java.time.Instant;
@@ -79,7 +79,7 @@ final class LossReport {
     if (job != null && !job.spec().getName().isEmpty()) {
       line.append(": ").append(job.spec().getName());
     }
-    String text = job == null ? "" : JobSource.of(job.spec().getSource(), false).text().strip();
+    String text = job == null ? "" : TryHeading.apart(job.spec().getSource(), false).text().strip();
     if (!text.isEmpty()) {
       line.append(": ");
       text.codePoints().limit(MOST_CHARACTERS).forEach(line::appendCodePoint);

@@ -12,6 +12,7 @@ import dev.mayfly.proto.TableBase;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.StatementTry;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -369,6 +370,7 @@ public final class Transactions {
               .setMaxEntries(MOST_ENTRIES)
               .setMaxBytes(MOST_BYTES);
       seal.setKeepsOrigins(true).setClearsDroppedRoles(true).setReservePercent(RESERVE_PERCENT);
+      seal.setDatesNames(context.state.level() >= StatementTry.LEVEL);
       asSealed().noteGrants(job, seal);
       if (grantors.complete(job, seal)) {
         sealing.put(job, unbroken);

@@ -212,6 +212,11 @@ public final class Draft {
     if (seal.getKeepsOrigins()) {
       continueLine(before, after, write.getAction());
     }
+    if (seal.getDatesNames()
+        && (write.getAction() == WriteSpec.Action.CREATE
+            || write.getAction() == WriteSpec.Action.RENAME)) {
+      after.setNamedAt(summary.getId().getSequence());
+    }
     put(after.build());
   }
 

@@ -1,5 +1,6 @@
-package dev.mayfly.cli;
+package dev.mayfly.client.rehearsal;
 
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobLimits;
@@ -11,12 +12,12 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import java.util.List;
 
 /** Made-up messages of the scheduler's API, with every part filled in, to practise on. */
-final class Samples {
+public final class Samples {
   private static final JobLimits LIMITS = new JobLimits(1L, 1.0, 1);
 
   private Samples() {}
 
-  static JobStatus job(JobState state) {
+  public static JobStatus job(JobState state) {
     JobStatus.Cost cost = JobStatus.Cost.of(1234, 2468, 1, 7, 3);
     return new JobStatus(
         "job",
@@ -46,16 +47,29 @@ final class Samples {
         null);
   }
 
-  static ClusterStatus cluster() {
+  public static ClusterStatus cluster() {
     return new ClusterStatus(
-        1, 0, 0, 0, 0, 0, 0, 0, 0, null, null, List.of(), ClusterSpeeds.DEFAULTS);
+        1000,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        null,
+        null,
+        List.of(),
+        ClusterSpeeds.DEFAULTS,
+        Release.CURRENT.level());
   }
 
-  static ReserveRequest reservation() {
+  public static ReserveRequest reservation() {
     return ReserveRequest.of("key", "hash", 1, "output").readVersion(1L).tryId("try").build();
   }
 
-  static SubmitRequest plan() {
+  public static SubmitRequest plan() {
     var part = new SubmitRequest.Part(new byte[1], new SubmitRequest.Stored("name", 0, 1, "", 1L));
     var task = new SubmitRequest.Task(0, 1, 1, part, List.of(1L));
     return new SubmitRequest(

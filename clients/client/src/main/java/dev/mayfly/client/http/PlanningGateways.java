@@ -1,0 +1,68 @@
+package dev.mayfly.client.http;
+
+import dev.mayfly.client.http.Transport.Reply;
+import dev.mayfly.client.http.Transport.Request;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLHandshakeException;
+
+/** Has one of a profile's gateways plan a statement and submit it. It serves one statement. */
+public final class PlanningGateways {
+  public static final String ROUTE = "/v1/plan";
+
+  /** A gateway answers within three seconds, if only to say that it is still at work. */
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  private final Transport transport;
+  private final List<URI> gateways;
+  private volatile boolean mayHaveArrived;
+
+  PlanningGateways(Transport transport, List<URI> gateways) {
+    this.transport = transport;
+    this.gateways = new ArrayList<>(gateways);
+    Collections.shuffle(this.gateways);
+  }
+
+  /** Returns the answer of the first that can be reached, or nothing if it has none. */
+  public Optional<byte[]> ask(byte[] request) {
+    for (URI gateway : gateways) {
+      try {
+        return askUntilDone(gateway, new Request("POST", ROUTE, request, Duration.ZERO));
+      } catch (IOException e) {
+        if (mayHaveArrived) {
+          break;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<byte[]> askUntilDone(URI gateway, Request request) throws IOException {
+    for (boolean isTaken = false; ; isTaken = true) {
+      mayHaveArrived = true;
+      Reply reply;
+      try {
+        reply = transport.send(gateway, request, SILENCE);
+      } catch (ConnectException | UnknownHostException | SSLHandshakeException e) {
+        mayHaveArrived = isTaken;
+        throw e;
+      }
+      if (reply.status() != 202) {
+        mayHaveArrived = isTaken || reply.status() / 100 != 4;
+        return reply.status() == 200 ? Optional.of(reply.body()) : Optional.empty();
+      }
+    }
+  }
+
+  /** Whether a gateway may have begun to plan. Any thread may call this. */
+  public boolean mayHaveArrived() {
+    return mayHaveArrived;
+  }
+}

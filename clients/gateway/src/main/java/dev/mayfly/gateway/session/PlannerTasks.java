@@ -1,0 +1,53 @@
+package dev.mayfly.gateway.session;
+
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.gateway.planning.PlanAnswer;
+import dev.mayfly.gateway.planning.PlanRequest;
+import dev.mayfly.gateway.planning.PlannerTask;
+import dev.mayfly.gateway.protocol.ErrorName;
+import dev.mayfly.gateway.protocol.StatementError;
+import dev.mayfly.scheduler.api.StatementStatus;
+import dev.mayfly.statements.Handover;
+import dev.mayfly.statements.StatementDriver;
+import java.io.IOException;
+
+/** What a planner does with each kind of task. */
+public final class PlannerTasks {
+  private PlannerTasks() {}
+
+  public static PlanAnswer answer(MayflyClient client, PlannerTask task) {
+    return switch (task) {
+      case PlanRequest request -> new Interpreter(client, request).answer();
+      case PlannerTask.FirstTry first ->
+          new Failures(task)
+              .answerOf(
+                  () ->
+                      new PlanAnswer.Taken(
+                          Handover.decode(first.handover()).orElseThrow().start(client)));
+      case PlannerTask.NextTry next -> new Failures(task).answerOf(() -> makeTry(client, next));
+    };
+  }
+
+  private static PlanAnswer makeTry(MayflyClient client, PlannerTask.NextTry task)
+      throws IOException {
+    StatementStatus due = client.api().catalog().statement(task.after());
+    PlanAnswer answer =
+        new Failures(task)
+            .answerOf(
+                () ->
+                    due.next() == null
+                            || new StatementDriver(client).startKept(due, task.user().trusted())
+                        ? new PlanAnswer.Started(task.after(), null, false)
+                        : new PlanAnswer.Failed(
+                            new StatementError(
+                                ErrorName.GENERIC_INTERNAL_ERROR,
+                                "only its sender has its text or its JAR")));
+    // A failure that is this gateway's own leaves the try to others.
+    if (answer instanceof PlanAnswer.Failed(StatementError error)
+        && error.name() != ErrorName.GENERIC_INTERNAL_ERROR) {
+      StatementDriver.end(client.api(), due, error.asClosing());
+      return new PlanAnswer.Started(task.after(), null, false);
+    }
+    return answer;
+  }
+}
