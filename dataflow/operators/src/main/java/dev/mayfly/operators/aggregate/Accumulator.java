@@ -66,9 +66,15 @@ interface Accumulator {
       case GREATEST_FEW -> FewExtremes.of(aggregation, 1);
       case LEAST_FEW -> FewExtremes.of(aggregation, -1);
       case PERCENTILE -> new SortedValues();
-      case MIN -> new Extreme(input, -1);
-      case MAX -> new Extreme(input, 1);
+      case MIN -> extreme(input, -1);
+      case MAX -> extreme(input, 1);
     };
+  }
+
+  private static Accumulator extreme(Type input, int direction) {
+    return WholeExtreme.suits(input)
+        ? new WholeExtreme(input, direction)
+        : new Extreme(input, direction);
   }
 
   private static Sum sum(Type input) {

@@ -34,12 +34,13 @@ public final class ExchangeWriter implements Sink {
   /** A smaller segment costs its readers more in requests than in bytes. */
   private static final long LEAST_COMPACTED_BYTES = 256 << 10;
 
-  private static final long MAX_STAGED_BYTES = 64 << 20;
+  private static final long MOST_DEALT_BYTES = 64 << 20;
+
+  /** A column of this many rows stays in the processor's cache. */
+  private static final int CHUNK_ROWS = 8 * Batch.ROWS;
 
   /** A task that sends less than this spares itself the loading of the library that compresses. */
   private static final long UNSQUEEZED_BYTES = 2 << 20;
-
-  private static final int STAGED_ROWS_PER_BUCKET = 1024;
 
   /**
    * Rows go to the bucket that their {@code keys} hash to.
@@ -72,6 +73,7 @@ public final class ExchangeWriter implements Sink {
   private final Hasher hasher = new Hasher();
   private final Blocks codec = new Blocks();
   private final Batch staged;
+  private final Dealer dealer;
   private final List<byte[]> blocks = new ArrayList<>();
   private GroupSketch groups = new GroupSketch();
   private long heapBytes;
@@ -86,6 +88,12 @@ public final class ExchangeWriter implements Sink {
     this.setup = setup;
     this.partitioner = new Partitioner(spec.types(), spec.keys(), spec.buckets());
     this.staged = new Batch(spec.types());
+    this.dealer =
+        new Dealer(
+            spec.types(),
+            partitioner,
+            spec.buckets(),
+            Math.min(MOST_DEALT_BYTES, setup.memory() / 4));
     StateReader saved = setup.saved();
     if (saved != null) {
       for (int count = saved.readInt(); count > 0; count--) {
@@ -99,8 +107,11 @@ public final class ExchangeWriter implements Sink {
   @Override
   public void add(Batch batch) throws IOException {
     staged.appendRange(batch, 0, batch.size());
-    if (staged.size() >= spec.buckets() * STAGED_ROWS_PER_BUCKET
-        || staged.usedBytes() > Math.min(MAX_STAGED_BYTES, setup.memory() / 4)) {
+    if (staged.size() >= CHUNK_ROWS
+        || staged.usedBytes() > Math.min(MOST_DEALT_BYTES / 4, setup.memory() / 16)) {
+      endChunk();
+    }
+    if (dealer.isFull()) {
       encodeStaged();
       if (bytes > Math.min(spec.segmentBytes(), setup.memory() / 2)
           || heapBytes > MOST_HEAP_BYTES) {
@@ -117,7 +128,7 @@ public final class ExchangeWriter implements Sink {
     }
   }
 
-  private void encodeStaged() throws IOException {
+  private void endChunk() {
     heapBytes += staged.usedBytes();
     long[] hashes = partitioner.hash(staged);
     if (spec.groupKeys().length > 0) {
@@ -125,16 +136,18 @@ public final class ExchangeWriter implements Sink {
       groups.add(same ? hashes : hasher.hash(staged.select(spec.groupKeys())), staged.size());
     }
     bytesInAll += staged.usedBytes();
+    dealer.add(staged, hashes);
+    staged.clear();
+  }
+
+  private void encodeStaged() throws IOException {
+    endChunk();
     boolean compactsLater = spec.sortKeys().length > 0;
-    partitioner.deal(
-        staged,
-        hashes,
-        0,
+    dealer.deal(
         (bucket, rows) -> {
           byte[] block = codec.encode(rows, bucket);
           hold(compactsLater ? block : squeezed(block));
         });
-    staged.clear();
   }
 
   private byte[] squeezed(byte[] block) {

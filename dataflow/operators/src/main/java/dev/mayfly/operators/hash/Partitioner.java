@@ -65,10 +65,7 @@ public final class Partitioner {
 
   /** Deals rows whose {@link #hash hashes} are known. */
   public void deal(Batch batch, long[] hashes, int seed, Target target) throws IOException {
-    if (order.length < batch.size()) {
-      order = new int[batch.size()];
-    }
-    sort(hashes, batch.size(), seed);
+    var _ = order(hashes, batch.size(), seed);
     int from = 0;
     for (int partition = 0; partition < ends.length; partition++) {
       while (from < ends[partition]) {
@@ -81,8 +78,18 @@ public final class Partitioner {
     }
   }
 
-  /** A counting sort of row numbers by partition, which overwrites the hashes. */
-  private void sort(long[] hashes, int rows, int seed) {
+  /** Where a partition's rows end in the last {@link #order}. */
+  public int end(int partition) {
+    return ends[partition];
+  }
+
+  /**
+   * A counting sort of row numbers by partition. It overwrites the hashes, and reuses its array.
+   */
+  public int[] order(long[] hashes, int rows, int seed) {
+    if (order.length < rows) {
+      order = new int[rows];
+    }
     Arrays.fill(ends, 0);
     for (int row = 0; row < rows; row++) {
       int partition = partitionOf(hashes[row], seed, ends.length);
@@ -98,5 +105,6 @@ public final class Partitioner {
     for (int row = 0; row < rows; row++) {
       order[ends[(int) hashes[row]]++] = row;
     }
+    return order;
   }
 }

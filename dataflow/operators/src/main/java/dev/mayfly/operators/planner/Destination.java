@@ -70,6 +70,19 @@ public interface Destination extends Serializable {
         Operator.Spec keying, List<Type> types, List<Integer> keys, List<SortKey> order) {
       this(keying, types, keys, order, false);
     }
+
+    /**
+     * Whether the sink only needs each key's rows together. After the keys, the order then has just
+     * the last column, which keeps neighbours together.
+     */
+    boolean onlyGathers() {
+      return !summarizes
+          && !keys.isEmpty()
+          && order.stream()
+              .map(SortKey::column)
+              .toList()
+              .equals(Plans.concat(keys, List.of(types.size() - 1)));
+    }
   }
 
   /** What follows the sinks of all a job's destinations. */

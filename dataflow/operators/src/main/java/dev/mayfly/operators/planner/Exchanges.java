@@ -427,7 +427,7 @@ final class Exchanges {
     boolean large =
         shuffle.estimate() > Math.min(costs.guessedBytes(), BYTES_WORTH_A_FLUSH * flow.width());
     boolean plain = grouping == null && writer.sortKeys().length == 0;
-    Sink.Spec sink = sink(shuffle, plain ? writer.withSegmentsOf(segmentBytes(buckets)) : writer);
+    Sink.Spec sink = sink(shuffle, plain ? writer.withSegmentsOf(segmentBytes()) : writer);
     TaskGraph.Stage merging = large ? merging(types, buckets, again, writer) : null;
     if (!flow.isForked()) {
       int stage = stages.close(flow, sink, flow.canBeSplit() ? merging : null);
@@ -446,9 +446,9 @@ final class Exchanges {
    * A segment is sent while the next is made, but a task's last one with its core idle. So they are
    * small where the fleet leaves requests to spare.
    */
-  private long segmentBytes(int buckets) {
+  private long segmentBytes() {
     double bytesPerRead = sizes.slots() * costs.perRequest() / costs.perByte();
-    long wanted = (long) (bytesPerRead * Math.clamp(buckets, 64, Math.max(64, 4 * sizes.slots())));
+    long wanted = (long) (bytesPerRead * BUCKETS);
     return Math.clamp(wanted, LEAST_SEGMENT_BYTES, ExchangeWriter.SEGMENT_BYTES);
   }
 

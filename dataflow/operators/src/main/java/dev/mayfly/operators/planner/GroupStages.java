@@ -1,11 +1,14 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.aggregate.FinalAggregation;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.exchange.BucketSet;
+import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.planner.Exchanges.Sent;
 import dev.mayfly.operators.planner.Exchanges.Shuffle;
+import dev.mayfly.operators.sort.Clusters;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -68,8 +71,14 @@ record GroupStages(
   }
 
   private static Flow finish(Flow flow, Grouping grouping, Plan aggregate) {
-    return flow.partitionBy(flow.isGroupedBy(keysOf(grouping)) ? flow.partitionedBy() : List.of())
-        .then(new FinalAggregation.Spec(grouping), aggregate.schema().types())
+    List<Integer> keys = keysOf(grouping);
+    List<SortKey> sorted =
+        flow.order().keys().stream().takeWhile(key -> keys.contains(key.column())).toList();
+    Operator.Spec step = new FinalAggregation.Spec(grouping);
+    return flow.partitionBy(flow.isGroupedBy(keys) ? flow.partitionedBy() : List.of())
+        .then(
+            sorted.isEmpty() ? step : new Clusters.Spec(flow.types(), sorted, step),
+            aggregate.schema().types())
         .named("aggregate")
         .unsplittable();
   }

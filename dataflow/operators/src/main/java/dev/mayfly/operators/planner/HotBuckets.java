@@ -13,12 +13,13 @@ record HotBuckets(Stages stages, Sizes sizes, Costs costs) {
   /**
    * What it takes to share a hot bucket among tasks.
    *
+   * @param results how many results of a stage it is to work out one row
    * @param moves how many more times its rows are read or written
    * @param stages how many more stages follow one another, planning included
    */
-  record Remedy(int moves, int stages) {
+  record Remedy(int results, int moves, int stages) {
     /** Its rows are read once more, or what is made of them is exchanged once more. */
-    static final Remedy ANOTHER_EXCHANGE = new Remedy(2, 2);
+    static final Remedy ANOTHER_EXCHANGE = new Remedy(1, 2, 2);
   }
 
   /** Returns none unless the remedy takes less time than the hottest bucket would. */
@@ -27,7 +28,9 @@ record HotBuckets(Stages stages, Sizes sizes, Costs costs) {
   }
 
   private BucketSet find(Measured size, int buckets, Remedy remedy) {
-    long[] weights = size.weights(buckets, costs);
+    // A hot key's rows pack into few bytes, so it is mostly their number that tells.
+    double perRow = costs.perRow() + costs.perResult() * remedy.results();
+    long[] weights = size.weights(buckets, costs.perByte(), perRow);
     long[] ascending = Arrays.stream(weights).sorted().toArray();
     double all = (double) Math.max(1, Arrays.stream(weights).sum());
     // On a large fleet every bucket is several slots' share, which a level of mergers divides.
@@ -41,7 +44,7 @@ record HotBuckets(Stages stages, Sizes sizes, Costs costs) {
       }
     }
     double moving = costs.intake((double) size.bytes(), (double) size.rows());
-    double work = moving + (double) size.rows() * costs.perResult();
+    double work = moving + (double) size.rows() * costs.perResult() * remedy.results();
     double alone = work * (double) (ascending[buckets - 1] - usual) / all;
     double shared =
         (work + hotPart * remedy.moves() * moving) / sizes.slots()

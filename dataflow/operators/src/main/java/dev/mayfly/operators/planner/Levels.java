@@ -26,6 +26,9 @@ final class Levels {
   /** How many times a row is handled once its task has to spill. */
   private static final int SPILLING = 3;
 
+  /** Encoding or decoding a byte of rows in memory takes this part of the time of sending one. */
+  private static final int PACKING = 3;
+
   /** What a task asks of the store besides its reads: its payload, and a write or two. */
   private static final int REQUESTS_PER_TASK = 3;
 
@@ -154,7 +157,10 @@ final class Levels {
       double share = readers.broadcast() ? 1 : load.share(tasks);
       double reads = readers.broadcast() ? load.segments() * tasks : load.reads(tasks);
       int handlings = share * readers.heldBytes() > (double) memory ? SPILLING : 1;
-      double work = handlings * intake(load) + load.groups() * costs.perResult();
+      // Rows that pack well still take their whole size in the processor, each time that they
+      // spill.
+      double spilling = Math.max(intake(load), readers.heldBytes() * costs.perByte() / PACKING);
+      double work = intake(load) + (handlings - 1) * spilling + load.groups() * costs.perResult();
       Step step =
           readers.table() == null || handlings > 1
               ? new Step(tasks, 1, 0, stage(tasks, share * work, reads, load.bytes()))

@@ -105,14 +105,18 @@ final class Measured {
         / (double) Math.max(1, Arrays.stream(weights).sum());
   }
 
-  /** The work in each bucket. */
-  long[] weights(int buckets, Costs costs) {
+  private long[] weights(int buckets, Costs costs) {
+    return weights(buckets, costs.perByte(), costs.perRow());
+  }
+
+  /** The work in each bucket, as the bytes that would take as long. */
+  long[] weights(int buckets, double perByte, double perRow) {
     long[] weights = new long[buckets];
     for (Contents segment : segments) {
       Buckets span = segment.span();
       for (int bucket = span.from(); bucket < span.to(); bucket++) {
         int length = segment.offsetOf(bucket + 1) - segment.offsetOf(bucket);
-        weights[bucket] += costs.weight(length, segment.rowsOf(bucket));
+        weights[bucket] += length + (long) ((double) segment.rowsOf(bucket) * perRow / perByte);
       }
     }
     only.covering(buckets).others().chosen().stream().forEach(bucket -> weights[bucket] = 0);

@@ -229,15 +229,14 @@ final class Pipe {
   void project(Project.Spec project) {
     partitionedBy = moved(partitionedBy, project);
     Order before = order;
-    List<Integer> sorted = before.keys().stream().map(SortKey::column).toList();
-    List<Integer> places = moved(sorted, project);
+    List<SortKey> kept =
+        before.keys().stream()
+            .map(key -> moved(List.of(key.column()), project).stream().map(key::of).findAny())
+            .takeWhile(Optional::isPresent)
+            .map(Optional::orElseThrow)
+            .toList();
     add(project, project.exprs().stream().map(Expr::type).toList());
-    if (!places.isEmpty()) {
-      order =
-          new Order(
-              Plans.renumber(before.keys(), column -> places.get(sorted.indexOf(column))),
-              before.ranged());
-    }
+    order = new Order(kept, before.ranged() && kept.size() == before.keys().size());
   }
 
   /** Where some columns are after a projection, or none if it drops any. */

@@ -11,6 +11,7 @@ import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.planner.Exchanges.Sent;
 import dev.mayfly.operators.planner.Exchanges.Shuffle;
 import dev.mayfly.operators.row.Filter;
+import dev.mayfly.operators.sort.Clusters;
 import dev.mayfly.operators.sort.Sort;
 import dev.mayfly.operators.window.Division;
 import dev.mayfly.operators.window.Neighbours;
@@ -27,8 +28,8 @@ import java.util.stream.Stream;
  * instead, where its calls allow that.
  */
 record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, RangeSort rangeSort) {
-  /** The rows are sampled, dealt into ranges, and read twice. */
-  private static final HotBuckets.Remedy RANGES = new HotBuckets.Remedy(4, 5);
+  /** The rows are sampled, dealt into ranges, and read twice. A window is dear for each row. */
+  private static final HotBuckets.Remedy RANGES = new HotBuckets.Remedy(3, 8, 5);
 
   /**
    * A hot key makes a window about this many times as slow as a grouping, so it is measured sooner.
@@ -213,7 +214,14 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
   }
 
   private static Flow sort(Flow flow, List<SortKey> order) {
-    return flow.then(new Sort.Spec(flow.types(), order, 0, Plan.Sort.NO_LIMIT), flow.types())
+    List<SortKey> known = flow.order().keys();
+    int same = 0;
+    while (same < Math.min(known.size(), order.size()) && known.get(same).equals(order.get(same))) {
+      same++;
+    }
+    Sort.Spec sort = new Sort.Spec(flow.types(), order, 0, Plan.Sort.NO_LIMIT);
+    List<SortKey> shared = List.copyOf(order.subList(0, same));
+    return flow.then(same == 0 ? sort : new Clusters.Spec(flow.types(), shared, sort), flow.types())
         .unsplittable();
   }
 

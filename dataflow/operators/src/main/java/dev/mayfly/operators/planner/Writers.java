@@ -1,7 +1,10 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.operators.sort.Gathering;
 import dev.mayfly.operators.sort.Sort;
+import java.util.List;
 
 /** Ends a job with the stages that bring its rows to their {@link Destination}. */
 record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
@@ -51,8 +54,13 @@ record Writers(Stages stages, Exchanges exchanges, Sizes sizes) {
       flow = exchange(flow, new Exchanges.Shuffle(wanted.keys(), sizes.bytes(plan), null));
     }
 
+    List<SortKey> order = wanted.order();
+    Sort.Spec sort = new Sort.Spec(wanted.types(), order, 0, Plan.Sort.NO_LIMIT);
     return flow.then(
-            new Sort.Spec(wanted.types(), wanted.order(), 0, Plan.Sort.NO_LIMIT), wanted.types())
+            wanted.onlyGathers()
+                ? new Gathering.Spec(List.copyOf(order.subList(0, wanted.keys().size())), sort)
+                : sort,
+            wanted.types())
         .named("sort");
   }
 }

@@ -1,10 +1,12 @@
 package dev.mayfly.operators.sort;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.formats.value.Words;
 import dev.mayfly.operators.expression.Comparing;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +30,7 @@ public final class BatchSort {
 
   private final Batch batch;
   private final List<SortKey> keys;
+  private final int givenKeys;
   private final RowOrder order;
   private final int[] rows;
   private final long[] words;
@@ -36,12 +39,28 @@ public final class BatchSort {
 
   private BatchSort(Batch batch, List<SortKey> keys) {
     this.batch = batch;
-    this.keys = keys;
+    this.keys = withTies(batch, keys);
+    this.givenKeys = keys.size();
     this.order = new RowOrder(keys);
     this.rows = IntStream.range(0, batch.size()).toArray();
     this.words = new long[rows.length];
     this.ofOneKey = new long[rows.length];
     this.rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.length);
+  }
+
+  /**
+   * Adds the columns that break ties, for as long as their values tie only if they are the same.
+   */
+  private static List<SortKey> withTies(Batch batch, List<SortKey> keys) {
+    List<SortKey> all = new ArrayList<>(keys);
+    for (int column = 0; column < batch.width() && all.size() < MAX_KEYS; column++) {
+      Type type = batch.column(column).type();
+      if (type.isFloating() || type.isZoned()) {
+        break;
+      }
+      all.add(new SortKey(column, false, false));
+    }
+    return all;
   }
 
   /** The numbers of the rows, in the order of {@link RowOrder}. */
@@ -115,6 +134,7 @@ public final class BatchSort {
   /** Whether a key's bits alone give its order, so that they can follow another's in a word. */
   private boolean canFollow(int key) {
     return key < Math.min(MAX_KEYS, keys.size())
+        && key != givenKeys
         && column(key).nulls() == null
         && column(key).highs() == null;
   }

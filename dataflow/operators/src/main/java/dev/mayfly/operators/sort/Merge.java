@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
+import dev.mayfly.operators.state.Fitting;
 import dev.mayfly.operators.state.Spool;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.Closeable;
@@ -26,8 +27,11 @@ final class Merge implements Closeable {
   /** A run's current block, and the rest of it. */
   private static final class Run {
     final Spool rest;
-    final Batch block;
+    Batch block;
     int row;
+
+    /** Whether the block is the whole run, which has never been encoded. */
+    boolean isHeld;
 
     Run(Spool rest, Batch block) {
       this.rest = rest;
@@ -40,8 +44,7 @@ final class Merge implements Closeable {
 
     /** Where its next rows end, if they are at most so many and take about so many bytes. */
     int end(int rows, long bytes) {
-      long rowBytes = 1 + block.usedBytes() / block.size();
-      return row + Math.clamp(bytes / rowBytes, 1, Math.min(rows, block.size() - row));
+      return row + Fitting.rows(block, row, Math.min(rows, block.size() - row), bytes);
     }
   }
 
@@ -78,6 +81,15 @@ final class Merge implements Closeable {
   void save(StateWriter out) throws IOException {
     out.writeInt(runs.size() + starved.size());
     for (Run run : all()) {
+      if (run.isHeld) {
+        shelve(run.block, run.row, run.rest);
+        run.block = new Batch(types);
+        run.row = 0;
+        run.isHeld = false;
+        if (runs.remove(run)) {
+          starved.add(run);
+        }
+      }
       run.rest.save(out);
       out.writeRows(run.block, run.row);
     }
@@ -91,6 +103,27 @@ final class Merge implements Closeable {
 
   void add(Spool run) {
     enqueue(new Run(run, new Batch(types)));
+  }
+
+  /** Takes a run that is in memory, and an empty spool for it in case of a checkpoint. */
+  void add(Batch run, Spool spare) {
+    Run held = new Run(spare, run);
+    held.isHeld = true;
+    enqueue(held);
+  }
+
+  /** Adds some sorted rows to a spool, and returns about what its largest block will take. */
+  long shelve(Batch sorted, int first, Spool run) throws IOException {
+    Batch block = new Batch(types);
+    long largest = 0;
+    for (int from = first; from < sorted.size(); from += block.size()) {
+      block.clear();
+      int count = Fitting.rows(sorted, from, Math.min(Batch.ROWS, sorted.size() - from));
+      block.appendRange(sorted, from, from + count);
+      largest = Math.max(largest, block.usedBytes());
+      run.add(codec.encode(block, 0));
+    }
+    return largest;
   }
 
   private void enqueue(Run run) {
@@ -112,7 +145,11 @@ final class Merge implements Closeable {
       empty.row = 0;
       enqueue(empty);
     }
-    if (starved.isEmpty() && !runs.isEmpty()) {
+    if (starved.isEmpty() && runs.size() == 1) {
+      Run only = runs.getFirst();
+      output.appendRange(only.block, only.row, only.end(wanted, Batch.BYTES));
+      only.row += output.size();
+    } else if (starved.isEmpty() && !runs.isEmpty()) {
       takeFronts(wanted);
       int[] sorted = BatchSort.sort(fronts, keys);
       output.fill(fronts, sorted, 0, Math.min(wanted, sorted.length));
@@ -120,9 +157,9 @@ final class Merge implements Closeable {
       for (int row = 0; row < output.size(); row++) {
         runs.get(owners[sorted[row]]).row++;
       }
-      runs.stream().filter(Run::isStarved).forEach(starved::add);
-      runs.removeIf(Run::isStarved);
     }
+    runs.stream().filter(Run::isStarved).forEach(starved::add);
+    runs.removeIf(Run::isStarved);
     return output;
   }
 

@@ -20,8 +20,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts rows into runs and merges them. A checkpoint turns the rows in memory into one more run, so
- * nothing is saved twice. With a limit, runs are cut short and hopeless rows are dropped early.
+ * Sorts rows into runs and merges them. Runs are not even encoded while they all fit in memory. A
+ * checkpoint stores them, so nothing is saved twice. With a limit, runs are cut short and hopeless
+ * rows are dropped early.
  */
 public final class Sort implements Operator {
   /** Sorting a run is a single step, and this keeps it short. */
@@ -58,11 +59,15 @@ public final class Sort implements Operator {
   private final Selection chosen = new Selection();
   private final Batch unsorted;
   private final Batch output;
+  private Batch delivered;
 
   /** If it has a row, enough rows come no later than that one to fill the limit. */
   private final Batch cutoff;
 
   private final List<Spool> runs = new ArrayList<>();
+
+  /** Runs that are not encoded. There are none once there are others. */
+  private final List<Batch> held = new ArrayList<>();
 
   /** Before the last phase, it is idle or writes the last of {@link #runs}. */
   private final Merge merge;
@@ -80,6 +85,7 @@ public final class Sort implements Operator {
     this.order = new RowOrder(spec.keys());
     this.unsorted = new Batch(spec.types());
     this.output = new Batch(spec.types());
+    this.delivered = output;
     this.cutoff = setup.rows(spec.types());
     this.merge = new Merge(spec.types(), spec.keys(), setup);
     StateReader saved = setup.saved();
@@ -112,6 +118,7 @@ public final class Sort implements Operator {
   @Override
   public void save(StateWriter out) throws IOException {
     writeRun();
+    encodeHeld();
     out.writeRows(cutoff, 0);
     merge.save(out);
     Spool.saveAll(runs, out);
@@ -147,6 +154,8 @@ public final class Sort implements Operator {
       consume(input.next(Batch.ROWS));
     } else {
       mergeFirst(runs.size());
+      held.forEach(run -> merge.add(run, newRun()));
+      held.clear();
       phase = Phase.DELIVERING;
     }
     return NOTHING;
@@ -174,7 +183,7 @@ public final class Sort implements Operator {
       phase = Phase.REDUCING;
     } else if (batch.size() > 0) {
       take(batch);
-      if (unsorted.size() >= runRows() || unsorted.usedBytes() > setup.memory() / 2) {
+      if (unsorted.size() >= runRows() || unsorted.usedBytes() > setup.memory() / 4) {
         writeRun();
       } else if (spec.end() > 0 && spec.end() <= Math.min(Batch.ROWS, unsorted.size() / 2)) {
         keepFirst((int) spec.end());
@@ -219,21 +228,22 @@ public final class Sort implements Operator {
   /** Under a small limit the first runs are short, since each lets fewer rows into the next. */
   private long runRows() {
     long first = Math.max(Batch.ROWS, 2 * Math.min(spec.end(), MAX_RUN_ROWS));
-    return Math.min(MAX_RUN_ROWS, first * (1 + runs.size()));
+    return Math.min(MAX_RUN_ROWS, first * (1 + runs.size() + held.size()));
   }
 
   private void writeRun() throws IOException {
     int count = (int) Math.min(unsorted.size(), spec.end());
     if (count > 0) {
       int[] sorted = BatchSort.sort(unsorted, spec.keys());
-      Spool run = newRun();
-      for (int from = 0; from < count; from += output.size()) {
-        output.fill(unsorted, sorted, from, count);
-        largestBlock = Math.max(largestBlock, output.usedBytes());
-        run.add(codec.encode(output, 0));
+      // All rows at once, so that only one column at a time need be in the processor's cache.
+      Batch run = unsorted.emptyCopy();
+      run.appendRows(unsorted, sorted, 0, count);
+      held.add(run);
+      if (!runs.isEmpty()
+          || held.size() > MAX_FAN_IN
+          || held.stream().mapToLong(Batch::usedBytes).sum() > setup.memory()) {
+        encodeHeld();
       }
-      runs.add(run);
-      shelveLast();
       if (count == spec.end()) {
         cutoff.clear();
         cutoff.appendRows(unsorted, sorted, count - 1, count);
@@ -242,21 +252,34 @@ public final class Sort implements Operator {
     unsorted.clear();
   }
 
+  private void encodeHeld() throws IOException {
+    while (!held.isEmpty()) {
+      runs.add(newRun());
+      largestBlock = Math.max(largestBlock, merge.shelve(held.removeLast(), 0, runs.getLast()));
+      shelveLast();
+    }
+  }
+
   private @Nullable Batch deliver(int wanted) throws IOException {
     if (merge.isIdle() || rank >= spec.end()) {
       return null;
     }
     Batch merged = merge.next(wanted);
-    output.clear();
     int to = Math.clamp(spec.end() - rank, 0, merged.size());
-    output.appendRange(merged, Math.clamp(spec.offset() - rank, 0, to), to);
+    int from = Math.clamp(spec.offset() - rank, 0, to);
     rank += merged.size();
-    return output;
+    delivered = merged;
+    if (to - from < merged.size()) {
+      output.clear();
+      output.appendRange(merged, from, to);
+      delivered = output;
+    }
+    return delivered;
   }
 
   @Override
   public String place(int row) {
-    return "the sorted row " + output.row(Schema.of(), row);
+    return "the sorted row " + delivered.row(Schema.of(), row);
   }
 
   @Override

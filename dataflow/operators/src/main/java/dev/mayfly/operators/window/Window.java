@@ -3,12 +3,12 @@ package dev.mayfly.operators.window;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.plan.WindowCall;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.state.Fitting;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -129,7 +129,7 @@ public final class Window implements Operator {
     // The rows' own columns are copied together, so a step stays within one batch of the tape.
     Batch rows = partition.current().batch();
     int first = partition.current().row();
-    int most = fitting(rows, first, Math.min(wanted, rows.size() - first));
+    int most = Fitting.rows(rows, first, Math.min(wanted, rows.size() - first));
     int count = 0;
     for (; count < most && hasRoom() && partition.isReady(inputEnded) && advance(); count++) {
       writeResults(rows.width());
@@ -156,18 +156,8 @@ public final class Window implements Operator {
     }
   }
 
-  /** Halves a number of rows until their text makes one batch. */
-  private static int fitting(Batch rows, int first, int count) {
-    long bytes = 0;
-    for (int column = 0; column < rows.width(); column++) {
-      Vector values = rows.column(column);
-      bytes += values.isText() ? values.offsets()[first + count] - values.offsets()[first] : 0;
-    }
-    return count > 1 && bytes > Batch.BYTES ? fitting(rows, first, count / 2) : count;
-  }
-
   private boolean hasRoom() {
-    return textResults.usedBytes() < Batch.BYTES;
+    return textResults.width() == 0 || textResults.usedBytes() < Batch.BYTES;
   }
 
   private boolean advance() throws IOException {
