@@ -74,7 +74,7 @@ class StrayReadTest {
         LongStream.range(0, 200_000).mapToObj(k -> Row.of(Long.MIN_VALUE + (k << 46))).toList();
     Dataflow flow =
         tables.add("t/", Schema.parse("k BIGINT"), rows, 1).orderBy(Order.ascending("k"));
-    checkLost(tables.tester.withHeap(2 << 20).withFaults(1), flow, 1, BAD_BLOCK);
+    checkLost(tables.tester.withHeap(4 << 20).withFaults(1), flow, 1, BAD_BLOCK);
   }
 
   private void checkLost(JobTester tester, Dataflow flow, int partitions, String message) {

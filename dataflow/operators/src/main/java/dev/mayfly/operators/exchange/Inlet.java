@@ -17,11 +17,32 @@ import java.util.function.Consumer;
  * @param from the first of the stage's inputs that hold it
  * @param to the one after the last
  * @param diverted whether it is what a {@link Diversion} wrote, and not the sink
- * @param broadcast whether the task reads all of it, or only what covers its {@link Share}
  * @param only the buckets that count
  */
-public record Inlet(int from, int to, boolean diverted, boolean broadcast, BucketSet only)
+public record Inlet(int from, int to, boolean diverted, Scope scope, BucketSet only)
     implements Serializable {
+  /** What a task reads of it. */
+  public enum Scope {
+    ALL,
+    /** What covers its {@link Share}. */
+    SHARE,
+    /** What was sent by its {@link TaskTag}. */
+    TAG
+  }
+
+  public Inlet(int from, int to, boolean diverted, boolean broadcast, BucketSet only) {
+    this(from, to, diverted, broadcast ? Scope.ALL : Scope.SHARE, only);
+  }
+
+  public boolean broadcast() {
+    return scope == Scope.ALL;
+  }
+
+  /** The same exchange, for the tasks of a scan. */
+  public Inlet ofOwnTag() {
+    return new Inlet(from, to, diverted, Scope.TAG, only);
+  }
+
   /** Fetches the task's rows. It may get others too, if this exchange has coarser buckets. */
   public Fetcher fetch(Setup setup, Fetcher.Cursor start) throws IOException {
     TaskContext context = setup.context();
@@ -62,7 +83,7 @@ public record Inlet(int from, int to, boolean diverted, boolean broadcast, Bucke
 
   /** The same exchange, in a stage where its inputs come this much later. */
   public Inlet movedBy(int places) {
-    return new Inlet(from + places, to + places, diverted, broadcast, only);
+    return new Inlet(from + places, to + places, diverted, scope, only);
   }
 
   private List<Contents> segments(TaskContext context) {
@@ -75,6 +96,10 @@ public record Inlet(int from, int to, boolean diverted, boolean broadcast, Bucke
   }
 
   private Buckets buckets(TaskContext context) throws IOException {
-    return broadcast ? Buckets.ALL : Share.decode(context.payload()).buckets();
+    return switch (scope) {
+      case ALL -> Buckets.ALL;
+      case SHARE -> Share.decode(context.payload()).buckets();
+      case TAG -> TaskTag.bucketOf(context);
+    };
   }
 }

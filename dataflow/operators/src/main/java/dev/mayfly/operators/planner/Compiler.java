@@ -292,7 +292,11 @@ final class Compiler {
   private Flow window(Plan.Window window, Optional<Operator.Spec> thinning) {
     WindowStages.sameOrderBelow(window).ifPresent(followed::add);
     Flow rows = compile(window.input(), Consumer.SENDS.preferring(window.keys()));
-    return windows.window(rows, window, thinning, followed.contains(window));
+    UnaryOperator<Flow> compute =
+        flow -> windows.window(flow, window, thinning, followed.contains(window));
+    return new Duplicates(rangeSort.stages(), exchanges, sizes, rangeSort.costs())
+        .rank(rows, window, compute)
+        .orElseGet(() -> compute.apply(rows));
   }
 
   private static void requireSerializable(Serializable function) {

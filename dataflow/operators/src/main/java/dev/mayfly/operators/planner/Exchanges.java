@@ -208,12 +208,16 @@ final class Exchanges {
 
   /** Ends a flow with an exchange by all its columns, whose notes count the different rows. */
   Sent sendCounting(Flow flow, int buckets) {
-    List<Integer> all = IntStream.range(0, flow.types().size()).boxed().toList();
-    int[] keys = Plans.toArray(all);
+    return sendCounting(flow, IntStream.range(0, flow.types().size()).boxed().toList(), buckets);
+  }
+
+  /** The same by some columns, whose different values the notes count. */
+  Sent sendCounting(Flow flow, List<Integer> by, int buckets) {
+    int[] keys = Plans.toArray(by);
     int stage =
         stages.close(flow, new ExchangeWriter.Spec(flow.types(), keys, buckets, keys, new int[0]));
     return new Sent(
-        List.of(stage), false, flow.width(), flow.types(), buckets, new Shuffle(all, 0, null));
+        List.of(stage), false, flow.width(), flow.types(), buckets, new Shuffle(by, 0, null));
   }
 
   /**
@@ -349,11 +353,14 @@ final class Exchanges {
 
   /** Makes a right side an input of the flow. */
   Inlet inlet(Sent side, Flow flow, boolean broadcast) {
-    Sent sent = side;
-    if (measures(!isCheap(side.producers(), flow.width(), side.shuffle().estimate()))) {
-      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0, null), false).sent();
-    }
-    return inletAsItIs(sent, flow, broadcast);
+    return inletAsItIs(narrowedFor(side, flow.width(), broadcast), flow, broadcast);
+  }
+
+  /** A side's rows, after any levels of mergers that this many readers are better off with. */
+  Sent narrowedFor(Sent side, int readers, boolean broadcast) {
+    return measures(!isCheap(side.producers(), readers, side.shuffle().estimate()))
+        ? narrow(side, _ -> new Levels.Readers(readers, broadcast, 0, null), false).sent()
+        : side;
   }
 
   /** The same for a side that is known to have few enough segments. */

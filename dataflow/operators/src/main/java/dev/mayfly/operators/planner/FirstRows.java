@@ -107,7 +107,8 @@ final class FirstRows {
     return flow.then(spec, Stream.concat(flow.types().stream(), Head.PLACE.stream()).toList());
   }
 
-  private static Flow stream(Plan plan, Flow scan) {
+  /** Adds the filters and projections of a plan to the flow of its one scan. */
+  static Flow stream(Plan plan, Flow scan) {
     return switch (plan) {
       case Plan.Filter filter -> {
         Evaluator.check(filter.condition());

@@ -105,6 +105,13 @@ final class Measured {
         / (double) Math.max(1, Arrays.stream(weights).sum());
   }
 
+  /** Whether some bucket has this part of all rows more than twice its even share. */
+  boolean hasAKeyOfOver(double part, int buckets) {
+    long[] rowsOfEach = weights(buckets, 1e-6, 1);
+    double all = (double) Arrays.stream(rowsOfEach).sum();
+    return Arrays.stream(rowsOfEach).anyMatch(each -> (double) each > (part + 2.0 / buckets) * all);
+  }
+
   private long[] weights(int buckets, Costs costs) {
     return weights(buckets, costs.perByte(), costs.perRow());
   }

@@ -13,11 +13,14 @@ import dev.mayfly.operators.sort.Sample;
 import dev.mayfly.operators.sort.Sampling;
 import dev.mayfly.operators.sort.Sort;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Shares a sort among tasks, so that each gets one range of the rows and the ranges are in the
- * tasks' order. The rows are first stored as they come, which gives their size and a fair sample.
- * The other ways are in journal/sorting-by-ranges.md.
+ * tasks' order. A scan of the keys gives a fair sample, where that is cheap. Otherwise the rows are
+ * first stored as they come, and sampled on the way. The other ways are in
+ * journal/sorting-by-ranges.md.
  *
  * @param result the whole plan. Only the sort that orders it is shared, since any other step that
  *     needs an order reads it in one task.
@@ -31,6 +34,14 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
 
   /** On a large fleet it has this many for each task, so that their ranges are even. */
   private static final int ROWS_PER_RANGE = 32;
+
+  /** A scan of the keys takes less than storing rows that have this many columns for each. */
+  private static final int COLUMNS_PER_KEY = 2;
+
+  /** The rows may well be this many times as few as their estimate. */
+  private static final int DOUBT = 8;
+
+  private static final int KEY_BUCKETS = 256;
 
   private static final long SAMPLED_BYTES = 8 << 20;
 
@@ -58,7 +69,53 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
 
   /** Ends a flow, and starts one whose tasks need only sort their own rows. */
   Flow divide(Plan.Sort sort, Flow rows) {
-    return divide(sort.keys(), true, sizes.bytes(sort), rows, false);
+    List<SortKey> asked = sort.keys().stream().takeWhile(key -> !key.breaksTies()).toList();
+    List<Integer> keys = asked.stream().map(SortKey::column).distinct().toList();
+    long bytes = sizes.bytes(sort);
+    return KeyScans.of(sort.input(), rows, keys, COLUMNS_PER_KEY)
+        .flatMap(scan -> sampleOfKeys(sort, asked, keys, scan))
+        .map(sample -> deal(rows, sample, asked, false, bytes, false))
+        .orElseGet(() -> divide(sort.keys(), true, bytes, rows, false));
+  }
+
+  /**
+   * A sample from a scan of the keys alone, so that the rows can be dealt as they are read. It
+   * can't part the rows of one key, so there is none if a key is hot, or if the rows turn out to be
+   * few.
+   */
+  private Optional<Sent> sampleOfKeys(
+      Plan.Sort sort, List<SortKey> order, List<Integer> keys, Flow scan) {
+    long gap = Math.max(1, (long) (sizes.estimate(sort.input()).rows() / sampledRows() / DOUBT));
+    scan.then(new Sample.Spec(scan.types(), gap), scan.types());
+    List<Expr> given = Plans.identity(scan.types());
+    List<Integer> hashed = scan.addColumns(given.stream().map(Plans::asKey).toList());
+    Sent some = exchanges.sendCounting(scan.named("sample keys"), hashed, KEY_BUCKETS);
+    long further = stages.decide(() -> furtherGap(stages.measure(some), gap));
+    if (further == 0) {
+      stages.neverMeasure(some.stages().getFirst());
+      return Optional.empty();
+    }
+    List<Type> types = sort.schema().types();
+    List<Expr> asRows =
+        IntStream.range(0, types.size())
+            .mapToObj(
+                at ->
+                    keys.contains(at)
+                        ? given.get(keys.indexOf(at))
+                        : new Expr.Literal(null, types.get(at)))
+            .toList();
+    Flow sample = exchanges.readMeasured(some.forOneTask(), _ -> 0, null);
+    sample.then(new Sample.Spec(sample.types(), further), sample.types());
+    return Optional.of(inOrder(sample.project(asRows), order));
+  }
+
+  /** One in how many of the sampled keys to keep, or zero if they are of no use. */
+  private long furtherGap(Measured keys, long gap) {
+    boolean useful =
+        keys.rows() >= sampledRows() / DOUBT
+            && isLong(keys.heapBytes() * gap * COLUMNS_PER_KEY, keys.rows() * gap)
+            && !keys.hasAKeyOfOver(1.0 / sizes.slots(), KEY_BUCKETS);
+    return useful ? (long) Math.ceil(Math.max(1, excess(keys))) : 0;
   }
 
   /**
@@ -142,7 +199,11 @@ record RangeSort(Plan result, Stages stages, Exchanges exchanges, Sizes sizes, C
 
   /** How many times as large as a sample they are. */
   private double excess(Measured rows) {
-    double most = Math.max(SAMPLED_ROWS, ROWS_PER_RANGE * Math.min(sizes.slots(), Buckets.MOST));
-    return Math.max((double) rows.rows() / most, (double) rows.heapBytes() / SAMPLED_BYTES);
+    return Math.max(
+        (double) rows.rows() / sampledRows(), (double) rows.heapBytes() / SAMPLED_BYTES);
+  }
+
+  private int sampledRows() {
+    return Math.max(SAMPLED_ROWS, ROWS_PER_RANGE * Math.min(sizes.slots(), Buckets.MOST));
   }
 }

@@ -9,6 +9,7 @@ import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.sort.Contenders;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -21,6 +22,16 @@ record RankLimits(List<Expr> conditions) {
 
   private static final WindowCall ROW_NUMBER = rowsBefore(new WindowCall.Rows(1));
   private static final WindowCall RANK_FROM_ZERO = rowsBefore(new WindowCall.Peers(false));
+
+  /** The calls that only rank, and what each gives the one row of a partition. */
+  static final Map<WindowCall, Expr> OF_A_LONE_ROW =
+      Map.of(
+          ROW_NUMBER,
+          Exprs.literal(1L),
+          RANK_FROM_ZERO,
+          Exprs.literal(0L),
+          new WindowCall.DenseRank(),
+          Exprs.literal(1L));
 
   RankLimits below(Plan.Filter filter) {
     Expr own = filter.condition();
@@ -49,8 +60,7 @@ record RankLimits(List<Expr> conditions) {
 
   private static Optional<Operator.Spec> thinning(Plan.Window window, Expr condition) {
     List<Type> types = window.input().schema().types();
-    boolean onlyRanks =
-        List.of(ROW_NUMBER, RANK_FROM_ZERO, new WindowCall.DenseRank()).containsAll(window.calls());
+    boolean onlyRanks = OF_A_LONE_ROW.keySet().containsAll(window.calls());
     if (!onlyRanks
         || window.order().isEmpty()
         || !Contenders.canScore(types.get(window.order().getFirst().column()))

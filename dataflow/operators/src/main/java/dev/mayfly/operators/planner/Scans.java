@@ -76,6 +76,8 @@ final class Scans implements Serializable {
     /** Whether its first rows show every column that it uses. Only a limit asks. */
     boolean showsEveryColumn;
 
+    boolean isParquet;
+
     Use(List<TaskGraph.Task> tasks, Supplier<Map<String, NestedShape>> survey) {
       this.survey = survey;
       width = tasks.size();
@@ -160,6 +162,21 @@ final class Scans implements Serializable {
               kind ->
                   kind.syntax() != FileKind.Syntax.PARQUET
                       && kind.compression() == FileKind.Compression.NONE);
+    }
+
+    boolean isParquet() {
+      return use.isParquet;
+    }
+
+    /** Starts a flow with the same tasks and rows as its last flow, which must come later. */
+    Flow beforehand() {
+      return beforehand(scan);
+    }
+
+    /** The same with only some of the columns. */
+    Flow beforehand(Plan.Scan narrower) {
+      return new Reading(narrower, others, use, result)
+          .flow(others.ofSample(), false, use.width, () -> List.copyOf(use.unstarted));
     }
 
     /** Starts a flow over a little of the table from each of many places, before its last flow. */
@@ -292,6 +309,10 @@ final class Scans implements Serializable {
             new Use(
                 tasks(files(scan), Objects.requireNonNullElse(parts.remove(scan), 1.0)),
                 previews.get(result).survey(scan, files(scan).files(), listings.files(scan))));
+        TableOptions options = TableOptions.parse(scan.options());
+        uses.getLast().isParquet =
+            files(scan).files().stream()
+                .allMatch(file -> FileKind.of(file, options).syntax() == FileKind.Syntax.PARQUET);
       }
       return new Reading(scan, lenient[result].othersOf(scan, number), uses.get(number), result);
     };

@@ -64,7 +64,7 @@ final class Unions {
       }
     }
     if (!stored.isEmpty()) {
-      flows.add(exchanges.share(stored, sizes.sharers(storedBytes)));
+      flows.add(exchanges.share(stored, sizes.sharers(storedBytes)).named("read"));
     }
     return Flow.together(flows).partitionBy(List.of()).named("union");
   }

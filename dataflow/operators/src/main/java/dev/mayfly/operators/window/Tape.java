@@ -186,9 +186,13 @@ final class Tape {
     private Cursor() {}
 
     /** Moves to a row, where it stays until the tape changes. */
+    @SuppressWarnings("ReferenceEquality")
     void moveTo(long number) throws IOException {
       if (number >= tailStart) {
-        rows = tail;
+        // Storing a reference costs the collector's barrier, even if it is the same.
+        if (rows != tail) {
+          rows = tail;
+        }
         chunkStart = tailStart;
         chunkEnd = tailStart;
       } else if (number < chunkStart || number >= chunkEnd || seenReopenings != reopenings) {

@@ -2,8 +2,11 @@ package dev.mayfly.operators.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.expression.Selection;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -35,6 +38,32 @@ final class ExtremeTest {
       extreme.writeResult(0, results);
       extreme.writeResult(1, results);
       assertThat(results.get(0)).as("trial %d", trial).isEqualTo(results.get(1));
+    }
+  }
+
+  @Test
+  void plainLongsGiveWhatAnyValuesDo() {
+    for (int trial = 0; trial < 2000; trial++) {
+      int direction = random.nextBoolean() ? 1 : -1;
+      Accumulator any = new Extreme(Type.BIGINT, direction);
+      Accumulator plain = new WholeExtreme(Type.BIGINT, direction);
+      int[] groups = random.ints(random.nextInt(1, 6), 0, random.nextInt(1, 4)).toArray();
+      Vector values = new Vector(Type.BIGINT);
+      Arrays.stream(groups).forEach(_ -> values.appendFrom(draw(Type.BIGINT), 0));
+      Selection all = new Selection();
+      all.selectRange(0, 3);
+      Batch states = new Batch(List.of(Type.BIGINT, Type.BIGINT));
+      for (Accumulator extreme : List.of(any, plain)) {
+        extreme.grow(3);
+        extreme.add(groups, groups.length, values);
+      }
+      any.writeStates(all, states, 0);
+      plain.writeStates(all, states, 1);
+      for (int group = 0; group < 3; group++) {
+        assertThat(states.column(1).get(group))
+            .as("trial %d", trial)
+            .isEqualTo(states.column(0).get(group));
+      }
     }
   }
 

@@ -84,6 +84,36 @@ class BlocksTest {
   }
 
   @Test
+  void textsAreCompressedOnlyWhereThatSavesBytes() throws IOException {
+    Random random = new Random(1);
+    Schema schema = Schema.parse("n BIGINT, url VARCHAR, rare VARCHAR, kind VARCHAR");
+    for (int count : List.of(0, 1, 7, 9, 300, Batch.ROWS)) {
+      List<Row> rows =
+          IntStream.range(0, count)
+              .mapToObj(
+                  row ->
+                      Row.of(
+                          row % 5 == 0 ? null : random.nextLong(100),
+                          "https://example.com/" + random.nextInt() + "?from=a-long-campaign-é",
+                          row % 11 == 10 ? "x".repeat(row) : null,
+                          "kind " + row % 3))
+              .toList();
+      Batch batch = new Batch(schema.types());
+      rows.forEach(batch::append);
+      byte[] plain = new Blocks().encode(batch, 4095);
+      byte[] squeezed = Blocks.squeeze(plain);
+      byte[] read =
+          Blocks.read(new ByteArrayInputStream(stored(squeezed, HERE)), squeezed.length, HERE);
+      new Blocks().decode(read, batch);
+
+      assertThat(IntStream.range(0, batch.size()).mapToObj(row -> batch.row(schema, row)))
+          .isEqualTo(rows);
+      assertThat(Blocks.bucket(read)).isEqualTo(4095);
+      assertThat(squeezed.length < plain.length / 3).as("%s rows", count).isEqualTo(count >= 300);
+    }
+  }
+
+  @Test
   void fewDifferentTextsAreStoredOnce() {
     Schema schema = Schema.parse("s VARCHAR");
     for (int kinds : List.of(1, 256, 257)) {

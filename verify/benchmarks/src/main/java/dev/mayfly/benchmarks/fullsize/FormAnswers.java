@@ -36,7 +36,8 @@ final class FormAnswers {
         switch (form) {
           case UNION -> "clicks; bytes * length(agent); length(url) * length(agent)";
           case OUTER_JOIN -> "n * length(plan); clicks; cost * 10000";
-          case SESSIONS -> "clicks * s; bytes; ended - began; user_id % 256 * (began % 3600000)";
+          case SESSIONS ->
+              "clicks * least(s, 3); bytes; ended - began; user_id % 256 * (began % 3600000)";
           case DISTINCT_COUNTS -> "users; accounts; urls";
           case GROUPS -> "clicks * (user_id % 256); bytes; ended % 3600000";
           case DUPLICATES, BY_DAY, SORT ->
@@ -146,7 +147,7 @@ final class FormAnswers {
         Event first = rows.get(from);
         sessions.add(
             new long[] {
-              (to - from) * (sessions.size() + 1L),
+              (to - from) * Math.min(sessions.size() + 1L, 3),
               sum(rows.subList(from, to), Event::bytes),
               rows.get(to - 1).ts() - first.ts(),
               first.user() % CYCLE * (first.ts() % Event.HOUR_MS)
