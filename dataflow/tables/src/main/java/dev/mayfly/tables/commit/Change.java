@@ -44,10 +44,8 @@ record Change(List<TableFile> removed, List<TableFile> added) {
     List<DataFile> later = files.dataIn(after, DataFile::copy);
     List<DeleteFile> hid = files.deletesIn(before, DeleteFile::copy);
     List<DeleteFile> hide = files.deletesIn(after, DeleteFile::copy);
-    Map<String, DeleteFile> dropped =
-        FileChoice.byDataFile(without(hid, hide, DeleteFile::location));
-    Map<String, DeleteFile> gained =
-        FileChoice.byDataFile(without(hide, hid, DeleteFile::location));
+    Map<String, DeleteFile> dropped = byDataFile(without(hid, hide, DeleteFile::location));
+    Map<String, DeleteFile> gained = byDataFile(without(hide, hid, DeleteFile::location));
     List<DataFile> left = without(earlier, later, DataFile::location);
     List<DataFile> came = without(later, earlier, DataFile::location);
 
@@ -66,6 +64,10 @@ record Change(List<TableFile> removed, List<TableFile> added) {
             .flatMap(Optional::stream)
             .toList();
     return new Change(paired(left, stayed, dropped), paired(came, stayed, gained));
+  }
+
+  private static Map<String, DeleteFile> byDataFile(List<DeleteFile> deletes) {
+    return deletes.stream().collect(Collectors.toMap(DeleteFile::referencedDataFile, file -> file));
   }
 
   private static List<TableFile> paired(

@@ -1,6 +1,7 @@
 package dev.mayfly.tables.metadata;
 
 import dev.mayfly.api.task.Amendments;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import java.util.List;
 import org.apache.iceberg.DataFile;
@@ -18,6 +19,16 @@ public record TableFile(DataFile data, @Nullable DeleteFile deletes) {
   /** One that hides no row. */
   public static TableFile of(DataFile data) {
     return new TableFile(data, null);
+  }
+
+  /** One with all the delete files that apply to it. */
+  public static TableFile of(DataFile data, List<DeleteFile> deletes) {
+    if (deletes.size() > 1
+        || !deletes.stream().allMatch(each -> data.location().equals(each.referencedDataFile()))) {
+      throw new BadInputException(
+          "The table has delete files that this version of Mayfly can't read.");
+    }
+    return new TableFile(data, deletes.isEmpty() ? null : deletes.getFirst());
   }
 
   /** That of the data file. */

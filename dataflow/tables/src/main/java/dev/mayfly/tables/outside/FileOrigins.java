@@ -23,7 +23,7 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notes which snapshot added each file, as a scan's manifests pass through it. The library's scan
+ * Notes which snapshot added each file, as a scan's manifests pass through it. The library's reader
  * leaves that out, and a name can come back with other bytes. Thread-safe.
  */
 final class FileOrigins implements FileIO {

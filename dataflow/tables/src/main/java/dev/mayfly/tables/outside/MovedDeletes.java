@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileScanTask;
 
 /**
  * Moving a table rewrites the paths inside its files of position deletes, and leaves their old
@@ -19,11 +19,10 @@ final class MovedDeletes {
 
   private MovedDeletes() {}
 
-  /** By location, the sizes of these tasks' delete files that are not as their manifests say. */
-  static Map<String, Long> trueSizes(List<FileScanTask> tasks, OutsideFiles store) {
+  /** By location, the sizes of those of some delete files that are not as their manifests say. */
+  static Map<String, Long> trueSizes(Stream<DeleteFile> deletes, OutsideFiles store) {
     Map<String, DeleteFile> distinct = new HashMap<>();
-    tasks.stream()
-        .flatMap(task -> task.deletes().stream())
+    deletes
         .filter(file -> file.content() == FileContent.POSITION_DELETES)
         .filter(file -> file.format() == FileFormat.PARQUET)
         .forEach(file -> distinct.put(file.location(), file));

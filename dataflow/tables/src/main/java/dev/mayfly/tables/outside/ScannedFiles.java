@@ -3,8 +3,8 @@ package dev.mayfly.tables.outside;
 import dev.mayfly.api.task.Amendments;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.scan.FileChoice;
 import dev.mayfly.tables.scan.Filters;
 import dev.mayfly.tables.scan.Wanted;
 import java.io.IOException;
@@ -15,30 +15,27 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.PartitionMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the files of one scan of another engine's table, each with all that changes its rows. */
 final class ScannedFiles {
-  private static final int CONCURRENT_READS = 16;
+  /** A data file, without its bounds, and the delete files that apply to it. */
+  private record Entry(DataFile file, List<DeleteFile> deletes) {}
 
   private record Found(String partition, long sequence, InputFile file) {}
 
@@ -80,52 +77,29 @@ final class ScannedFiles {
 
   List<InputFile> in(Wanted rows, boolean checksUncounted) throws IOException {
     new SnapshotTotals(table, snapshot, files, checksUncounted).requireAllFiles();
-    // With useSnapshot, the library would choose the schema, and not always the one that is read.
-    @SuppressWarnings("serial")
-    BaseTable asOfSnapshot =
-        new BaseTable(new Draft(table, origins), table.location(), _ -> {}) {
-          @Override
-          public Snapshot currentSnapshot() {
-            return snapshot;
-          }
-
-          @Override
-          public Schema schema() {
-            return fields.schema();
-          }
-
-          @Override
-          public Map<Integer, PartitionSpec> specs() {
-            return specs;
-          }
-        };
+    List<Entry> all =
+        new FileChoice(table, specs, origins, Filters.ofOutside(rows, table, fields.bounds()), null)
+            .withDeletesIn(snapshot, (data, own) -> new Entry(data.copyWithoutStats(), own));
+    trueSizes.putAll(
+        MovedDeletes.trueSizes(all.stream().flatMap(each -> each.deletes().stream()), files));
     List<Found> found = new ArrayList<>();
-    try (ExecutorService threads =
-            Executors.newFixedThreadPool(CONCURRENT_READS, Thread.ofVirtual().factory());
-        CloseableIterable<FileScanTask> tasks =
-            asOfSnapshot
-                .newScan()
-                .filter(Filters.ofOutside(rows, table, fields.bounds()))
-                // Or an equality delete could be pruned by a column that is not in its key.
-                .ignoreResiduals()
-                .planWith(threads)
-                .planFiles()) {
-      List<FileScanTask> all = new ArrayList<>();
-      tasks.forEach(all::add);
-      trueSizes.putAll(MovedDeletes.trueSizes(all, files));
-      for (FileScanTask task : all) {
-        DataFile file = task.file();
-        if (!locations.add(file.location())) {
-          throw new BadInputException("Its snapshot lists " + file.location() + " twice.");
-        }
-        found.add(
-            new Found(
-                task.spec().partitionToPath(file.partition()),
-                file.dataSequenceNumber(),
-                inputOf(file, FileFormat.PARQUET).amendedBy(amendmentsOf(task))));
+    for (Entry entry : all) {
+      DataFile file = entry.file();
+      if (!locations.add(file.location())) {
+        throw new BadInputException("Its snapshot lists " + file.location() + " twice.");
       }
+      found.add(
+          new Found(
+              specOf(file).partitionToPath(file.partition()),
+              file.dataSequenceNumber(),
+              inputOf(file, FileFormat.PARQUET).amendedBy(amendmentsOf(entry))));
     }
+
     return found.stream().sorted(ORDER).map(Found::file).toList();
+  }
+
+  private PartitionSpec specOf(DataFile file) {
+    return Objects.requireNonNull(specs.get(file.specId()));
   }
 
   /** The library reads a manifest's partitions and bounds by the schema of its spec. */
@@ -154,10 +128,10 @@ final class ScannedFiles {
     return new InputFile(files.keyOf(file.location()), size, "", List.of(), "");
   }
 
-  private Amendments amendmentsOf(FileScanTask task) {
+  private Amendments amendmentsOf(Entry entry) {
     Set<Integer> compared = new HashSet<>();
     List<Amendments.Deletes> applied = new ArrayList<>();
-    for (DeleteFile file : task.deletes()) {
+    for (DeleteFile file : entry.deletes()) {
       applied.add(
           deletes.computeIfAbsent(
               Arrays.asList(
@@ -169,10 +143,10 @@ final class ScannedFiles {
     }
     applied.sort(Comparator.comparing(each -> each.file().key()));
     return new Amendments(
-        task.file().location(),
-        table.uuid() + " " + origins.of(task.file()),
-        partitionOf(task, compared),
-        namesFor(task.file()),
+        entry.file().location(),
+        table.uuid() + " " + origins.of(entry.file()),
+        partitionOf(entry, compared),
+        namesFor(entry.file()),
         defaults.computeIfAbsent(compared, this::defaultsWith),
         List.copyOf(applied));
   }
@@ -218,14 +192,14 @@ final class ScannedFiles {
   }
 
   /** Fields that are not read are left out, since Mayfly may have no type for them. */
-  private Map<Integer, @Nullable Object> partitionOf(FileScanTask task, Set<Integer> compared) {
+  private Map<Integer, @Nullable Object> partitionOf(Entry entry, Set<Integer> compared) {
     Map<Integer, @Nullable Object> values = new HashMap<>();
-    List<PartitionField> partitioning = task.spec().fields();
+    List<PartitionField> partitioning = specOf(entry.file()).fields();
     for (int index = 0; index < partitioning.size(); index++) {
       int id = partitioning.get(index).sourceId();
       NestedField field = compared.contains(id) ? fields.compared(id) : scanned.get(id);
       if (field != null && partitioning.get(index).transform().isIdentity()) {
-        Object value = task.file().partition().get(index, Object.class);
+        Object value = entry.file().partition().get(index, Object.class);
         values.put(id, value == null ? null : IcebergTypes.boxed(field.type(), value));
       }
     }

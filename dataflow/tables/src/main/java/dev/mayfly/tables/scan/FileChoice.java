@@ -1,6 +1,5 @@
 package dev.mayfly.tables.scan;
 
-import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.tables.metadata.TableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
@@ -18,6 +18,7 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
@@ -29,17 +30,27 @@ import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The data files that may hold a row that passes a filter. It reads only the manifests whose ranges
- * of partitions allow that.
+ * The data files that may hold a row that passes a filter, each with its delete files, in Mayfly's
+ * own tables and in others'. It reads only the manifests whose ranges of partitions allow that.
  *
+ * @param specs the table's, with the columns by which to read manifests
  * @param partitions the only ones to look in, or null for all
  */
 public record FileChoice(
-    TableMetadata table, FileIO storage, Expression filter, @Nullable PartitionSet partitions) {
+    TableMetadata table,
+    Map<Integer, PartitionSpec> specs,
+    FileIO storage,
+    Expression filter,
+    @Nullable PartitionSet partitions) {
   private static final int CONCURRENT_READS = 16;
 
   public FileChoice(TableMetadata table, FileIO storage, Expression filter) {
     this(table, storage, filter, null);
+  }
+
+  public FileChoice(
+      TableMetadata table, FileIO storage, Expression filter, @Nullable PartitionSet partitions) {
+    this(table, table.specsById(), storage, filter, partitions);
   }
 
   /** A snapshot's manifests of both kinds, the oldest first. */
@@ -54,37 +65,33 @@ public record FileChoice(
   }
 
   /** What is wanted of each chosen file of a snapshot. An entry is large, with all its bounds. */
-  public <T> List<T> in(@Nullable Snapshot snapshot, Function<TableFile, T> wanted) {
+  public <T> List<T> withDeletesIn(
+      @Nullable Snapshot snapshot, BiFunction<DataFile, List<DeleteFile>, T> wanted) {
     return isEmpty()
         ? List.of()
         : paired(manifestsOf(snapshot), reader -> reader.filterRows(filter), wanted);
   }
 
+  /** The same, in one of Mayfly's own tables. */
+  public <T> List<T> in(@Nullable Snapshot snapshot, Function<TableFile, T> wanted) {
+    return withDeletesIn(snapshot, (data, deletes) -> wanted.apply(TableFile.of(data, deletes)));
+  }
+
   /** The same for every file of the partitions that may pass, whatever its bounds are. */
   public <T> List<T> withWholePartitionsIn(
       @Nullable Snapshot snapshot, Function<TableFile, T> wanted) {
-    return paired(manifestsOf(snapshot), this::byPartition, wanted);
+    return paired(
+        manifestsOf(snapshot),
+        this::byPartition,
+        (data, deletes) -> wanted.apply(TableFile.of(data, deletes)));
   }
 
   private <T> List<T> paired(
       List<ManifestFile> manifests,
       UnaryOperator<ManifestReader<DataFile>> choice,
-      Function<TableFile, T> wanted) {
-    Map<String, DeleteFile> deletes = byDataFile(deletesIn(manifests, DeleteFile::copy));
-    return dataIn(
-        manifests, choice, data -> wanted.apply(new TableFile(data, deletes.get(data.location()))));
-  }
-
-  /** Some delete files of one of Mayfly's own snapshots, by the locations of their data files. */
-  public static Map<String, DeleteFile> byDataFile(List<DeleteFile> deletes) {
-    Map<String, DeleteFile> found = new HashMap<>();
-    for (DeleteFile file : deletes) {
-      if (file.referencedDataFile() == null || found.put(file.referencedDataFile(), file) != null) {
-        throw new BadInputException(
-            "The table has delete files that this version of Mayfly can't read.");
-      }
-    }
-    return found;
+      BiFunction<DataFile, List<DeleteFile>, T> wanted) {
+    DeleteIndex deletes = new DeleteIndex(deletesIn(manifests, DeleteFile::copy), specs);
+    return dataIn(manifests, choice, data -> wanted.apply(data, deletes.of(data)));
   }
 
   /** What is wanted of each chosen data file in some manifests. */
@@ -99,7 +106,7 @@ public record FileChoice(
     return read(
         manifests,
         ManifestContent.DATA,
-        each -> choice.apply(ManifestFiles.read(each, storage, table.specsById())),
+        each -> choice.apply(ManifestFiles.read(each, storage, specs)),
         wanted);
   }
 
@@ -108,7 +115,7 @@ public record FileChoice(
     return read(
         manifests,
         ManifestContent.DELETES,
-        each -> byPartition(ManifestFiles.readDeleteManifest(each, storage, table.specsById())),
+        each -> byPartition(ManifestFiles.readDeleteManifest(each, storage, specs)),
         wanted);
   }
 
@@ -127,9 +134,7 @@ public record FileChoice(
         .filter(each -> each.hasAddedFiles() || each.hasExistingFiles())
         .filter(each -> bySpec.computeIfAbsent(each.partitionSpecId(), this::evaluator).eval(each))
         .filter(
-            each ->
-                partitions == null
-                    || ManifestFileUtil.canContainAny(each, partitions, table.specsById()))
+            each -> partitions == null || ManifestFileUtil.canContainAny(each, partitions, specs))
         .gather(Gatherers.mapConcurrent(CONCURRENT_READS, each -> read(opener.apply(each), wanted)))
         .flatMap(List::stream)
         .toList();
@@ -142,7 +147,7 @@ public record FileChoice(
   }
 
   private ManifestEvaluator evaluator(int spec) {
-    return ManifestEvaluator.forRowFilter(filter, table.spec(spec), true);
+    return ManifestEvaluator.forRowFilter(filter, specs.get(spec), true);
   }
 
   private <F extends ContentFile<F>, T> List<T> read(
