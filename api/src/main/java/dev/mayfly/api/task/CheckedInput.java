@@ -1,7 +1,5 @@
 package dev.mayfly.api.task;
 
-import static dev.mayfly.api.task.InputFile.BLOCK_BYTES;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
@@ -85,12 +83,13 @@ public final class CheckedInput {
     }
 
     private Block fetch() throws IOException {
-      int index = (int) (position / BLOCK_BYTES);
-      long start = (long) index * BLOCK_BYTES;
-      byte[] bytes = new byte[(int) Math.min(BLOCK_BYTES, file.size() - start)];
+      int blockBytes = file.blockBytes();
+      int index = (int) (position / blockBytes);
+      long start = (long) index * blockBytes;
+      byte[] bytes = new byte[(int) Math.min(blockBytes, file.size() - start)];
       for (int reads = 0; reads < MOST_READS; reads++) {
         if (stored == null) {
-          long blocksEnd = Math.min(file.size(), Math.ceilDiv(end, BLOCK_BYTES) * BLOCK_BYTES);
+          long blocksEnd = Math.min(file.size(), Math.ceilDiv(end, blockBytes) * blockBytes);
           stored = source.read(file, start, blocksEnd - start);
         }
         int count = stored.readNBytes(bytes, 0, bytes.length);

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file, pinned when the job was planned. Reading it fails the job if it has changed.
  *
- * @param checksums for a file that an earlier job published, the CRC-32C of each {@link
- *     #BLOCK_BYTES} of it, and of what is left. Empty for a user's own file.
+ * @param checksums for a file that an earlier job published, the CRC-32C of each {@linkplain
+ *     #blockBytes block} of it, and of what is left. Empty for a user's own file.
  * @param folder the folder that users see it in. For a published file, that is the output's path.
  * @param written for a published file, what its manifest says of it
  * @param amendments for a file of a table, how that table's rows differ from those that it holds
@@ -137,9 +137,16 @@ public record InputFile(
     return written == null ? key : "the output '%s', file %s".formatted(folder, key);
   }
 
-  /** How many bytes each of its checksums covers, or 1 if it has none. */
+  /**
+   * How many bytes each of its checksums covers, or 1 if it has none. That is {@link #BLOCK_BYTES}
+   * or a smaller power of two, and only one of those can give their number.
+   */
   public int blockBytes() {
-    return checksums.isEmpty() ? 1 : BLOCK_BYTES;
+    if (checksums.size() < 2) {
+      return checksums.isEmpty() ? 1 : BLOCK_BYTES;
+    }
+    long least = Math.ceilDiv(size, checksums.size());
+    return Math.clamp(Long.highestOneBit(2 * least - 1), 1, BLOCK_BYTES);
   }
 
   /** Whether an earlier job wrote it. */

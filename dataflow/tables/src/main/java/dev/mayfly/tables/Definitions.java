@@ -38,8 +38,8 @@ public final class Definitions {
 
   private Definitions() {}
 
-  static TableMetadata create(String name, TableDefinition definition, String bucket) {
-    return refusing("create", name, () -> created(definition, bucket));
+  static TableMetadata create(String name, TableDefinition definition, String bucket, int level) {
+    return refusing("create", name, () -> created(definition, bucket, level));
   }
 
   /** Changes a head from which {@link Stamps} has taken the times. */
@@ -66,7 +66,7 @@ public final class Definitions {
     }
   }
 
-  private static TableMetadata created(TableDefinition definition, String bucket) {
+  private static TableMetadata created(TableDefinition definition, String bucket, int level) {
     AtomicInteger ids = new AtomicInteger();
     List<NestedField> fields = new ArrayList<>();
     for (TableColumn column : definition.columns()) {
@@ -84,7 +84,8 @@ public final class Definitions {
     Schema schema = new Schema(fields);
     Map<String, String> properties = new HashMap<>();
     properties.put(TableProperties.FORMAT_VERSION, "2");
-    properties.put(TableProperties.PARQUET_COMPRESSION, "snappy");
+    properties.put(
+        TableProperties.PARQUET_COMPRESSION, level < Table.SETTINGS_LEVEL ? "snappy" : "zstd");
     // A scan of one partition decodes a whole manifest, which by default may have 8 MiB.
     properties.put(TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(2 << 20));
     properties.putAll(definition.settings());

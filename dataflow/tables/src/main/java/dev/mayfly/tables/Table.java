@@ -8,6 +8,7 @@ import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.formats.parquet.ParquetWriter;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.tables.commit.Commit;
 import dev.mayfly.tables.commit.KeptCommits;
@@ -89,14 +90,16 @@ public final class Table implements Snapshots {
    *
    * @param name for messages
    * @param bucket the cluster's, for the locations that other engines read
+   * @param level the cluster's, which says which formats may be written
    */
-  public static Table define(String name, TableDefinition definition, String bucket) {
+  public static Table define(String name, TableDefinition definition, String bucket, int level) {
     FileIO nothing =
         MetadataFiles.readFrom(
             (file, _, _) -> {
               throw new IOException("a new table has no file " + file.key());
             });
-    return new Table(name, bucket, Definitions.create(name, definition, bucket), nothing);
+    return new Table(
+        name, bucket, Definitions.create(name, definition, bucket, level), nothing, level);
   }
 
   /** Reads a table's head. */
@@ -218,7 +221,7 @@ public final class Table implements Snapshots {
         layout.partitioning().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
         layout.order().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
         metadata.properties().get(Definitions.COMMENT),
-        TableSettings.of(metadata.properties()));
+        hasNewFormats() ? TableSettings.of(metadata.properties()) : Map.of());
   }
 
   FileLayout layout() {
@@ -228,7 +231,10 @@ public final class Table implements Snapshots {
         IcebergTypes.fieldsOf(metadata.schema().columns()),
         Layouts.transforms(metadata),
         Layouts.order(metadata),
-        hasNewFormats() ? metadata.defaultSortOrderId() : 0);
+        hasNewFormats() ? metadata.defaultSortOrderId() : 0,
+        hasNewFormats()
+            ? new ParquetWriter.Style(TableSettings.codecOf(metadata.properties()), true)
+            : ParquetWriter.Style.PLAIN);
   }
 
   @Override

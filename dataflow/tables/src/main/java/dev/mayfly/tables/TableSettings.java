@@ -1,18 +1,27 @@
 package dev.mayfly.tables;
 
+import dev.mayfly.formats.parquet.PageCodec;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Those of Iceberg's table properties that users may set. */
 public final class TableSettings {
+  /** How the files that are written from now on are compressed. */
+  public static final String CODEC = "write.parquet.compression-codec";
+
   /** The values that each may have. It has the first unless it is set. */
   private static final SortedMap<String, List<String>> VALUES = new TreeMap<>();
 
   static {
+    VALUES.put(
+        CODEC,
+        Stream.of(PageCodec.values()).map(codec -> codec.name().toLowerCase(Locale.ROOT)).toList());
     for (RowChange change : RowChange.values()) {
       VALUES.put(change.property(), List.of(RowChange.COPY_ON_WRITE, RowChange.MERGE_ON_READ));
     }
@@ -34,5 +43,9 @@ public final class TableSettings {
     Map<String, String> settings = new TreeMap<>(properties);
     settings.entrySet().removeIf(each -> valuesOf(each.getKey()).indexOf(each.getValue()) < 1);
     return settings;
+  }
+
+  static PageCodec codecOf(Map<String, String> properties) {
+    return PageCodec.valueOf(properties.getOrDefault(CODEC, "zstd").toUpperCase(Locale.ROOT));
   }
 }

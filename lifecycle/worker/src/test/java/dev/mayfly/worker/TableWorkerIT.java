@@ -110,7 +110,10 @@ class TableWorkerIT {
     var columns = List.of(new TableColumn("n", Type.INTEGER, true, null));
     Table table =
         Table.define(
-            "t", new TableDefinition(columns, List.of("bucket(n, 4)"), List.of("n"), null), "b");
+            "t",
+            new TableDefinition(columns, List.of("bucket(n, 4)"), List.of("n"), null),
+            "b",
+            Table.SETTINGS_LEVEL);
     return TableWrite.append(table)
         .plan(new Plan.Values(table.schema(), List.of(Row.of(1))), new NoFiles());
   }

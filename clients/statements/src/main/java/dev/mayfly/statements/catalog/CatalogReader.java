@@ -168,7 +168,7 @@ public final class CatalogReader implements CatalogSource {
 
   /** A table that is not stored yet. */
   public Table define(TableName name, TableDefinition definition) {
-    return Table.define(name.toString(), definition, bucket).atLevel(level);
+    return Table.define(name.toString(), definition, bucket, level);
   }
 
   /** One whose head is not stored. */

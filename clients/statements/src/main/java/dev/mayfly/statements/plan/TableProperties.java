@@ -1,5 +1,6 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.sql.script.Identifier;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.tables.Table;
@@ -31,10 +32,22 @@ record TableProperties(
         case "sorted_by" -> sortedBy = property.values();
         case "format" -> requireValue(property, "PARQUET");
         case "format_version" -> requireValue(property, "2");
+        case "compression_codec" -> settings.add(codecOf(property));
         default -> settings.add(checked(property));
       }
     }
+    Identifier.requireDistinct(settings.stream().map(Statement.Property::name).toList());
     return new TableProperties(partitioning, sortedBy, settings);
+  }
+
+  /** Trino's property, as Iceberg spells it. */
+  private static Statement.Property codecOf(Statement.Property trinos) {
+    String codec = valueOf(trinos).equals("none") ? "uncompressed" : valueOf(trinos);
+    if (!TableSettings.valuesOf(TableSettings.CODEC).contains(codec)) {
+      throw refusal(trinos, "can only be ZSTD, SNAPPY, GZIP or NONE");
+    }
+    return new Statement.Property(
+        new Identifier(TableSettings.CODEC, trinos.name().place()), List.of(codec));
   }
 
   private static Statement.Property checked(Statement.Property setting) {
@@ -42,7 +55,8 @@ record TableProperties(
     if (allowed.isEmpty()) {
       throw refusal(
           setting,
-          "is not supported; a table takes partitioning and sorted_by, and in double quotes "
+          "is not supported; a table takes partitioning, sorted_by and compression_codec, and in"
+              + " double quotes "
               + String.join(", ", TableSettings.names()));
     } else if (!allowed.contains(valueOf(setting))) {
       throw refusal(setting, "can only be " + String.join(" or ", allowed));

@@ -3,6 +3,7 @@ package dev.mayfly.formats.deletes;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.parquet.PageCodec;
 import dev.mayfly.formats.parquet.ParquetWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -31,7 +32,12 @@ public final class DeleteFileWriter {
             .map(field -> new StoredField(field.id(), true, List.of()))
             .toList();
     ParquetWriter parquet =
-        ParquetWriter.openForTable(format.declared(), required, out, GROUP_BYTES);
+        ParquetWriter.openForTable(
+            format.declared(),
+            required,
+            new ParquetWriter.Style(PageCodec.ZSTD, false),
+            out,
+            GROUP_BYTES);
     byte[] path = location.getBytes(StandardCharsets.UTF_8);
     Batch rows = format.newBatch();
     for (LongIterator each = positions.getLongIterator(); each.hasNext(); ) {

@@ -41,10 +41,14 @@ final class Chunks {
   private final InputStream tailStream;
   private byte @Nullable [] tail;
 
+  /** The same file, as its columns are checked. */
+  private InputFile columns;
+
   Chunks(FileRange range, ReadAhead queue, Tails tails) {
     this.tails = tails;
     this.range = range;
     this.file = range.file();
+    columns = file;
     this.queue = queue;
     long size = file.size();
     long small = Math.min(queue.bytesPerRequest(), queue.window() / ROUNDS_PER_WINDOW);
@@ -64,6 +68,7 @@ final class Chunks {
     Footer footer = Footer.read(file, this::tail);
     if (!isSmall()) {
       tails.met(footer.bytes(), file.size());
+      columns = FineChecksums.columnsOf(file, footer);
     }
     return footer;
   }
@@ -113,7 +118,7 @@ final class Chunks {
             .thenComparingLong(piece -> piece.range().start()));
     List<Range> ranges = pieces.stream().map(Piece::range).toList();
     List<InputStream> fetched =
-        isSmall() ? ranges.stream().map(this::inTail).toList() : queue.ranges(file, ranges);
+        isSmall() ? ranges.stream().map(this::inTail).toList() : queue.ranges(columns, ranges);
     for (int i = 0; i < pieces.size(); i++) {
       pieces.get(i).chunk().add(fetched.get(i));
     }
@@ -151,7 +156,7 @@ final class Chunks {
     for (Pages chunk : group) {
       if (chunk.head().start() < 0
           || chunk.body().length() < 0
-          || chunk.body().end() > file.size()) {
+          || chunk.body().end() > columns.size()) {
         throw new IOException("a column chunk lies outside the file");
       }
     }

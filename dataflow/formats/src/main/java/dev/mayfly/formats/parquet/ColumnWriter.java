@@ -2,7 +2,6 @@ package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
-import io.airlift.compress.snappy.SnappyCompressor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
@@ -22,14 +20,15 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 
-/** Collects one column of a row group as snappy-compressed pages with checksums and statistics. */
+/** Collects one column of a row group as compressed pages with checksums and statistics. */
 final class ColumnWriter {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int PAGE_ENTRIES = 32_768;
   static final int WIDE_DECIMAL_BYTES = 16;
 
   private final SchemaElement element;
-  private final SnappyCompressor snappy;
+  private final PageCodec codec;
+  private final PageCodec.Compressor compressor;
   private final FieldWriter.Place place;
   private final Levels definitions;
   private final Levels repetitions;
@@ -45,12 +44,17 @@ final class ColumnWriter {
   private int flagsInLastByte;
   private long uncompressedSize;
 
-  ColumnWriter(SchemaElement element, FieldWriter.Place place, SnappyCompressor snappy) {
+  ColumnWriter(
+      SchemaElement element,
+      FieldWriter.Place place,
+      PageCodec codec,
+      PageCodec.Compressor compressor) {
     this.element = element;
     this.place = place;
     this.definitions = new Levels(place.definition());
     this.repetitions = new Levels(place.repetition());
-    this.snappy = snappy;
+    this.codec = codec;
+    this.compressor = compressor;
     this.dictionary = newDictionary(element);
     this.extremes = new Extremes(element);
     this.ofFile = new Extremes(element);
@@ -80,6 +84,10 @@ final class ColumnWriter {
   }
 
   void write(Vector vector, int rows) throws IOException {
+    if (element.getType() == Type.INT64 && vector.nulls() == null) {
+      writeLongs(vector.longs(), rows);
+      return;
+    }
     for (int row = 0; row < rows; row++) {
       if (vector.isNull(row)) {
         addGap(0, 0);
@@ -90,9 +98,33 @@ final class ColumnWriter {
     }
   }
 
-  /** Adds a value that is not null. */
+  /** Those of a column that is not nested. */
+  private void writeLongs(long[] longs, int rows) throws IOException {
+    extremes.add(longs, rows);
+    for (int done = 0; done < rows; ) {
+      int count = Math.min(rows - done, PAGE_ENTRIES - pageEntries);
+      reserve(count * Long.BYTES);
+      values.asLongBuffer().put(longs, done, count);
+      values.position(values.position() + count * Long.BYTES);
+      definitions.add(place.definition(), count);
+      pageValues += count;
+      pageEntries += count;
+      done += count;
+      endRow();
+    }
+  }
+
+  private void reserve(int length) {
+    if (values.remaining() < length + WIDE_DECIMAL_BYTES + Bits.PADDING) {
+      values = littleEndian(2 * values.capacity() + length).put(values.flip());
+    }
+  }
+
+  /** Adds a value that is not null. The extremes of texts are found as their page ends. */
   void addValue(Vector vector, int row, int repetition) {
-    extremes.add(vector, row);
+    if (element.getType() != Type.BYTE_ARRAY) {
+      extremes.add(vector, row);
+    }
     put(vector, row);
     pageValues++;
     addLevels(place.definition(), repetition);
@@ -119,9 +151,7 @@ final class ColumnWriter {
 
   private void put(Vector vector, int row) {
     int length = vector.isText() ? vector.offsets()[row + 1] - vector.offsets()[row] : 0;
-    if (values.remaining() < length + WIDE_DECIMAL_BYTES + Bits.PADDING) {
-      values = littleEndian(2 * values.capacity() + length).put(values.flip());
-    }
+    reserve(length);
     switch (element.getType()) {
       case BOOLEAN -> {
         if (flagsInLastByte == 0) {
@@ -149,11 +179,16 @@ final class ColumnWriter {
     if (pageEntries == 0) {
       return;
     }
+    int known = dictionary.entries().limit();
     ByteBuffer indexes =
         element.getType() == Type.BOOLEAN
             ? null
             : dictionary.encode(Bits.array(values), values.position(), pageValues);
     ByteBuffer body = indexes == null ? values.flip() : indexes;
+    if (element.getType() == Type.BYTE_ARRAY) {
+      // A page of indexes has no new extreme but among the entries that it has added.
+      extremes.addTexts(indexes == null ? body.duplicate() : dictionary.entries().position(known));
+    }
     Encoding encoding = indexes == null ? Encoding.PLAIN : Encoding.RLE_DICTIONARY;
     ByteBuffer page =
         littleEndian(repetitions.mostBytes() + definitions.mostBytes() + body.remaining());
@@ -175,8 +210,10 @@ final class ColumnWriter {
   private void writePage(PageHeader header, ByteBuffer page, ByteArrayOutputStream out)
       throws IOException {
     int size = page.remaining();
-    byte[] compressed = new byte[snappy.maxCompressedLength(size)];
-    int length = snappy.compress(Bits.array(page), 0, size, compressed, 0, compressed.length);
+    ByteBuffer packed = compressor.compress(Bits.array(page), size);
+    byte[] compressed = Bits.array(packed);
+    int length = packed.remaining();
+
     if (Math.max(size, length) > ColumnReader.LARGEST_PAGE) {
       throw new BadInputException(
           "A value of the output's column %s needs a Parquet page of over 256 MiB, which no job could read."
@@ -213,7 +250,7 @@ final class ColumnWriter {
                     ? List.of(Encoding.PLAIN, Encoding.RLE, Encoding.RLE_DICTIONARY)
                     : List.of(Encoding.PLAIN, Encoding.RLE),
                 place.path(),
-                CompressionCodec.SNAPPY,
+                codec.stored(),
                 chunkEntries,
                 uncompressedSize,
                 (long) first.size() + pages.size(),

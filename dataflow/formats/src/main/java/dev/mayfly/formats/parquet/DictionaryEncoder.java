@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class DictionaryEncoder {
   private static final int MOST_BYTES = 1 << 20;
   private static final int FIRST_SLOTS = 64;
+  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
   /** The bytes of each value, or zero if each starts with its length. */
   private final int width;
@@ -88,12 +89,23 @@ final class DictionaryEncoder {
 
   /** The slot that holds a value, or else the one that should. */
   private int slotOf(byte[] bytes, int from, int length) {
+    if (width == Long.BYTES) {
+      return slotOf(Words.at(bytes, from));
+    }
     int slot = (int) (Words.hash(0, bytes, from, length) >>> 32) & (slots.length - 1);
     for (int entry; (entry = slots[slot]) > 0; slot = (slot + 1) & (slots.length - 1)) {
       if (ends[entry] - ends[entry - 1] == length
           && Words.difference(bytes, from, entries, ends[entry - 1], length) == 0) {
         break;
       }
+    }
+    return slot;
+  }
+
+  private int slotOf(long value) {
+    int slot = (int) ((value * GOLDEN) >>> Long.numberOfLeadingZeros(slots.length - 1));
+    while (slots[slot] > 0 && Words.at(entries, (slots[slot] - 1) * Long.BYTES) != value) {
+      slot = (slot + 1) & (slots.length - 1);
     }
     return slot;
   }

@@ -1,6 +1,7 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Words;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.parquet.format.SchemaElement;
@@ -58,6 +59,27 @@ final class Extremes {
       most = Math.max(most, vector.getLong(row));
     }
     any = true;
+  }
+
+  /** Takes the first values of a column of whole numbers. */
+  void add(long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      least = Math.min(least, values[index]);
+      most = Math.max(most, values[index]);
+    }
+    any |= count > 0;
+  }
+
+  /** Takes all that remain in a heap buffer, each after its length. */
+  void addTexts(ByteBuffer plain) {
+    byte[] bytes = Bits.array(plain);
+    for (int at = plain.position(); at < plain.limit(); ) {
+      int length = (int) Words.at(bytes, at);
+      at += Integer.BYTES;
+      addText(bytes, at, at + Math.min(length, LONGEST_TEXT + 1));
+      any = true;
+      at += length;
+    }
   }
 
   /** Takes in another chunk of the same column. */

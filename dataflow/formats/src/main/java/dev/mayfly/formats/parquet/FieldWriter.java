@@ -6,7 +6,6 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
-import io.airlift.compress.snappy.SnappyCompressor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +31,11 @@ final class FieldWriter {
   }
 
   /** A file's schema and stored columns, to which each field adds its own. */
-  record Layout(List<SchemaElement> schema, List<ColumnWriter> leaves, SnappyCompressor snappy) {}
+  record Layout(
+      List<SchemaElement> schema,
+      List<ColumnWriter> leaves,
+      PageCodec codec,
+      PageCodec.Compressor compressor) {}
 
   private final Place place;
   private final boolean required;
@@ -64,7 +67,7 @@ final class FieldWriter {
       file.schema().add(entry);
       inner = place.then(entry);
     } else if (!type.isNested()) {
-      file.leaves().add(new ColumnWriter(element, place, file.snappy()));
+      file.leaves().add(new ColumnWriter(element, place, file.codec(), file.compressor()));
     }
     for (int index = 0; index < type.fields().size(); index++) {
       children.add(

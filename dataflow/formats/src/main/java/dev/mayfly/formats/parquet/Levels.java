@@ -26,6 +26,17 @@ final class Levels {
     }
   }
 
+  /** Adds one so many times. */
+  void add(int level, int count) {
+    if (width > 0) {
+      if (size + count > levels.length) {
+        levels = Arrays.copyOf(levels, Math.max(2 * size, size + count));
+      }
+      Arrays.fill(levels, size, size + count, (byte) level);
+      size += count;
+    }
+  }
+
   /** The most that {@link #moveTo} writes. */
   int mostBytes() {
     return OVERHEAD + size / GROUP * width;

@@ -7,16 +7,18 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.BatchWriter;
-import io.airlift.compress.snappy.SnappyCompressor;
+import dev.mayfly.formats.file.BlockChecksums;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
@@ -31,6 +33,7 @@ public final class ParquetWriter implements BatchWriter {
   private static final int LEAST_ROW_BYTES = 16;
 
   private final OutputStream out;
+  private final @Nullable BlockChecksums checksums;
   private final long groupBytes;
   private final List<FieldWriter> writers = new ArrayList<>();
   private final List<SchemaElement> elements = new ArrayList<>();
@@ -40,14 +43,32 @@ public final class ParquetWriter implements BatchWriter {
   private long rows;
   private long groupRows;
 
+  /**
+   * How a file is stored.
+   *
+   * @param hasFineChecksums whether its footer has {@link FineChecksums}
+   */
+  public record Style(PageCodec codec, boolean hasFineChecksums) implements Serializable {
+    /** That of outputs, and of tables before level 7. */
+    public static final Style PLAIN = new Style(PageCodec.SNAPPY, false);
+  }
+
   private ParquetWriter(
-      Schema schema, @Nullable List<StoredField> fields, OutputStream out, long groupBytes)
+      Schema schema,
+      @Nullable List<StoredField> fields,
+      Style style,
+      OutputStream out,
+      long groupBytes)
       throws IOException {
-    out.write(Footer.MAGIC.getBytes(US_ASCII));
-    this.out = out;
+    checksums =
+        style.hasFineChecksums() ? new BlockChecksums(out, FineChecksums.BLOCK_BYTES) : null;
+    this.out = checksums == null ? out : checksums;
+    this.out.write(Footer.MAGIC.getBytes(US_ASCII));
     this.groupBytes = groupBytes;
     elements.add(new SchemaElement("schema").setNum_children(schema.size()));
-    FieldWriter.Layout layout = new FieldWriter.Layout(elements, columns, new SnappyCompressor());
+    FieldWriter.Layout layout =
+        new FieldWriter.Layout(elements, columns, style.codec(), style.codec().newCompressor());
+
     for (Schema.Column column : schema.columns()) {
       StoredField ids = fields == null ? null : fields.get(writers.size());
       writers.add(new FieldWriter(column, ids, false, FieldWriter.Place.ROOT, layout));
@@ -61,14 +82,14 @@ public final class ParquetWriter implements BatchWriter {
   /** With about this much memory for a row group. */
   public static BatchWriter open(Schema schema, OutputStream out, long groupBytes)
       throws IOException {
-    return new ParquetWriter(schema, null, out, groupBytes);
+    return new ParquetWriter(schema, null, Style.PLAIN, out, groupBytes);
   }
 
   /** Starts a file as Iceberg wants it. The caller must keep nulls out of required fields. */
   public static ParquetWriter openForTable(
-      Schema schema, List<StoredField> fields, OutputStream out, long groupBytes)
+      Schema schema, List<StoredField> fields, Style style, OutputStream out, long groupBytes)
       throws IOException {
-    return new ParquetWriter(schema, fields, out, groupBytes);
+    return new ParquetWriter(schema, fields, style, out, groupBytes);
   }
 
   /** Once it is finished, what its columns that are not nested hold. */
@@ -137,8 +158,10 @@ public final class ParquetWriter implements BatchWriter {
     }
 
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    List<KeyValue> keys = checksums == null ? List.of() : FineChecksums.entriesFor(checksums);
     Util.writeFileMetaData(
         new FileMetaData(1, elements, rows, groups)
+            .setKey_value_metadata(keys.isEmpty() ? null : keys)
             .setColumn_orders(
                 Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
             .setCreated_by("mayfly version 0.7.0 (build 0)"),

@@ -65,7 +65,10 @@ final class Lake {
             .map(each -> new TableColumn(each.name(), each.type(), false, null))
             .toList();
     return Table.define(
-        name, new TableDefinition(optional, List.of(partitioning), List.of(), null), BUCKET);
+        name,
+        new TableDefinition(optional, List.of(partitioning), List.of(), null),
+        BUCKET,
+        Table.SETTINGS_LEVEL);
   }
 
   void create(String name, String columns, String... partitioning) throws IOException {

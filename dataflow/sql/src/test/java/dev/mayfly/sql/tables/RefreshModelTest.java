@@ -122,6 +122,7 @@ class RefreshModelTest {
       views.declare("clicks", COLUMNS);
     } else {
       lake.create("clicks", COLUMNS, "day");
+      lake.mergeOnRead("clicks", seed % 4 < 2);
     }
     ViewLake.View view = views.view(sql);
     for (Event event :

@@ -15,6 +15,8 @@ import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableChange;
 import dev.mayfly.tables.TableColumn;
 import dev.mayfly.tables.TableDefinition;
+import dev.mayfly.tables.TableSettings;
+import dev.mayfly.tables.TableWrite;
 import dev.mayfly.testkit.JobOutput;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -69,8 +71,12 @@ class WritingTest {
         IntStream.range(0, rows)
             .mapToObj(id -> Row.of(id, id % 2 == 0 ? 0 : id / 2 % partitions, "text " + id))
             .toList();
-    lake.createAs(
-        "source", new Plan.Values(Schema.parse("id INTEGER, part INTEGER, s VARCHAR"), values));
+    // With zstd it would be too small to split.
+    lake.create("source", "id INTEGER, part INTEGER, s VARCHAR");
+    lake.alter("source", new TableChange.SetProperty(TableSettings.CODEC, "snappy"));
+    Table source = lake.table("source");
+    lake.commit(
+        "source", lake.plan(TableWrite.append(source), new Plan.Values(source.schema(), values)));
     lake.tuning = new Tuning(200_000, 0);
   }
 
@@ -111,7 +117,7 @@ class WritingTest {
     var column = new TableColumn("n", Type.INTEGER, true, "a number");
     var definition =
         new TableDefinition(List.of(column), List.of(), List.of("n DESC NULLS LAST"), "numbers");
-    lake.store("t", Table.define("t", definition, Lake.BUCKET));
+    lake.store("t", Table.define("t", definition, Lake.BUCKET, Table.SETTINGS_LEVEL));
     assertThat(lake.table("t").definition()).isEqualTo(definition);
     assertThatThrownBy(() -> lake.insert("t", "VALUES (1), (NULL)"))
         .hasMessageContaining("Column n of t is NOT NULL");

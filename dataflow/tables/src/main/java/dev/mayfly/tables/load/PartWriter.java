@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
-import dev.mayfly.tables.write.BlockChecksums;
+import dev.mayfly.formats.file.BlockChecksums;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataFileSink implements Sink {
   private static final long MOST_HELD_BYTES = 8 << 20;
 
-  /** Reads are checked by the MiB, which should be a small part of a column's chunk. */
+  /** A scan makes a request or more for each row group. */
   private static final long GROUP_BYTES = 32 << 20;
 
   /**

@@ -6,6 +6,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.formats.file.BlockChecksums;
 import dev.mayfly.formats.parquet.ColumnMetrics;
 import dev.mayfly.formats.parquet.ParquetWriter;
 import java.io.IOException;
@@ -45,7 +46,9 @@ final class DataFileWriter {
     }
     object = context.createSegment(WrittenFile.EXTENSION);
     stream = new BlockChecksums(object);
-    parquet = ParquetWriter.openForTable(layout.columns(), layout.fields(), stream, groupBytes);
+    parquet =
+        ParquetWriter.openForTable(
+            layout.columns(), layout.fields(), layout.style(), stream, groupBytes);
   }
 
   /** Takes rows that start with the table's columns. */

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.plan.StoredField;
+import dev.mayfly.formats.parquet.ParquetWriter;
 import dev.mayfly.operators.planner.Destination;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ public record FileLayout(
     List<StoredField> fields,
     List<Transform> partitioning,
     List<SortKey> order,
-    int orderId)
+    int orderId,
+    ParquetWriter.Style style)
     implements Serializable {
   /** How rows must reach a writer, if that matters. They start with the table's columns. */
   public Optional<Destination.Arrangement> arrangementOf(List<Type> rows) {

@@ -9,6 +9,7 @@ import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.formats.FileSource;
 import dev.mayfly.formats.deletes.DeleteFileWriter;
 import dev.mayfly.formats.deletes.DeletedPositions;
+import dev.mayfly.formats.file.BlockChecksums;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Sink;

@@ -1,4 +1,4 @@
-package dev.mayfly.tables.write;
+package dev.mayfly.formats.file;
 
 import dev.mayfly.api.task.InputFile;
 import java.io.IOException;
@@ -10,11 +10,19 @@ import java.util.zip.CRC32C;
 /** Passes bytes on, and takes the checksums that an {@link InputFile} has. */
 public final class BlockChecksums extends OutputStream {
   private final OutputStream out;
+  private final int blockBytes;
   private final List<Integer> whole = new ArrayList<>();
   private final CRC32C current = new CRC32C();
   private long size;
 
+  /** For the blocks that a manifest has. */
   public BlockChecksums(OutputStream out) {
+    this(out, InputFile.BLOCK_BYTES);
+  }
+
+  /** For smaller ones, whose size is a power of two. */
+  public BlockChecksums(OutputStream out, int blockBytes) {
+    this.blockBytes = blockBytes;
     this.out = out;
   }
 
@@ -27,12 +35,11 @@ public final class BlockChecksums extends OutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     out.write(bytes, offset, length);
     for (int done = 0; done < length; ) {
-      int part =
-          (int) Math.min(length - done, InputFile.BLOCK_BYTES - size % InputFile.BLOCK_BYTES);
+      int part = (int) Math.min(length - done, blockBytes - size % blockBytes);
       current.update(bytes, offset + done, part);
       done += part;
       size += part;
-      if (size % InputFile.BLOCK_BYTES == 0) {
+      if (size % blockBytes == 0) {
         whole.add((int) current.getValue());
         current.reset();
       }
@@ -45,7 +52,7 @@ public final class BlockChecksums extends OutputStream {
 
   public List<Integer> checksums() {
     List<Integer> all = new ArrayList<>(whole);
-    if (size % InputFile.BLOCK_BYTES != 0) {
+    if (size % blockBytes != 0) {
       all.add((int) current.getValue());
     }
     return all;
