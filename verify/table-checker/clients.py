@@ -114,7 +114,9 @@ class Clients(Recorder):
         choice = r.random()
         if choice < 0.15:
             self.read(r, "star", "SELECT * FROM c", names=["c"])
-        elif choice < 0.3:
+        elif choice < 0.25:
+            self.list_delete_files(r, r.choice("abcd"))
+        elif choice < 0.4:
             t = r.choice("abde")
             self.read(r, "count", f"SELECT count(*) FROM {t}", names=[t])
         else:
@@ -123,6 +125,9 @@ class Clients(Recorder):
                 r.sample([*model.LAYOUT, *model.VIEWS], r.choice([1, 2, 4, 8])),
                 via="command" if r.random() < 0.04 else "gateway",
             )
+
+    def list_delete_files(self, r: random.Random, t: str) -> None:
+        self.read(r, "deletes", f'SELECT file_path FROM "{t}$files" WHERE content = 1', names=[t])
 
     def keeper(self, r: random.Random) -> None:
         if r.random() < 0.55:
@@ -136,16 +141,10 @@ class Clients(Recorder):
                 **mishap(r),
             )
         else:
-            self.write(
-                r,
-                plain(
-                    "expire",
-                    t=r.choice("abce"),
-                    age=r.choice([0, 0, 5, 20]),
-                    last=r.choice([1, 1, 3]),
-                ),
-                **mishap(r),
-            )
+            t, age, last = r.choice("aabbce"), r.choice([0, 0, 5, 20]), r.choice([1, 1, 3])
+            self.list_delete_files(r, t)
+            self.write(r, plain("expire", t=t, age=age, last=last), **mishap(r))
+            self.list_delete_files(r, t)
 
     def refresher(self, r: random.Random) -> None:
         view = r.choice(list(model.VIEWS))
@@ -158,6 +157,7 @@ class Clients(Recorder):
         op = r.choice(
             ["rollback"] * 4
             + ["layout", "layout", "add", "add", "remove", "replace", "away", "comment"]
+            + ["mode", "mode"]
         )
         if op == "rollback":
             t = r.choice("bc")
@@ -187,6 +187,10 @@ class Clients(Recorder):
                             maker=manifests.split("/jobs/")[1].split("/")[0],
                         ),
                     )
+        elif op == "mode":
+            kinds = r.sample(["delete", "update", "merge"], r.randint(1, 3))
+            mode = r.choice(["merge-on-read"] * 3 + ["copy-on-write"])
+            self.write(r, plain(op, t="c", kinds=kinds, mode=mode))
         else:
             self.write(
                 r,

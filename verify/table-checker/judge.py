@@ -12,12 +12,14 @@ import itertools
 import re
 from collections.abc import Iterator, Sequence
 
+import erasure
+import loads
 import model
 from model import Fields, Row
 
 SLACK = 1.0  # Seconds by which a fault's effect may precede or follow its note.
 MISSING = "NOT_FOUND|does not exist|not found|created, replaced or dropped"
-DEFINITIONS = ("add", "remove", "layout", "comment", "replace", "away", "back")
+DEFINITIONS = ("add", "remove", "layout", "mode", "comment", "replace", "away", "back")
 
 
 def base(rows: Sequence[Row]) -> list[Row]:
@@ -39,6 +41,7 @@ class Judge:
         self.replay()
         self.place_requests()
         self.check_jobs()
+        self.found.extend(erasure.unerased(self.events, self.show))
 
     def broke(self, promise: str, what: str, detail: object) -> None:
         self.found.append((promise, what, detail))
@@ -136,7 +139,9 @@ class Judge:
             if commit["user"] == "eve" and not model.may(state, "INSERT"):
                 self.broke("RI3", "a write committed without its right", self.show(commit["send"]))
             try:
-                state, commit["count"] = model.apply(s, state, snapshot=snapshot)
+                as_run = loads.as_it_read(self.commits[: at + 1], self.states, self.events["read"])
+                commit["precedes"] = as_run is not s
+                state, commit["count"] = model.apply(as_run, state, snapshot=snapshot)
             except model.Refused as why:
                 commit["count"] = None
                 self.broke(
@@ -187,6 +192,7 @@ class Judge:
         """The states that a roll-back's snapshot may be.
 
         Its list of manifests lies in the folder of a job of its commit, unless an expiry rewrote it.
+        An expiry that leaves out hidden rows also makes a snapshot of its own.
         """
         s, numbers = commit["s"], self.record["sequences"]
         alike = [
@@ -198,8 +204,8 @@ class Judge:
                 alike = [
                     c["at"]
                     for c in commits
-                    if c["at"] < maker["at"]
-                    and (c["count"] is not None or c["s"]["op"] == "optimize")
+                    if c["at"] <= maker["at"]
+                    and (c["count"] is not None or c["s"]["op"] == "optimize" or c is maker)
                     and any(step.get("t") == s["t"] for step in model.steps(c["s"]))
                 ]
             else:
@@ -277,7 +283,7 @@ class Judge:
 
     def check_read(self, event: Fields) -> None:
         names, rows, window = event["names"], event["rows"], self.window(event)
-        if event["what"] == "snapshots":
+        if event["what"] in ("snapshots", "deletes"):
             return
         if event["what"] == "travel":
             if not any(
@@ -522,7 +528,7 @@ class Judge:
             if fair and first and "key" not in s and len(jobs) < 10:
                 promise, fair = "TB5", False
             elif (
-                s["op"] in ("add", "remove", "layout", "comment")
+                s["op"] in ("add", "remove", "layout", "mode", "comment")
                 and sum(each["op"] in DEFINITIONS for each in during) < 10
             ):
                 promise, fair = "TB18", False

@@ -13,6 +13,8 @@ COLUMNS = "id, p, k, v"
 # a: changes of rows, and upkeep. b: those and roll-backs. c: those and changes of its definition.
 # d: one writer for each partition, and optimize. e: plain inserts, upkeep and grants.
 LAYOUT = {"a": ["p"], "b": [], "c": ["p"], "d": ["p"], "e": ["p"]}
+# The statements that write delete files from the start. On c they come and go.
+ON_READ = {"a": ["delete", "update", "merge"], "b": ["delete", "merge"], "d": ["update", "merge"]}
 VIEWS = {
     "ma": "SELECT count(*) AS id, p, k, sum(v) AS v FROM s.a GROUP BY p, k",
     "me": "SELECT count(*) AS id, p, k, sum(v) AS v FROM s.e WHERE k < 6 GROUP BY p, k",
@@ -88,6 +90,15 @@ def test(w: Sequence[Any], rows: Sequence[Row]) -> Callable[[Row], bool]:
     }[kind]
 
 
+def modes(kinds: Sequence[str], mode: str = "merge-on-read") -> list[str]:
+    return [f"\"write.{kind}.mode\" = '{mode}'" for kind in kinds]
+
+
+def total(s: Fields, rows: Sequence[Row]) -> int:
+    """The value that a total inserts, if it reads these rows."""
+    return sum(1 + r[3] for r in filter(test(s["w"], rows), rows)) % M
+
+
 def values(rows: Sequence[Row]) -> str:
     return "VALUES " + ", ".join("(" + ", ".join(map(str, row)) + ")" for row in rows)
 
@@ -143,6 +154,8 @@ def sql(s: Fields) -> str:
             return f"ALTER TABLE {t} EXECUTE rollback_to_snapshot({s['snapshot']})"
         case "layout":
             return f"ALTER TABLE {t} SET PROPERTIES partitioning = ARRAY{s['by']}"
+        case "mode":
+            return f"ALTER TABLE {t} SET PROPERTIES " + ", ".join(modes(s["kinds"], s["mode"]))
         case "comment":
             return f"COMMENT ON TABLE {t} IS 'n{n}'"
         case "add":
@@ -190,11 +203,11 @@ def apply(s: Fields, state: Fields, snapshot: Fields | None = None) -> tuple[Fie
     """The next state and the count of rows, which is None where the model does not know it."""
     op, t, n = s["op"], s.get("t"), s["n"]
     if op == "txn":
-        total = 0
+        counted = 0
         for step in s["steps"]:
             state, count = apply(step, state)
-            total += count or 0
-        return state, total
+            counted += count or 0
+        return state, counted
     if op == "refresh":
         return state, None
     if op in ("grant", "revoke"):
@@ -226,9 +239,7 @@ def apply(s: Fields, state: Fields, snapshot: Fields | None = None) -> tuple[Fie
     match op:
         case "insert" | "total" | "absent" | "copy":
             if op == "total":
-                given = [
-                    (n * 10, s["p"], s["k"], (len(chosen) + sum(r[3] for r in chosen)) % M, None)
-                ]
+                given = [(n * 10, s["p"], s["k"], total(s, s.get("reads", rows)), None)]
             elif op == "absent":
                 given = [(n * 10, s["p"], s["k"], n, None)] * all(r[2] != s["k"] for r in rows)
             elif op == "copy":

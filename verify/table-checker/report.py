@@ -3,6 +3,7 @@
 import collections
 import re
 
+import erasure
 from judge import Judge
 from model import Fields
 from spoilings import spoilings
@@ -26,6 +27,11 @@ def report(record: Fields) -> int:
     print(
         f"{len(events['fault'])} faults ({count(e['how'] + ' ' + re.sub('^[a-e]$', 'scheduler', e['names'][0]).rstrip('12') for e in events['fault'])}); "
         "to schedulers, {} lost replies, {} late requests and {} doubled".format(*record["network"])
+    )
+    print(
+        f"{len({row[0] for e in erasure.listings(events) for row in e['rows']})} delete files seen; "
+        f"{sum(bool(gone) for _, gone in erasure.erasures(events))} erasures after some; "
+        f"{sum(c.get('precedes', False) for c in judge.commits)} transactions came before an earlier insert"
     )
     kinds = collections.defaultdict(list)
     for promise, what, detail in judge.found:

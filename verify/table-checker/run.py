@@ -47,7 +47,11 @@ class Run(Clients):
             "; ".join(
                 [
                     f"CREATE TABLE s.{t} (id BIGINT, p BIGINT, k BIGINT, v BIGINT)"
-                    + f" WITH (partitioning = ARRAY{by})" * bool(by)
+                    + " WITH ("
+                    + ", ".join(
+                        [f"partitioning = ARRAY{by}", *model.modes(model.ON_READ.get(t, []))]
+                    )
+                    + ")"
                     for t, by in model.LAYOUT.items()
                 ]
                 + [

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
+import erasure
 import model
 from judge import Judge
 from model import Fields, Row
@@ -268,6 +269,15 @@ def spoilings(judge: Judge) -> Iterator[tuple[str, str, Spoiler]]:
             "a group's snapshots in two orders",
             "TB23",
             add(*[dict(travel, rows=[*rows(start, t), *c["s"]["rows"]]) for c in pair]),
+        )
+    if gone := pick(files for _, files in erasure.erasures(judge.events) if files):
+        listing = dict(read(last, last + 1, a=[]), what="deletes", rows=[[min(gone)]])
+        yield "a delete file after an erasure", "TB39", add(listing)
+    if c := pick(c for c in commits if c.get("precedes")):
+        yield (
+            "a transaction before inserts that were confirmed before it began",
+            "TB4",
+            change(c["send"], start=c["send"]["end"] - 0.001 if c in sure else last),
         )
     if commits:
         yield "a read with no right", "RI1", add(read(0, 1, "eve", e=[]))

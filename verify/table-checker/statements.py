@@ -65,7 +65,7 @@ def transaction(r: random.Random) -> Fields:
     gone = change(r, t, "delete")
 
     def any_but(table: str, *ops: str) -> Fields:
-        """A transaction that reads a table and only appends to it may precede an insert that has committed first, and the judge knows only the order of commits."""
+        """A transaction that reads a table and only appends to it may precede an insert that has committed first. The judge can tell that only on e, whose rows never change."""
         while (s := change(r, table))["op"] in ("total", "absent", *ops):
             pass
         return s
@@ -81,6 +81,8 @@ def transaction(r: random.Random) -> Fields:
                 [change(r, t), any_but(t, "insert"), copy, gone],
                 [any_but(t), change(r, t, "insert"), change(r, "e", "insert")],
                 [change(r, "e", "insert"), change(r, "e", "insert")],
+                [change(r, "e", "total"), change(r, r.choice([t, "e"]), "insert")],
+                [change(r, "e", "total"), any_but(u)],
                 [any_but("a"), right(r)],
             ]
         ),
