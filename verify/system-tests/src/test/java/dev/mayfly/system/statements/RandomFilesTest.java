@@ -75,14 +75,46 @@ class RandomFilesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void leavesTheSameTables(int seed) throws IOException {
+    compare(seed, START, STATEMENTS);
+  }
+
+  static IntStream otherSeeds() {
+    return seeds().filter(seed -> seed % 2 == 0).map(seed -> 1000 + seed);
+  }
+
+  /**
+   * Its steps hide rows of files that earlier ones have written, and replace their delete files.
+   */
+  @ParameterizedTest
+  @MethodSource("otherSeeds")
+  void soDoesOneThatWritesDeleteFiles(int seed) throws IOException {
+    String table =
+        """
+        CREATE TABLE %s (k, v) WITH (%s "write.delete.mode" = 'merge-on-read',
+          "write.update.mode" = 'merge-on-read', "write.merge.mode" = 'merge-on-read')
+        AS SELECT CAST(n %% 9 AS INT), CAST(n AS INT) FROM UNNEST(sequence(1, 90)) s(n);
+        """;
+    String start =
+        "BEGIN;"
+            + table.formatted("a", "partitioning = ARRAY['k'],")
+            + table.formatted("b", "")
+            + "CREATE VIEW w AS SELECT k, v FROM a; COMMIT; DELETE FROM b WHERE v = 77";
+    List<String> statements = new ArrayList<>(STATEMENTS.subList(0, 8));
+    statements.remove("TRUNCATE TABLE X");
+    statements.addAll(
+        List.of("DELETE FROM X WHERE v % 11 = N", "UPDATE X SET v = v + 100 WHERE v % 7 = N"));
+    compare(seed, start, statements);
+  }
+
+  private static void compare(int seed, String start, List<String> statements) throws IOException {
     Random random = new Random(seed * 7919L);
     Analyst inTurn = Analyst.inNewSchema(cluster, "turn" + seed);
     Analyst together = Analyst.inNewSchema(cluster, "together" + seed);
-    inTurn.run(START);
-    together.run(START);
+    inTurn.run(start);
+    together.run(start);
     List<String> file = new ArrayList<>();
     while (file.size() < STEPS) {
-      String statement = draw(random);
+      String statement = draw(random, statements);
       // Many name a table that is not there.
       if (catchThrowable(() -> inTurn.run(statement)) == null) {
         file.add(statement);
@@ -96,9 +128,9 @@ class RandomFilesTest {
     assertThat(contentsOf(together)).as(text).isEqualTo(contentsOf(inTurn));
   }
 
-  private static String draw(Random random) {
+  private static String draw(Random random, List<String> statements) {
     return Pattern.compile("\\b[XYQ]\\b|(?<![A-Z])N\\b")
-        .matcher(STATEMENTS.get(random.nextInt(STATEMENTS.size())))
+        .matcher(statements.get(random.nextInt(statements.size())))
         .replaceAll(
             name ->
                 name.group().equals("N")

@@ -154,6 +154,29 @@ class ResumedJobsTest {
   }
 
   @Test
+  void aResumeCountsDeleteFilesAndAnErasureOfHiddenRowsEndsTheChanceOfOne() throws Exception {
+    Analyst sql = withABadRate("hidden");
+    sql.run("ALTER TABLE uses SET PROPERTIES \"write.delete.mode\" = 'merge-on-read'");
+    sql.run("INSERT INTO uses VALUES (7, 0), (7, 0), (8, 100), (9, 100)");
+    sql.run("DELETE FROM uses WHERE k = 9");
+    String expiry = "ALTER TABLE uses EXECUTE expire_snapshots(retention_threshold => '%s')";
+    String resumed = failureOf(sql, "CREATE TABLE due AS " + QUERY);
+    sql.run("DELETE FROM uses WHERE k = 8");
+    String pinning = failureOf(sql, "CREATE TABLE other AS " + QUERY);
+
+    setRate("hidden", "3");
+    var _ = PreparedResume.of(cluster.client(), resumed).run();
+    assertThat(sql.rows("SELECT * FROM due")).containsExactlyInAnyOrderElementsOf(DUE);
+
+    assertThat(status(sql.run(expiry.formatted("7d")).job()).notice())
+        .contains("still hold 2 rows");
+    assertThat(status(pinning).canBeResumed()).isTrue();
+    sql.run(expiry.formatted("0s"));
+    Eventually.until(
+        "the reader of the file to lose its work", () -> !status(pinning).canBeResumed());
+  }
+
+  @Test
   void anExpiryAfterARollBackLeavesTheWorkOfAJobWhoseSnapshotStays() throws Exception {
     Analyst sql = withABadRate("undone");
     String read =
