@@ -30,6 +30,11 @@ public final class PartialAggregation implements Sink {
 
   private static final int BATCHES_PER_REHEARSAL = 4;
 
+  /** Fewer groups do not repay a new table, even if their keys have ended. */
+  private static final int LEAST_PASSED_GROUPS = 1 << 12;
+
+  private static final int MOST_EXPECTED_GROUPS = 1 << 16;
+
   /** A table this small is saved instead, or its few groups would be sent on again and again. */
   private static final long MOST_SAVED_BYTES = 1 << 20;
 
@@ -61,6 +66,9 @@ public final class PartialAggregation implements Sink {
   private boolean draining;
 
   private int passed;
+
+  /** The next table will probably hold as many as this one, if its keys had ended. */
+  private int nextGroups;
 
   private PartialAggregation(Spec spec, Setup setup) throws IOException {
     this.grouping = spec.grouping();
@@ -100,6 +108,14 @@ public final class PartialAggregation implements Sink {
     }
   }
 
+  @Override
+  public void keysEnded() {
+    if (table.size() >= LEAST_PASSED_GROUPS) {
+      draining = true;
+      nextGroups = Math.min(table.size(), MOST_EXPECTED_GROUPS);
+    }
+  }
+
   /** Now and then shows the next sink some groups, once there are enough to keep it busy. */
   private void rehearse() throws IOException {
     if (!merges
@@ -123,6 +139,10 @@ public final class PartialAggregation implements Sink {
       next.add(table.states(chosen));
     }
     table = new GroupTable(grouping);
+    if (nextGroups > 0) {
+      table.expect(nextGroups);
+      nextGroups = 0;
+    }
     draining = false;
     passed = 0;
     rows = 0;

@@ -55,10 +55,13 @@ public final class ExchangeSource implements Source {
     @Override
     public Source open(Setup setup) throws IOException {
       TaskContext context = setup.context();
-      Buckets own = new Buckets(bucketAt(context.start()), bucketAt(context.end()), buckets);
-      List<Contents> segments = Contents.of(context, 0);
       return new ExchangeSource(
-          types, setup, Read.of(segments, own), segments, context.start(), context.end());
+          types, setup, reads(context), Contents.of(context, 0), context.start(), context.end());
+    }
+
+    List<Read> reads(TaskContext context) {
+      Buckets own = new Buckets(bucketAt(context.start()), bucketAt(context.end()), buckets);
+      return Read.of(Contents.of(context, 0), own);
     }
 
     private int bucketAt(long position) {

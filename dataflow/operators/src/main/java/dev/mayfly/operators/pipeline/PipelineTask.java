@@ -134,6 +134,9 @@ public final class PipelineTask implements ResumableTask {
     if (batch.size() > 0) {
       parts.sink().add(batch);
     }
+    if (parts.source().endedItsKeys()) {
+      parts.sink().keysEnded();
+    }
     return true;
   }
 

@@ -20,6 +20,11 @@ public interface Source extends Operator {
     return false;
   }
 
+  /** Whether none of the keys that it has delivered will come again. It may be wrong. */
+  default boolean endedItsKeys() {
+    return false;
+  }
+
   /** What the planner ships for a source. */
   interface Spec extends Serializable {
     Source open(Setup setup) throws Exception;

@@ -46,10 +46,16 @@ public record Costs(
         1L << 30);
   }
 
-  /** The same with the share of the store that other jobs leave, at the rate that it has now. */
-  Costs under(Speeds now) {
-    double request = Math.max(perRequest, 1 / now.readsPerSecond()) / now.share();
-    return new Costs(perByte, perRow, perResult, request, latency, perStage, guessedBytes);
+  /** The same with this share of the store's request rate, and this part of a core. */
+  Costs sharing(double share, double cores) {
+    return new Costs(
+        perByte,
+        perRow / cores,
+        perResult / cores,
+        perRequest / share,
+        latency,
+        perStage,
+        guessedBytes);
   }
 
   /** What it takes one worker to read these rows into a table, or to write them. */

@@ -11,6 +11,7 @@ import dev.mayfly.operators.exchange.Diversion;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.Inlet;
+import dev.mayfly.operators.exchange.MergeSource;
 import dev.mayfly.operators.exchange.Read;
 import dev.mayfly.operators.exchange.Share;
 import dev.mayfly.operators.exchange.StoredSegment;
@@ -469,12 +470,18 @@ final class Exchanges {
    */
   private static TaskGraph.Stage merging(
       List<Type> types, int buckets, Shuffle again, Sink.Spec writer) {
-    Grouping grouping = again.grouping();
+    Source.Spec source =
+        shrinks(again)
+            ? new MergeSource.PartSpec(types, buckets)
+            : new ExchangeSource.PartSpec(types, buckets);
     return TaskGraph.Stage.merging(
         "merge early",
-        new PipelineTask(
-            new ExchangeSource.PartSpec(types, buckets), List.of(), sink(again, writer)),
-        new TaskGraph.Merging(buckets, grouping != null && !grouping.grows()));
+        new PipelineTask(source, List.of(), sink(again, writer)),
+        new TaskGraph.Merging(buckets, shrinks(again)));
+  }
+
+  private static boolean shrinks(Shuffle shuffle) {
+    return shuffle.grouping() != null && !shuffle.grouping().grows();
   }
 
   /**
@@ -497,9 +504,12 @@ final class Exchanges {
               ? stages.decide(() -> readings.foresee(current, step, readers))
               : Foreseen.NOTHING;
       // Every piece of a split merger would be one more segment for each reader to fetch from.
-      sent =
-          send(
-              listed(sent, reading, "merge").unsplittableOnceCut(), sent.shuffle(), step.buckets());
+      Flow mergers =
+          shrinks(sent.shuffle())
+              ? listed(new MergeSource.ListedSpec(sent.types()), sent, reading, "merge")
+                  .unsplittable()
+              : listed(sent, reading, "merge").unsplittableOnceCut();
+      sent = send(mergers, sent.shuffle(), step.buckets());
       if (foreseen.isKnown()) {
         return new Narrowed(sent, foreseen);
       }
@@ -513,8 +523,12 @@ final class Exchanges {
 
   /** A flow whose payloads list their reads, so that no task has to fetch the whole list. */
   private Flow listed(Sent sent, Reading reading, String verb) {
+    return listed(new ExchangeSource.Spec(sent.types(), 0, false), sent, reading, verb);
+  }
+
+  private Flow listed(Source.Spec source, Sent sent, Reading reading, String verb) {
     return new Flow(
-            new ExchangeSource.Spec(sent.types(), 0, false),
+            source,
             sent.types(),
             reading.ranges().size() * reading.groups(),
             () -> stages.measure(sent).tasks(reading.ranges(), reading.groups(), costs),

@@ -29,6 +29,9 @@ final class Levels {
   /** Encoding or decoding a byte of rows in memory takes this part of the time of sending one. */
   private static final int PACKING = 3;
 
+  /** Packed totals take this many times the usual cost of a row, with compiling and collecting. */
+  private static final double TOTALLING = 2;
+
   /** What a task asks of the store besides its reads: its payload, and a write or two. */
   private static final int REQUESTS_PER_TASK = 3;
 
@@ -67,6 +70,11 @@ final class Levels {
    */
   record Load(
       double segments, double coverage, int buckets, double bytes, double rows, double groups) {
+    /** How many times the usual cost its rows take. */
+    double dearness() {
+      return 2 * groups < rows ? TOTALLING : 1;
+    }
+
     /** The requests with which this many tasks would each read one range of buckets. */
     double reads(int ranges) {
       return segments + coverage * (ranges - 1);
@@ -160,7 +168,10 @@ final class Levels {
       // Rows that pack well still take their whole size in the processor, each time that they
       // spill.
       double spilling = Math.max(intake(load), readers.heldBytes() * costs.perByte() / PACKING);
-      double work = intake(load) + (handlings - 1) * spilling + load.groups() * costs.perResult();
+      double work =
+          intake(load)
+              + (handlings - 1) * spilling
+              + load.groups() * costs.perResult() * load.dearness();
       Step step =
           readers.table() == null || handlings > 1
               ? new Step(tasks, 1, 0, stage(tasks, share * work, reads, load.bytes()))
@@ -197,7 +208,7 @@ final class Levels {
 
   /** What it takes one worker to read all of it, or to write it. */
   private double intake(Load load) {
-    return costs.intake(load.bytes(), load.rows());
+    return costs.intake(load.bytes(), load.rows() * load.dearness());
   }
 
   /**

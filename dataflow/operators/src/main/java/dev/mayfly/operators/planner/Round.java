@@ -95,7 +95,7 @@ final class Round implements PlanningTask {
     Sizes sizes = new Sizes(job.scans(), job.tuning());
     // Only decisions that later rounds remember may depend on the load of the moment.
     Speeds speeds = context == null ? Speeds.CLOUD : context.speeds();
-    Costs loaded = context == null ? job.costs() : job.costs().under(speeds);
+    Costs loaded = job.costs().sharing(speeds.share(), history.size().cores());
     double storeRate = speeds.storeBytesPerSecond() * speeds.share();
     Levels levels = new Levels(loaded, sizes.slots(), taskMemory / OPERATOR_PARTS, storeRate);
     Exchanges exchanges =

@@ -37,6 +37,10 @@ final class Stages {
     History(WorkerSize size) {
       this.size = size;
     }
+
+    WorkerSize size() {
+      return size;
+    }
   }
 
   /** Ends a round. */

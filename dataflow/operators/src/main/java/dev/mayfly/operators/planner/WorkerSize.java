@@ -15,6 +15,8 @@ final class WorkerSize implements Serializable {
   /** A smaller function's share of a core leaves none to spare for compiling and saving. */
   private static final int SMALL_MB = 1024;
 
+  private static final double SMALL_CORES = SMALL_MB / 1769.0;
+
   /** Small workers start and end a job a few seconds more slowly, which only a long scan hides. */
   private static final double LEAST_SCAN_SECONDS = 20;
 
@@ -55,6 +57,16 @@ final class WorkerSize implements Serializable {
     return this;
   }
 
+  /** The part of a core that a short stage after the scans will have. */
+  double cores() {
+    return suitsSmall(0) ? SMALL_CORES : 1;
+  }
+
+  private boolean suitsSmall(double moreSeconds) {
+    return linkSeconds >= LEAST_SCAN_SECONDS
+        && otherSeconds + moreSeconds <= OTHER_WORK * linkSeconds;
+  }
+
   /**
    * A short stage stays on the scan's workers, since starting and warming others would take longer
    * than their cores save. Only an exchange that was measured has a weight to judge by.
@@ -62,9 +74,6 @@ final class WorkerSize implements Serializable {
   TaskGraph.Stage appliedTo(TaskGraph.Stage stage, boolean scans) {
     double weight = stage.tasks().stream().mapToDouble(task -> (double) task.weight()).sum();
     double seconds = weight * costs.perByte() / Math.clamp(stage.tasks().size(), 1, slots);
-    boolean small =
-        linkSeconds >= LEAST_SCAN_SECONDS
-            && otherSeconds + (scans ? 0 : seconds) <= OTHER_WORK * linkSeconds;
-    return small ? stage.withMemoryMb(SMALL_MB) : stage;
+    return suitsSmall(scans ? 0 : seconds) ? stage.withMemoryMb(SMALL_MB) : stage;
   }
 }

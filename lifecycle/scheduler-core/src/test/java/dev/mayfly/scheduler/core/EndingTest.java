@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What held up the ends of stages on thousands of workers, each cause by itself. */
@@ -151,6 +152,42 @@ class EndingTest {
       assertThat(rig.status(job).counts().grants()).isEqualTo(10 + backups);
       rig.workers.forEach(each -> each.silent |= each.working);
     }
+  }
+
+  @Test
+  void aTaskThatHasGotPastItsTroubleGetsAQuickRemedyEachTime() {
+    rig = new Rig(20);
+    rig.submit(ANA, scan(10, 1000));
+    rig.dial(10, 10);
+    rig.passSeconds(5);
+    ScriptedWorker holder = working().getFirst();
+    for (int fault = 0; fault < 4; fault++) {
+      holder.commit(Commit.Kind.PERIODIC, holder.position);
+      holder.silent = true;
+      int known = rig.workers.size();
+      passAndStartWorkers(4);
+      holder =
+          rig.workers.stream()
+              .skip(known)
+              .filter(each -> each.working && each.grant.getLease().getTask() == 0)
+              .findFirst()
+              .orElseThrow();
+      holder.positionsPerBeat = 10;
+      passAndStartWorkers(10);
+    }
+    assertThat(holder.working).isTrue();
+  }
+
+  @Test
+  void aNarrowStageAvoidsTheHostOnWhichAllTheLastTasksFinished() {
+    rig = new Rig(60);
+    rig.submit(ANA, stage(60), stage(10, 0));
+    List<ScriptedWorker> workers =
+        IntStream.range(0, 60).mapToObj(each -> rig.dial(each < 20 ? "h" + each : "slow")).toList();
+    workers.forEach(ScriptedWorker::finish);
+    rig.pass(Duration.ofMillis(100));
+
+    assertThat(workers.subList(20, 60)).filteredOn(each -> each.working).hasSize(1);
   }
 
   @Test

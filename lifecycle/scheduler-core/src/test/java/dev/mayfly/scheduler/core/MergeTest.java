@@ -13,15 +13,20 @@ import dev.mayfly.proto.MergeSpec;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PlanMerge;
 import dev.mayfly.proto.RollBack;
+import dev.mayfly.proto.SavedMerge;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.Writing;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.state.Merge;
+import dev.mayfly.scheduler.core.state.Stage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +39,6 @@ class MergeTest {
 
   private Rig rig = new Rig(WIDTH);
   private String job = "";
-  private long rowsOfASegment;
   private List<ScriptedWorker> scanners = List.of();
 
   private static StageSpec.Builder merging(boolean shrinks) {
@@ -53,11 +57,7 @@ class MergeTest {
   private String commit(ScriptedWorker worker, Commit.Kind kind, long bytes) {
     long at = kind == Commit.Kind.FINISHED ? worker.grant.getEnd() : worker.position;
     Commit.Builder commit = worker.prepare(kind, at);
-    ObjectRef segment =
-        commit.getCheckpoint().getSegments(0).toBuilder()
-            .setSize(bytes)
-            .setRows(rowsOfASegment)
-            .build();
+    ObjectRef segment = commit.getCheckpoint().getSegments(0).toBuilder().setSize(bytes).build();
     worker.working &= kind == Commit.Kind.PERIODIC;
     worker.send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().setSegments(0, segment)));
     return segment.getKey();
@@ -231,6 +231,61 @@ class MergeTest {
   }
 
   @Test
+  void aLongMergeThatLosesItsWorkerNearTheEndIsDroppedAndNotRunAgain() {
+    startAMerge();
+    ScriptedWorker merger = working(1).getFirst();
+    merger.positionsPerBeat = merger.grant.getEnd() / 90;
+    rig.passSeconds(30);
+    scanners.forEach(each -> each.positionsPerBeat = 0);
+    while (working(0).size() > 1) {
+      commit(working(0).getFirst(), Commit.Kind.FINISHED, 1);
+    }
+    ScriptedWorker last = working(0).getFirst();
+    last.position = last.grant.getEnd() - 1;
+    rig.passSeconds(1);
+    assertThat(mergeStates()).startsWith(SavedMerge.State.OPEN);
+
+    merger.die();
+    rig.passSeconds(1);
+    assertThat(mergeStates()).startsWith(SavedMerge.State.DROPPED);
+    assertThat(last.working).isTrue();
+  }
+
+  private List<SavedMerge.State> mergeStates() {
+    Stage scan = rig.core.state().activeJobs().iterator().next().stages().getFirst();
+    return Objects.requireNonNull(scan.merges()).all().stream().map(Merge::state).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void aLateTaskIsLeftAloneWhileAFullStoreTakesTheOthersSegments(boolean full, int cut) {
+    job = rig.submit(ANA, stage(WIDTH).setMinSplit(1), merging(false), stage(1, 0));
+    scanners = rig.dial(WIDTH, 5);
+    scanners.getLast().positionsPerBeat = 4;
+    rig.passSeconds(10);
+    allCommit(Commit.Kind.PERIODIC, 20 * MB);
+    if (full) {
+      rig.fillStore();
+    }
+    rig.passSeconds(9);
+
+    assertThat(scanners).filteredOn(ScriptedWorker::askedToCut).hasSize(cut);
+  }
+
+  @Test
+  void aMergeWritesBeforeTheTasksThatWait() {
+    startAMerge();
+    rig.fillStore();
+    working(0).forEach(each -> each.writing(Writing.State.WAITS, 0));
+    ScriptedWorker merger = working(1).getFirst();
+    merger.writing(Writing.State.WAITS, 0);
+    assertThat(merger.got(ToWorker.MessageCase.WRITE_NOW)).isFalse();
+
+    working(0).getFirst().writing(Writing.State.DONE, 0);
+    assertThat(merger.got(ToWorker.MessageCase.WRITE_NOW)).isTrue();
+  }
+
+  @Test
   void mergesThatNeverMoveAreNotPlannedAgainAndAgainAfterTheLastTask() {
     scan(WIDTH, true);
     for (int round = 0; round < 4; round++) {
@@ -316,15 +371,14 @@ class MergeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1GB, 10", "2GB, 5"})
+  @CsvSource({"1GB, 4", "2GB, 2"})
   void eachPartOfAMergeFitsItsWorker(String size, int parts) {
     rig = new Rig(WIDTH, List.of("worker=" + size));
     MergeSpec.Builder divisible = MergeSpec.newBuilder().setMostParts(256).setShrinks(true);
     job = rig.submit(ANA, stage(WIDTH), merging(true).setMerges(divisible), stage(1, 0));
     scanners = rig.dial(WIDTH, 1);
     rig.passSeconds(10);
-    rowsOfASegment = 5_000_000;
-    allCommit(Commit.Kind.PERIODIC, 15 * MB);
+    allCommit(Commit.Kind.PERIODIC, 24 * MB);
     rig.passSeconds(1);
 
     assertThat(rig.status(job).stages().get(1).tasks()).isEqualTo(parts);

@@ -5,6 +5,7 @@ import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.PartialAggregation;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.ExchangeWriter;
+import dev.mayfly.operators.exchange.MergeSource;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.proto.Blob;
@@ -25,7 +26,7 @@ import java.util.List;
 /**
  * Prints what the groups of some seconds of the main job's scan take in a segment, and what it
  * costs to merge twenty such. The task's memory follows the heap, so run it with a worker's
- * options.
+ * options. With {@code -DbySegment=true} a merge takes one segment after another.
  */
 public final class SegmentSizes {
   private static final long ROWS_PER_SECOND = 1_035_000;
@@ -48,7 +49,7 @@ public final class SegmentSizes {
       segments.addAll(sizes.scan(6 * each, 6));
     }
     for (int round = 0; round < 3; round++) {
-      sizes.merge(segments);
+      sizes.merge(segments, Boolean.getBoolean("bySegment"));
     }
   }
 
@@ -59,11 +60,15 @@ public final class SegmentSizes {
         grants.of(task, from * ROWS_PER_SECOND, (from + seconds) * ROWS_PER_SECOND));
   }
 
-  private void merge(List<ObjectRef> segments) throws Exception {
+  private void merge(List<ObjectRef> segments, boolean bySegment) throws Exception {
     Grouping states = SkewedClicks.TOTALS.ofStates();
     SegmentList.Builder list = SegmentList.newBuilder();
     segments.forEach(each -> list.addSegments(ListedSegment.newBuilder().setObject(each)));
-    PipelineTask task = task(new ExchangeSource.PartSpec(states.stateTypes(), BUCKETS), states);
+    Source.Spec source =
+        bySegment
+            ? new ExchangeSource.PartSpec(states.stateTypes(), BUCKETS)
+            : new MergeSource.PartSpec(states.stateTypes(), BUCKETS);
+    PipelineTask task = task(source, states);
     var _ =
         run(
             "a merge of " + segments.stream().mapToLong(ObjectRef::getRows).sum() + " rows",

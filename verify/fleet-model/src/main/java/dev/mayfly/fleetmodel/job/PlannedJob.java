@@ -6,6 +6,7 @@ import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.exchange.ExchangeSource;
+import dev.mayfly.operators.exchange.MergeSource;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.row.Closures;
 import dev.mayfly.proto.Blob;
@@ -128,7 +129,8 @@ public final class PlannedJob {
 
   private static boolean readsAnExchange(PipelineTask task) {
     return task.source() instanceof ExchangeSource.Spec
-        || task.source() instanceof ExchangeSource.PartSpec;
+        || task.source() instanceof MergeSource.ListedSpec
+        || task.source() instanceof MergeSource.PartSpec;
   }
 
   private List<StoredObject> listed(Grant grant, Blob list) throws IOException {

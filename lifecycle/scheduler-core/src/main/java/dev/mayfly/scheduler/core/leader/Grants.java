@@ -54,7 +54,7 @@ record Grants(
             .setHasSlack(hasSlack(task))
             .setFastestBytesPerSecond(writes.fastestBytesPerSecond())
             .setQuickestAnswerMs(context.quickestAnswerMs())
-            .setSpeeds(speedsFor(task))
+            .setSpeeds(speedsFor(task.job()))
             .setMayKeepFolders(true)
             .setWhole(!task.canBeCut())
             .setAlone(!task.canBeCut() && task.stage().taskCount() <= FEW_TASKS)
@@ -80,19 +80,12 @@ record Grants(
             && last.spec().getInputsList().contains(stage.index()));
   }
 
-  /**
-   * A task that is alone may be planning the next stages, so it hears the rate of reads that the
-   * store has shown.
-   */
-  private SpeedProfile.Builder speedsFor(Task task) {
-    Job job = task.job();
+  private SpeedProfile.Builder speedsFor(Job job) {
     ClusterSpeeds speeds = context.settings.speeds();
-    long shown = Math.max(1, Math.round(1 / writes.cost().perRead()));
-    boolean alone = task.stage().taskCount() == 1;
     return SpeedProfile.newBuilder()
         .setLinkBytesPerSecond(speeds.linkBytesPerSecond())
         .setStoreBytesPerSecond(speeds.storeBytesPerSecond())
-        .setReadsPerSecond(alone ? Math.toIntExact(shown) : speeds.readsPerSecond())
+        .setReadsPerSecond(speeds.readsPerSecond())
         .setWritesPerSecond(speeds.writesPerSecond())
         .setLatencyMs(speeds.latencyMs())
         .setShare(queue.shareOfCluster(job));

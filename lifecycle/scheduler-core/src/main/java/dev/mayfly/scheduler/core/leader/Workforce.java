@@ -159,6 +159,15 @@ final class Workforce {
     return wanted;
   }
 
+  /** The tasks of the stages that were planned from measured sizes and can't start yet. */
+  private int plannedAhead() {
+    return context.state.activeJobs().stream()
+        .flatMap(job -> job.stages().stream())
+        .filter(stage -> stage.startedAtMs() == 0 && stage.plannedAtRunTime())
+        .mapToInt(Stage::taskCount)
+        .sum();
+  }
+
   /**
    * Parked workers hold no slot, so that others start elsewhere. That at most doubles the fleet.
    */
@@ -187,6 +196,6 @@ final class Workforce {
     }
     spent.forEach(this::update);
     int retiring = retiringSoon.values().stream().mapToInt(Set::size).sum();
-    dismiss(placement.surplus(retiring, wantedByNextStages()), "there is no work");
+    dismiss(placement.surplus(retiring, wantedByNextStages(), plannedAhead()), "there is no work");
   }
 }

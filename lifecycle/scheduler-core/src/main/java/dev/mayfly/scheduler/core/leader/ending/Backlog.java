@@ -24,10 +24,18 @@ final class Backlog {
   private static final double PART_OF_THE_LINK = 0.85;
 
   /** What one core merges. With rows of a few bytes, that is the limit. */
-  private static final double ROWS_PER_SECOND = 7e6;
+  private static final double ROWS_PER_SECOND = 6e6;
+
+  /** What a merge's task can hold of its input, for each megabyte of its worker. */
+  private static final double BYTES_PER_MB = 125e3;
 
   /** Tasks that seem slower than this wait for a full store, which more parts would only fill. */
   private static final double SLOWEST_PACE = 0.8;
+
+  /** Unless they spend this part of their time on a core or in its queue. */
+  private static final double BUSY = 0.7;
+
+  private static final double SLOWEST_ON_A_FULL_HOST = 0.3;
 
   /** Tasks that could read this part of the store's bytes fill it, with their requests. */
   private static final double BYTES_AT_A_FULL_STORE = 0.6;
@@ -57,7 +65,6 @@ final class Backlog {
   final Watch merging;
   final Batches batches;
   final MergeTimes times;
-  final WorkerClass worker;
 
   /** More tasks than this would only wait for the store, or starve the stage. */
   final int most;
@@ -73,6 +80,7 @@ final class Backlog {
   final double horizon;
 
   private final Forecast source;
+  private final WorkerClass worker;
   private final ClusterSpeeds speeds;
   private final WriteAdmission writes;
   private final StoreCost cost;
@@ -103,14 +111,12 @@ final class Backlog {
     double byCore = ROWS_PER_SECOND * Math.min(1, worker.cores()) * batches.bytesPerRow();
     double byLink = PART_OF_THE_LINK * speeds.linkBytesPerSecond();
     double free = Math.min(1 / cost.perByte(), Math.min(byCore, byLink));
-    double seen = merging.pace.speed() > 0 ? merging.pace.speed() : free;
+    double taskRate = taskRate(free);
     long sinceEndMs = Math.max(0, context.wallMs() - source.stage.lastEndedAtMs());
     double waited = source.allFinished() ? (double) sinceEndMs / 1000 : 0;
-    times =
-        new MergeTimes(
-            batches, Math.clamp(seen, SLOWEST_PACE * free, free), waited, context.nowMs());
+    times = new MergeTimes(batches, taskRate, waited, context.nowMs());
     int byFleet = Math.max(slots / 4, slots - source.stage.leases().size());
-    double byStore = Math.ceil(BYTES_AT_A_FULL_STORE / cost.perByte() / free) + 1;
+    double byStore = Math.ceil(BYTES_AT_A_FULL_STORE / cost.perByte() / taskRate) + 1;
     most = (int) Math.max(1, Math.min(byFleet, byStore));
     open = merges.open().stream().map(merge -> times.of(merge, executors)).toList();
     unread = open.stream().mapToDouble(Work::unread).sum();
@@ -128,11 +134,27 @@ final class Backlog {
             batches.mergedBytes());
   }
 
+  /** What a merge's task reads in a second, if that is at most {@code free}. */
+  private double taskRate(double free) {
+    double[] busy =
+        merging.roster.sample().stream()
+            .mapToDouble(each -> each.effort.busy())
+            .filter(each -> !Double.isNaN(each))
+            .sorted()
+            .toArray();
+    if (busy.length > 0) {
+      merging.boundByCores = busy[busy.length / 2] >= BUSY;
+    }
+    double seen = merging.pace.speed() > 0 ? merging.pace.speed() : free;
+    double slowest = merging.boundByCores ? SLOWEST_ON_A_FULL_HOST : SLOWEST_PACE;
+    return Math.clamp(seen, slowest * free, free);
+  }
+
   /** What the store has to do for the saves that were asked for, and for the open merges. */
   private double secondsUnderWay() {
     double seconds = 0;
     for (Work work : open) {
-      double reads = work.parts() * work.inputs() * work.unread() / Math.max(1, work.bytes());
+      double reads = work.parts() * work.unreadInputs();
       double output = batches.outputOf(work.bytes());
       seconds +=
           cost.toWrite(work.parts(), output)
@@ -190,8 +212,8 @@ final class Backlog {
   /** For the segments of the stage's own tasks. */
   MergeShapes shapesOfFresh() {
     return shapes(
-        batches.fresh.size() + source.running,
-        (double) Batches.bytesOf(batches.fresh) + bytesToCome);
+        batches.fresh.size() + source.running + open.stream().mapToDouble(Work::unreadInputs).sum(),
+        (double) Batches.bytesOf(batches.fresh) + bytesToCome + unread);
   }
 
   /** For those that merges write. */
@@ -208,6 +230,7 @@ final class Backlog {
         segments,
         bytes,
         times.taskRate(),
+        BYTES_PER_MB * worker.memoryMb(),
         batches.outputOf(bytes),
         horizon,
         store.work(),

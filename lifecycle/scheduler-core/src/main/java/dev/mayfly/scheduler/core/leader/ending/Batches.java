@@ -51,9 +51,8 @@ final class Batches {
    * @param readable the bytes that merges can read before the stage ends
    * @param sure the most bytes that may be left unmerged, should the store be slow
    * @param tooMany whether the stage's readers would need a level of mergers anyway
-   * @param tableRows the groups that one task can hold
    */
-  record Terms(double readable, double sure, boolean tooMany, double tableRows) {}
+  record Terms(double readable, double sure, boolean tooMany) {}
 
   /** The free segments that no batch has taken, oldest first, by who wrote them. */
   final Deque<ObjectRef> fresh = new ArrayDeque<>();
@@ -72,7 +71,6 @@ final class Batches {
 
   private long writtenRows;
   private int writtenSegments;
-  private long outputRows;
 
   /** What the last merge wrote, or a guess. */
   private long outputBytes = 16 << 20;
@@ -92,9 +90,8 @@ final class Batches {
         merge.outputs().forEach(each -> spans.put(each.getKey(), 1.0 / merge.tasks().size()));
         outputBytes = bytesOf(merge.outputs());
         largestOutputBytes = Math.max(largestOutputBytes, outputBytes);
-        outputRows = rowsOf(merge.outputs());
         writtenBytes -= outputBytes;
-        writtenRows -= outputRows;
+        writtenRows -= rowsOf(merge.outputs());
         writtenSegments -= merge.outputs().size();
         countWritten(merge.inputs());
         double enough = countOf(merge.inputs()) < LEAST_SEGMENTS ? SHRINKING_OF_FEW : SHRINKING;
@@ -156,14 +153,6 @@ final class Batches {
         : Double.POSITIVE_INFINITY;
   }
 
-  /** How many rows a merge of these segments must hold in order to shrink them. */
-  double rowsToHold(List<ObjectRef> batch) {
-    if (!shrinks) {
-      return 0;
-    }
-    return done == 0 ? (double) rowsOf(batch) / SHRINKING : (double) outputRows;
-  }
-
   /** What a merge of so many bytes will probably write. */
   double outputOf(double bytes) {
     return shrinks ? Math.min(bytes, (double) outputBytes) : bytes;
@@ -212,7 +201,6 @@ final class Batches {
     double enough = Math.max(least, shapes.bestBytes());
     double bytes = 0;
     double count = 0;
-    double rows = 0;
     boolean full = false;
     for (Iterator<ObjectRef> each = offered.iterator(); each.hasNext(); ) {
       ObjectRef segment = each.next();
@@ -227,11 +215,7 @@ final class Batches {
       batch.add(segment);
       bytes += (double) segment.getSize();
       count += spanOf(segment);
-      rows += (double) segment.getRows();
-      // Parts that are added only to hold its groups would multiply its requests.
-      boolean fillsATable = onTrial() && rows >= SHRINKING * terms.tableRows();
-      full = fillsATable && count >= LEAST_SEGMENTS;
-      full |= bytes >= enough && Math.round(count) >= FEWEST_SEGMENTS;
+      full = bytes >= enough && Math.round(count) >= FEWEST_SEGMENTS;
     }
     // With a quick store, the sooner the trial is over the better.
     boolean trialIsUrgent = onTrial() && Double.isInfinite(terms.sure());

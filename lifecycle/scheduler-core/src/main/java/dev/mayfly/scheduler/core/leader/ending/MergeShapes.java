@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.leader.sharing.StoreCost;
  * @param segments how many of this kind are left to merge, with those that are still to come
  * @param bytes in all of those
  * @param taskRate the bytes that one part reads in a second
+ * @param partBytes the most that one part can hold. With more, it may pass groups on several times
  * @param outputBytes what a merge writes
  * @param horizon the seconds until the store has passed on the last of the stage's segments
  * @param busy how many of those the store will be busy for
@@ -18,6 +19,7 @@ record MergeShapes(
     double segments,
     double bytes,
     double taskRate,
+    double partBytes,
     double outputBytes,
     double horizon,
     double busy,
@@ -63,14 +65,16 @@ record MergeShapes(
     return Math.clamp(parts, 1, mostParts) * ofAPart;
   }
 
-  /** The parts for a merge that reads so many bytes. */
-  double partsFor(double read) {
+  /** The parts for a merge that reads so many bytes, where {@code slots} can run at once. */
+  int partsFor(double read, int slots) {
     double alone = (read + Math.min(read, outputBytes)) / taskRate;
     // If all segments were read so, their requests should take no longer than a part does.
     double byRequests = Math.sqrt(alone / cost.perRead() / Math.max(1, segments));
-    return Math.rint(
+    double byTime =
         isPressed()
             ? Math.min(alone / SHORTEST_SECONDS, byRequests)
-            : Math.min(alone / seconds(), SPARE_REQUESTS * byRequests));
+            : Math.min(alone / seconds(), SPARE_REQUESTS * byRequests);
+    long byMemory = Math.round(read / partBytes + 1 / 3.0);
+    return Math.clamp(Math.max(byMemory, Math.min(slots, Math.round(byTime))), 1, mostParts);
   }
 }

@@ -36,7 +36,11 @@ record MergeTimes(Batches batches, double taskRate, double waited, long nowMs) {
       double bytes,
       double unread,
       int reading,
-      double seconds) {}
+      double seconds) {
+    double unreadInputs() {
+      return inputs * unread / Math.max(1, bytes);
+    }
+  }
 
   Work of(List<ObjectRef> batch, int parts) {
     double bytes = (double) Batches.bytesOf(batch);
@@ -66,8 +70,8 @@ record MergeTimes(Batches batches, double taskRate, double waited, long nowMs) {
       } else {
         double age = (double) (nowMs - attempt.startedAtMs) / 1000;
         double toRead = secondsToRead(attempt, age);
-        // The wait so far counts against it, so one that falls behind costs at most what it saves.
-        double awaited = Math.min(age, waited);
+        // Late in its life the wait counts against it, so it costs about what it saves at most.
+        double awaited = Math.clamp(age - usual / 2, 0, waited);
         unread += task.weightOf(task.end() - attempt.headway.position());
         reading += toRead > 0 ? 1 : 0;
         double toWrite = toRead > 0 ? writing : writing / 2;

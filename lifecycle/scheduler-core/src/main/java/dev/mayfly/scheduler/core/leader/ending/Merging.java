@@ -24,14 +24,8 @@ import java.util.stream.Stream;
  * log is slow it may repeat a record, which is refused.
  */
 record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) implements Estimator {
-  /** A worker's table holds this many groups of about 100 bytes for each of its megabytes. */
-  private static final double ROWS_PER_MB = 4000;
-
   /** What a slot loses if its task gives way to a merge: a checkpoint, and two starts. */
   private static final double YIELD_SECONDS = 1.5;
-
-  /** The count of groups is a guess, so a table may be this much too small. */
-  private static final double TABLE_TO_SPARE = 0.2;
 
   /** No merge is planned once a stage has waited this many times what its readers would take. */
   private static final int LONGEST_WAIT = 4;
@@ -171,14 +165,13 @@ record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) impleme
           new Batches.Terms(
               backlog.rate() * backlog.horizon,
               sureToMove(stage, backlog),
-              batches.left() + tasks > few,
-              ROWS_PER_MB * backlog.worker.memoryMb());
+              batches.left() + tasks > few);
       Batches.Batch next = batches.next(ofFresh, ofMerged, terms).orElse(null);
       if (next == null) {
         break;
       }
       List<ObjectRef> batch = next.segments();
-      int parts = partsOf(next, backlog);
+      int parts = next.shapes().partsFor((double) Batches.bytesOf(batch), backlog.most);
       possible.add(
           new Planned(
               planOf(batch, parts, backlog.merges.stage()), backlog.times.of(batch, parts)));
@@ -208,15 +201,6 @@ record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) impleme
         .setParts(parts)
         .addAllInputs(batch.stream().map(ObjectRef::getKey).toList())
         .build();
-  }
-
-  private static int partsOf(Batches.Batch batch, Backlog backlog) {
-    double byTime = batch.shapes().partsFor((double) Batches.bytesOf(batch.segments()));
-    // A task whose table fills passes its groups on several times, and the merge gains nothing.
-    double byMemory =
-        backlog.batches.rowsToHold(batch.segments()) / ROWS_PER_MB / backlog.worker.memoryMb();
-    double wanted = Math.max(byMemory - TABLE_TO_SPARE, Math.min(backlog.most, byTime));
-    return Math.clamp((long) Math.ceil(wanted), 1, batch.shapes().mostParts());
   }
 
   /** The task that is furthest ahead gives up its slot, since it would idle at the end. */

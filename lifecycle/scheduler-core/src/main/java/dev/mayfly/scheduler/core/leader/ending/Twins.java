@@ -5,6 +5,7 @@ import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.leader.sharing.StoreCost;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
@@ -76,9 +77,11 @@ record Twins(
             ? (stage.tally(Tally.STORAGE_READS) + stage.tally(Tally.STORAGE_WRITES))
                 / stage.finishedCount()
             : listed + stage.inputs().stream().mapToInt(Stage::taskCount).sum();
+    StoreCost cost = writes.cost();
+    double perRead =
+        Math.max(cost.perRead(), 1 / BURST_PACE / context.settings.speeds().readsPerSecond());
     double seconds =
-        (double) requests / BURST_PACE / context.settings.speeds().readsPerSecond()
-            + (readsAnExchange(stage) ? bytesOf(task) : 0) / writes.storeBytesPerSecond();
+        (double) requests * perRead + (readsAnExchange(stage) ? bytesOf(task) : 0) * cost.perByte();
     return stage.taskCount() == 1 ? 0 : seconds;
   }
 

@@ -18,6 +18,9 @@ final class Watch {
   /** In a merging stage, the tasks that have had to start again. */
   final Set<Task> restarted = new HashSet<>();
 
+  /** In a merging stage, whether cores were last seen to set its pace, and not the store. */
+  boolean boundByCores;
+
   long reviewedAtMs;
 
   Watch(Stage stage, int slots, Lapses lapses) {

@@ -15,6 +15,9 @@ public final class RecentEffort {
 
   private final long startedAtMs;
   private @Nullable Sample opening;
+  private @Nullable Sample first;
+  private long starvedAtFirstMs;
+  private double busy = Double.NaN;
   private double cores;
   private long positionsPerSecond;
 
@@ -24,6 +27,14 @@ public final class RecentEffort {
 
   void observe(Heartbeat heartbeat, long nowMs) {
     Sample now = new Sample(nowMs, heartbeat.getProcessorMs(), heartbeat.getPosition());
+    if (first == null) {
+      first = now;
+      starvedAtFirstMs = heartbeat.getStarvedMs();
+    } else if (nowMs > first.atMs()) {
+      long ranMs = now.processorMs() - first.processorMs();
+      long starvedMs = heartbeat.getStarvedMs() - starvedAtFirstMs;
+      busy = (double) (ranMs + starvedMs) / (double) (nowMs - first.atMs());
+    }
     if (opening == null) {
       opening = nowMs - startedAtMs >= WARM_UP_MS ? now : null;
     } else if (nowMs - opening.atMs() >= WINDOW_MS) {
@@ -38,6 +49,11 @@ public final class RecentEffort {
   /** Zero until it has been watched for long enough. */
   public double cores() {
     return cores;
+  }
+
+  /** The part of its life in which it had a core or waited for one. At first it is NaN. */
+  public double busy() {
+    return busy;
   }
 
   public long positionsPerSecond() {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,16 @@ import org.jspecify.annotations.Nullable;
 public final class Placement {
   /** How many idle executors to look through for one on a better host. */
   private static final int HOST_SEARCH = 32;
+
+  /** The same for a narrow stage. The newest finished last, so they crowd the slowest hosts. */
+  private static final int WIDE_HOST_SEARCH = 512;
+
+  // Each outweighs any number of busy workers on a host.
+  private static final long SUSPECT = 1L << 32;
+  private static final long SILENT = 2 * SUSPECT;
+
+  /** A worker waits this many idle timeouts for a stage that has been planned from measures. */
+  private static final int TIMEOUTS_FOR_A_PLANNED_STAGE = 15;
 
   /** A worker waits this many idle timeouts for its job's next stage. */
   private static final int TIMEOUTS_BETWEEN_STAGES = 5;
@@ -288,13 +300,29 @@ public final class Placement {
   /** Workers on one host share its network, so a narrow stage is spread over the hosts. */
   private Optional<Executor> executorFor(Task task, SequencedSet<Executor> candidates) {
     String suspect = suspectFor(task);
-    return suitable(candidates, task.job())
-        .limit(HOST_SEARCH)
-        .min(
-            // An idle worker may be frozen or cut off too, and would then cost its task a backup.
-            Comparator.comparing((Executor each) -> each.silenceMs() > 0)
-                .thenComparing(each -> each.host().equals(suspect))
-                .thenComparingInt(each -> busy.getOrDefault(each.host(), Set.of()).size()));
+    // An idle worker may be frozen or cut off too, and would then cost its task a backup.
+    ToLongFunction<Executor> drawback =
+        each ->
+            (each.silenceMs() > 0 ? SILENT : 0)
+                + (each.host().equals(suspect) ? SUSPECT : 0)
+                + busy.getOrDefault(each.host(), Set.of()).size();
+    boolean narrow = task.merge() != null || task.stage().taskCount() <= WIDE_HOST_SEARCH;
+    Iterator<Executor> newestFirst = candidates.reversed().iterator();
+    Executor best = null;
+    long least = Long.MAX_VALUE;
+    for (int left = narrow ? WIDE_HOST_SEARCH : HOST_SEARCH;
+        left > 0 && least > 0 && newestFirst.hasNext(); ) {
+      Executor each = newestFirst.next();
+      if (hosts.suits(each.host(), task.job())) {
+        left--;
+        long own = drawback.applyAsLong(each);
+        if (own < least) {
+          best = each;
+          least = own;
+        }
+      }
+    }
+    return Optional.ofNullable(best);
   }
 
   /**
@@ -331,14 +359,16 @@ public final class Placement {
   /**
    * Returns the executors that have been idle for too long, beyond those to be kept in reserve.
    * Those that are {@code wantedSoon} may idle for longer, since a new worker would start late and
-   * run slowly. One whose last commit is not yet durable stays: it may have to repeat it to the
-   * next leader.
+   * run slowly, and longer still those for which tasks are {@code planned}. One whose last commit
+   * is not yet durable stays: it may have to repeat it to the next leader.
    */
-  public List<Executor> surplus(int reserve, int wantedSoon) {
+  public List<Executor> surplus(int reserve, int wantedSoon, int planned) {
     List.copyOf(parked).forEach(this::update);
     long timeoutMs = context.settings.idleTimeout().toMillis();
-    long overdue = idle.idleBy(context.nowMs() - TIMEOUTS_BETWEEN_STAGES * timeoutMs).count();
-
+    long overdue =
+        Math.max(
+            Math.min(idleFor(TIMEOUTS_BETWEEN_STAGES * timeoutMs), idle.size() - planned),
+            idleFor(TIMEOUTS_FOR_A_PLANNED_STAGE * timeoutMs));
     long spare =
         Math.min(idle.size() - reserve - standby, Math.max(overdue, idle.size() - wantedSoon));
     Set<Executor> awaited = spare > 0 ? committers.awaited() : Set.of();
@@ -350,6 +380,10 @@ public final class Placement {
             unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
         .filter(executor -> !executor.engaged())
         .toList();
+  }
+
+  private long idleFor(long millis) {
+    return idle.idleBy(context.nowMs() - millis).count();
   }
 
   public void jobEnded(Job job) {

@@ -10,16 +10,19 @@ public record StoreCost(double perWrite, double perRead, double perByte) {
   /** A store that is short of bytes may have requests to spare, so they can't be much dearer. */
   private static final double MOST_TIMES_THE_DECLARED = 2.5;
 
+  /** Reads come in bursts, which get less than the declared rate. */
+  private static final double BURST = 1.6;
+
   /** A store that has never been full. */
   static StoreCost of(ClusterSpeeds declared) {
-    return new StoreCost(1.0 / declared.writesPerSecond(), 1.0 / declared.readsPerSecond(), 0);
+    return new StoreCost(1.0 / declared.writesPerSecond(), BURST / declared.readsPerSecond(), 0);
   }
 
   /** The same store, which took at most so many writes and bytes in a second when it was full. */
   StoreCost filledBy(double writes, double bytes) {
     double perRequest = BYTES_FOR_A_REQUEST / (bytes + writes * BYTES_FOR_A_REQUEST);
     double write = Math.min(perRequest, MOST_TIMES_THE_DECLARED * perWrite);
-    double read = Math.min(perRequest, MOST_TIMES_THE_DECLARED * perRead);
+    double read = Math.min(perRequest, MOST_TIMES_THE_DECLARED * perRead / BURST);
     return new StoreCost(
         Math.max(perWrite, write), Math.max(perRead, read), (1 - writes * write) / bytes);
   }

@@ -2,7 +2,6 @@ package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.Writing;
-import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -29,8 +28,11 @@ public final class WriteAdmission {
   /** A write that so many rounds have passed is not waiting for its share. */
   private static final int ROUNDS = 6;
 
-  /** Several tasks each read a part of it, and a burst gets only about half of the store's rate. */
-  private static final double READS_FOR_A_SEGMENT = 7;
+  /** By the parts of a merge, and its share of the reads of what that writes. */
+  private static final double READS_FOR_A_SEGMENT = 6;
+
+  /** Hosts that are short of cores also make runs of slow writes, but none that take this long. */
+  private static final double OVERLOADED_SECONDS = 0.8;
 
   private final LeaderContext context;
   private final WriteLimit limit = new WriteLimit();
@@ -44,6 +46,9 @@ public final class WriteAdmission {
   private double round;
 
   private long fullAtMs;
+
+  /** Whether writers have had to wait for the store since it was first found full. */
+  private boolean overloaded;
 
   public WriteAdmission(LeaderContext context) {
     this.context = context;
@@ -74,6 +79,7 @@ public final class WriteAdmission {
           && seconds > 0
           && limit.turnEnded((double) writing.getBytes(), seconds, writers.size())) {
         fullAtMs = context.nowMs();
+        overloaded |= limit.usualSeconds() + longestWaitSeconds() >= OVERLOADED_SECONDS;
       }
       round += writing.getBytes() > 0 ? 1.0 / Math.max(1, writers.size()) : 0;
       ended(attempt);
@@ -82,7 +88,9 @@ public final class WriteAdmission {
 
   /** A checkpoint has come with these new segments. Small ones took no turn. */
   public void committed(List<ObjectRef> segments) {
-    segments.forEach(each -> throughput.add((double) each.getSize(), context.nowMs()));
+    segments.stream()
+        .filter(each -> each.getContent().isEmpty())
+        .forEach(each -> throughput.add((double) each.getSize(), context.nowMs()));
   }
 
   /** The speed of the fastest turn so far, which shows what links and the store can do. */
@@ -90,15 +98,10 @@ public final class WriteAdmission {
     return (long) limit.fastest();
   }
 
-  /** What the store took in a second when it was last full, or infinity if not lately. */
-  public double storeBytesPerSecond() {
-    return limit.capacity();
-  }
-
   /** What requests and bytes take of the store's time. */
   public StoreCost cost() {
     StoreCost declared = StoreCost.of(context.settings.speeds());
-    if (Double.isInfinite(limit.capacity())) {
+    if (!overloaded || Double.isInfinite(limit.capacity())) {
       return declared;
     }
     Throughput.Rate most = throughput.atLeast(new Throughput.Rate(0, limit.capacity()));
@@ -112,10 +115,7 @@ public final class WriteAdmission {
 
   /** What the store takes for a segment of this size, to write it and to read it. */
   public double storeSecondsForASegment(double bytes) {
-    ClusterSpeeds speeds = context.settings.speeds();
-    return 2 * bytes / limit.capacity()
-        + 1.0 / speeds.writesPerSecond()
-        + READS_FOR_A_SEGMENT / speeds.readsPerSecond();
+    return cost().toWrite(1, bytes) + cost().toRead(READS_FOR_A_SEGMENT, bytes);
   }
 
   /** For how long the first in line has waited for its turn, or zero if nobody waits. */
@@ -141,6 +141,7 @@ public final class WriteAdmission {
     writers.values().removeIf(turn -> !turn.proxy().responsive());
     if (context.since(fullAtMs) > context.settings.workerLifetime().toMillis()) {
       limit.forgetCapacity();
+      overloaded = false;
     }
     admit();
   }

@@ -48,6 +48,10 @@ final class WriteLimit {
     return usualBytes;
   }
 
+  double usualSeconds() {
+    return usualSeconds;
+  }
+
   /** Of the last few turns, or zero if there has been none. */
   long usualBytesPerSecond() {
     return usualSeconds == 0 ? 0 : (long) (usualBytes / usualSeconds);
