@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,12 @@ final class BucketState extends RememberedListings {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final int MOST_ROUNDS = 50;
   private static final int MOST_RUNS = 10;
+
+  /**
+   * A plan that reads only the catalog's tables needs no stamp and no journal, which cost three
+   * trips. Only a process's first plan is slow enough to hide them, and so asks in case it does.
+   */
+  private static final AtomicBoolean COLD = new AtomicBoolean(true);
 
   /** Work that only reads. It may run several times. */
   interface Reading<T> {
@@ -59,13 +66,22 @@ final class BucketState extends RememberedListings {
   private final FutureTask<Start> start;
   private final Map<String, Watch> watches = new ConcurrentHashMap<>();
   private final Map<String, BucketState> others = new ConcurrentHashMap<>();
+  private final AtomicBoolean begun = new AtomicBoolean();
   private volatile boolean missedAnObject;
 
-  private BucketState(ObjectStore store) {
+  private BucketState(ObjectStore store, boolean atOnce) {
     super(store);
     journal = new PutJournal(store);
     start = new FutureTask<>(() -> new Start(Stamp.take(store), journal.view()));
-    Threads.start(start);
+    if (atOnce) {
+      begin();
+    }
+  }
+
+  private void begin() {
+    if (begun.compareAndSet(false, true)) {
+      Threads.start(start);
+    }
   }
 
   /**
@@ -79,10 +95,11 @@ final class BucketState extends RememberedListings {
       return work.from(shared);
     }
     for (int readings = 0; readings < Stamp.MOST_READINGS; readings++) {
-      BucketState snapshot = new BucketState(store);
+      boolean atOnce = readings > 0 || COLD.getAndSet(false);
+      BucketState snapshot = new BucketState(store, atOnce);
       HeldResult<T> attempt = HeldResult.of(() -> snapshot.runUntilSettled(work));
       if ((snapshot.extent() == 0 && !snapshot.missedAnObject)
-          || snapshot.started().stamp().stands()) {
+          || ((atOnce || !snapshot.missedAnObject) && snapshot.started().stamp().stands())) {
         return attempt.get();
       }
     }
@@ -150,10 +167,13 @@ final class BucketState extends RememberedListings {
   @Override
   public ObjectStore bucket(String name) {
     ObjectStore other = behind.bucket(name);
-    return other.equals(behind) ? this : others.computeIfAbsent(name, _ -> new BucketState(other));
+    return other.equals(behind)
+        ? this
+        : others.computeIfAbsent(name, _ -> new BucketState(other, true));
   }
 
   private Start started() throws IOException {
+    begin();
     try {
       return start.get();
     } catch (InterruptedException e) {

@@ -56,12 +56,31 @@ class CommittersTest {
 
   @Test
   void aSmallWriteStartsOnAWorkerThatHasCommitted() {
-    tables.insert("t", 1);
+    tables.define(ANA, creation("other"));
+    tables.insert("other", 1);
     ScriptedWorker committer = rig.workers.getFirst();
     rig.dial(3, 0);
 
     assertThat(tables.workerOf(insertion(1))).isSameAs(committer);
     assertThat(committer.grant.hasCommitAhead()).isTrue();
+  }
+
+  @Test
+  void aBusyTablesCommitsStayWithTheWorkerThatKnowsItsMetadata() {
+    tables.insert("t", 1);
+    ScriptedWorker committer = rig.workers.getFirst();
+    tables.define(ANA, creation("other"));
+
+    String holder = tables.query(tables.entry("t"));
+    rig.dial();
+    tables.insert("other", 1);
+    tables.workerOf(holder).finish();
+
+    String job = insertion(1);
+    assertThat(tables.workerOf(job)).isNotSameAs(committer);
+    tables.workerOf(job).finish();
+
+    assertThat(tables.workerOf(job)).isSameAs(committer);
   }
 
   @Test

@@ -125,6 +125,10 @@ final class Activity {
     reads.addAndGet(wasted.reads.getAndSet(0));
   }
 
+  void payForARead() {
+    reads.incrementAndGet();
+  }
+
   void wrote() {
     delay.requested();
     writes.incrementAndGet();

@@ -79,8 +79,8 @@ final class Reads {
 
   private boolean severalInputs;
 
-  /** For a commit stage, what its worker has read ahead. */
-  volatile @Nullable CommitPreparation prepared;
+  /** Only for a commit stage. */
+  volatile @Nullable CommitReads metadata;
 
   Reads(ObjectStore store, String jobFolder, Activity activity, LogSpace log) {
     this.log = log;
@@ -91,14 +91,29 @@ final class Reads {
 
   InputStream open(InputFile file, long offset, long length) throws IOException {
     noteInput(file);
-    CommitPreparation ahead = prepared;
-    byte[] bytes =
-        ahead == null || offset > 0 || length < file.size() ? null : ahead.take(file, activity);
-    if (bytes != null) {
-      return new ByteArrayInputStream(bytes);
+    CommitReads spared = metadata;
+    if (spared != null
+        && offset == 0
+        && length == file.size()
+        && length <= KnownFiles.MOST_BYTES
+        && file.etag().isEmpty()) {
+      return new ByteArrayInputStream(spared.read(file, this::whole));
     }
     var _ = blockBytes(file);
     return inputs.read(file, offset, length);
+  }
+
+  byte[] whole(InputFile file) throws IOException {
+    var _ = blockBytes(file);
+    try (InputStream in = inputs.read(file, 0, file.size())) {
+      return in.readAllBytes();
+    }
+  }
+
+  /** The same, on another attempt's bill. */
+  byte[] readFor(InputFile file, Activity payer) throws IOException {
+    payer.payForARead();
+    return whole(file);
   }
 
   /** Also tells the store of the file's size. */

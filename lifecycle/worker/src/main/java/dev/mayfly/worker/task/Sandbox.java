@@ -1,6 +1,7 @@
 package dev.mayfly.worker.task;
 
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.proto.CommitAhead;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.storage.ObjectStore;
 import java.nio.file.Path;
@@ -19,13 +20,15 @@ public final class Sandbox implements AutoCloseable {
   private final ObjectStore store;
   private final long heap;
   private final BlobCache blobs;
+  private final KnownFiles known;
   private final JobClasses classes;
   private volatile ThreadPoolExecutor transfers = newTransfers();
   private volatile Duration lifetime = TaskContext.UNLIMITED;
   private volatile String bundledJob = "";
   private @Nullable WarmStage stage;
   private @Nullable NextInput next;
-  private @Nullable CommitPreparation preparation;
+  private @Nullable CommitReads prepared;
+  private CommitAhead hint = CommitAhead.getDefaultInstance();
   private volatile boolean committer;
 
   /**
@@ -39,6 +42,7 @@ public final class Sandbox implements AutoCloseable {
     this.store = store;
     this.heap = heap;
     blobs = new BlobCache(heap / 24);
+    known = new KnownFiles(heap / 100);
     classes = new JobClasses(engine, scratch);
   }
 
@@ -135,31 +139,36 @@ public final class Sandbox implements AutoCloseable {
     return committer;
   }
 
-  /** Begins what the grant asks for, unless that is under way. */
+  /** Begins what the grant asks for, unless that is under way. Its attempt pays for the reads. */
   synchronized void prepareForCommit(Grant grant, Activity payer) {
-    if (preparation == null || !preparation.isAskedBy(grant)) {
-      endPreparation();
-      preparation = new CommitPreparation(this, grant, /* rehearses= */ !committer, payer);
-      committer = true;
+    CommitReads before = prepared;
+    CommitReads own = readsOf(grant);
+    if (own.equals(before) && grant.getCommitAhead().equals(hint)) {
+      return;
     }
+    hint = grant.getCommitAhead();
+    prepared = own;
+    Intake intake = new Intake(this, grant);
+    own.prepare(hint, /* rehearses= */ !committer, file -> intake.reads.readFor(file, payer));
+    committer = true;
   }
 
-  /** Returns what has been read for this commit stage, if anything. */
-  synchronized @Nullable CommitPreparation beginCommit(Grant grant) {
+  /** Returns what has been read for this commit stage, which may be nothing. */
+  synchronized CommitReads beginCommit(Grant grant) {
     committer = true;
-    CommitPreparation own = preparation;
-    if (own == null || !own.isForJobOf(grant)) {
-      return null;
-    }
-    endPreparation();
+    CommitReads own = readsOf(grant);
+    prepared = own.equals(prepared) ? null : prepared;
+    own.begin();
     return own;
   }
 
-  private void endPreparation() {
-    if (preparation != null) {
-      preparation.beginNoMore();
-      preparation = null;
-    }
+  private CommitReads readsOf(Grant grant) {
+    String job = grant.getLease().getJob();
+    return prepared != null && prepared.job.equals(job) ? prepared : new CommitReads(job, known);
+  }
+
+  KnownFiles known() {
+    return known;
   }
 
   synchronized void expect(NextInput input) {

@@ -111,7 +111,8 @@ public final class TaskAttempt implements AutoCloseable {
     task = (ResumableTask) Objects.requireNonNull(Closures.deserialize(codeBytes, loader));
     if (task instanceof CommitTask commit) {
       commit.baseOn(StagedCommits.basesOf(grant));
-      reads.prepared = sandbox.beginCommit(grant);
+      reads.metadata = sandbox.beginCommit(grant);
+      writes.beginCommit();
     }
     Optional<DataInputStream> saved =
         grant.hasHead()
@@ -173,6 +174,9 @@ public final class TaskAttempt implements AutoCloseable {
   public boolean step() throws Exception {
     activity.checkLive();
     boolean more = Objects.requireNonNull(task).step();
+    CommitReads metadata = reads.metadata;
+    // A commit stage is one step, and nothing will name what its first run has written.
+    more |= metadata != null && !metadata.confirm(reads::whole);
     findings.write(writes);
     activity.stepped();
     if (more) {

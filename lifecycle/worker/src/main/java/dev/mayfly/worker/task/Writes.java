@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
@@ -39,6 +40,9 @@ final class Writes {
 
   /** An object up to this size needs no turn. Its time is mostly that of any request. */
   private static final int FREE_BYTES = 1 << 20;
+
+  /** A group of commits writes two small files for each of them. */
+  private static final int COMMIT_TRANSFERS = 48;
 
   private static final int FIRST_BUFFER = 8 << 10;
 
@@ -79,6 +83,7 @@ final class Writes {
 
   private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile long uncommittedBytes;
+  private volatile @Nullable Executor forCommit;
   private int created;
   private int finished;
   private long handedOver;
@@ -114,6 +119,22 @@ final class Writes {
     Writer writer = create(extension, true);
     writer.mayBeLogged = passing || publishes;
     return writer;
+  }
+
+  /** From now on it writes a table's metadata, on which the next commit will build. */
+  void beginCommit() {
+    Semaphore places = new Semaphore(COMMIT_TRANSFERS);
+    forCommit =
+        transfer ->
+            Thread.startVirtualThread(
+                () -> {
+                  places.acquireUninterruptibly();
+                  try {
+                    transfer.run();
+                  } finally {
+                    places.release();
+                  }
+                });
   }
 
   ObjectWriter createState() throws IOException {
@@ -327,6 +348,9 @@ final class Writes {
     public StoredObject finish(long rows) throws IOException {
       checkOpen();
       byte[] rest = count == buffer.length ? buffer : Arrays.copyOf(buffer, count);
+      if (forCommit != null && size == 0) {
+        sandbox.known().put(key, rest);
+      }
       ByteString content = mayBeLogged && size == 0 ? log.take(key, rest) : null;
       if (content == null) {
         enqueue(size == 0 ? () -> put(rest) : () -> commit(rest));
@@ -397,7 +421,9 @@ final class Writes {
           pacing.ask(length).whenComplete((_, _) -> activity.ledger.awaitingTurn(-1));
       tail =
           CompletableFuture.allOf(tail, turn)
-              .thenRunAsync(() -> run(transfer, length), sandbox.transfers())
+              .thenRunAsync(
+                  () -> run(transfer, length),
+                  Objects.requireNonNullElseGet(forCommit, sandbox::transfers))
               .whenComplete(
                   (_, failure) -> {
                     window.release(charge);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.protocol.GatewayKeys;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.TestCluster;
 import java.nio.file.Path;
@@ -18,6 +19,23 @@ class SmallQueriesTest {
   private static final String TWO_STAGES =
       "SELECT k % 2, count(*) FROM (SELECT DISTINCT k FROM s.t) WHERE k <= (SELECT max(k) FROM s.t)"
           + " GROUP BY 1 ORDER BY 1";
+
+  @Test
+  void anInsertNoticesALostListOfManifestsThatItsWorkerKnows(@TempDir Path dir) throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, spec -> spec.gateways(1).workers(1))) {
+      Analyst admin = new Analyst(cluster, "admin", cluster.nodes().profile().token());
+      admin.run("CREATE SCHEMA s", "CREATE TABLE s.t AS SELECT 1 AS k", "INSERT INTO s.t VALUES 2");
+      cluster
+          .store()
+          .delete(
+              cluster.keys(Layout.ROOT + "jobs/").stream()
+                  .filter(key -> key.endsWith(".avro"))
+                  .toList());
+
+      assertThat(admin.failureOf("INSERT INTO s.t VALUES 3").getMessage())
+          .contains(".avro is missing or damaged");
+    }
+  }
 
   @Test
   void itsRowsOutlastTheSchedulerAndAreOnlyForItsUser(@TempDir Path dir) throws Exception {

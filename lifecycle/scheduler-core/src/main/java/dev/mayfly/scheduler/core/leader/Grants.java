@@ -67,6 +67,9 @@ record Grants(
       transactions
           .basesOf(task.job())
           .forEach(base -> grant.addBases(base.toBuilder().setNowMs(nowMs)));
+      if (grant.getBasesCount() > 0 && !grant.getBases(0).getOfferOnly()) {
+        committers.commits(proxy, grant.getBases(0).getId());
+      }
     }
     committers.hint(proxy, task).ifPresent(grant::setCommitAhead);
     Bundling.tellIfDue(context, task.job(), proxy);

@@ -127,7 +127,7 @@ public final class Leader {
         new StageOpener(
             queue, chores, stage -> transactions.mayOpen(stage) && spending.admit(stage.job()));
     Hosts hosts = new Hosts(context);
-    placement = new Placement(context, queue, stages, hosts);
+    placement = new Placement(context, queue, stages, hosts, transactions::hasTurn);
     memory = new MemoryWatch(context);
     keptWork = new KeptWorkWatch(context, memory);
     room = new TaskRoom(context, placement);

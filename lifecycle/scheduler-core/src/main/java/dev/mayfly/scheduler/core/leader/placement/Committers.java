@@ -12,11 +12,15 @@ import dev.mayfly.scheduler.core.state.Task;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees to it that a job's commit stage finds a worker that is ready for it. Loading Iceberg's
@@ -30,15 +34,25 @@ public final class Committers {
   /** The library is loaded by then, even beside a task. */
   private static final long LOADING_MS = 3000;
 
+  /** A table that has had no commit for so long is no longer kept with one worker. */
+  private static final long BUSY_MS = 2000;
+
   /** A job that has had no task for so long is not about to commit. */
   private static final long STALLED_MS = 5000;
 
   private final LeaderContext context;
+  private final Predicate<Job> hasTurn;
 
   /** For each job, those that prepare for it, and when each will have loaded the library. */
   private final Map<Job, Map<Executor, Long>> chosen = new LinkedHashMap<>();
 
-  Committers(LeaderContext context) {
+  /** By a table's id, who ran its last commit stage, and so knows its metadata. Oldest first. */
+  private final SequencedMap<String, Last> lastOf = new LinkedHashMap<>();
+
+  private record Last(Executor executor, long atMs) {}
+
+  Committers(LeaderContext context, Predicate<Job> hasTurn) {
+    this.hasTurn = hasTurn;
     this.context = context;
   }
 
@@ -86,10 +100,34 @@ public final class Committers {
     return Optional.of(hint.build());
   }
 
+  /** Call when an executor is given a commit stage that is to make new heads, and no offer. */
+  public void commits(Executor executor, String table) {
+    lastOf.putLast(table, new Last(executor, context.nowMs()));
+    while (context.since(lastOf.firstEntry().getValue().atMs()) > BUSY_MS) {
+      lastOf.pollFirstEntry();
+    }
+  }
+
+  private @Nullable Executor lastFor(Job job) {
+    Last last =
+        job.transaction().getWritesList().stream()
+            .filter(WriteSpec::getStaged)
+            .findFirst()
+            .map(write -> lastOf.get(write.getId()))
+            .orElse(null);
+    return last == null || context.since(last.atMs()) > BUSY_MS ? null : last.executor();
+  }
+
   /** Of some idle committers, those that are best placed for a task. */
   SequencedSet<Executor> bestOf(SequencedSet<Executor> idle, Task task) {
     Map<Executor, Long> own = chosen.getOrDefault(task.job(), Map.of());
+    Executor last = lastFor(task.job());
+    if (task.stage().commits() && idle.contains(last) && hasTurn.test(task.job())) {
+      return new LinkedHashSet<>(List.of(last));
+    }
     SequencedSet<Executor> loaded = new LinkedHashSet<>(idle);
+    // It is wanted for whichever job has the table's turn.
+    loaded.remove(last);
     loaded.removeIf(each -> own.getOrDefault(each, 0L) > context.nowMs());
     SequencedSet<Executor> prepared = new LinkedHashSet<>(loaded);
     prepared.retainAll(own.keySet());

@@ -78,14 +78,19 @@ public final class Placement {
   /** The idle executors that the last round kept for small jobs. */
   private int standby;
 
-  public Placement(LeaderContext context, FairQueue queue, StageOpener stages, Hosts hosts) {
+  public Placement(
+      LeaderContext context,
+      FairQueue queue,
+      StageOpener stages,
+      Hosts hosts,
+      Predicate<Job> hasTurnToCommit) {
     this.context = context;
     this.queue = queue;
     this.stages = stages;
     this.hosts = hosts;
     reads = new ReadBudget(context);
     mix = new FleetMix(queue);
-    committers = new Committers(context);
+    committers = new Committers(context, hasTurnToCommit);
   }
 
   public int idle() {

@@ -338,6 +338,11 @@ public final class Transactions {
     return !doomed;
   }
 
+  /** Whether no other job is ahead of it in the line for its tables. */
+  public boolean hasTurn(Job job) {
+    return turns.ahead(job).isEmpty();
+  }
+
   /** What this job waits for, in words. */
   public Optional<String> waitOf(Job job) {
     if (awaitingGrantors.contains(job)) {
