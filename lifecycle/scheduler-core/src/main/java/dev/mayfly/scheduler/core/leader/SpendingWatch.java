@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import java.util.function.Predicate;
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
@@ -15,7 +16,7 @@ import java.util.Optional;
  * Fails the jobs that need workers, once their analyst has reached the day's cap. A job that needs
  * none, such as a REVOKE or one that has only to be published, goes on.
  */
-record SpendingWatch(LeaderContext context, FairQueue queue) {
+record SpendingWatch(LeaderContext context, FairQueue queue, Predicate<Job> mayBeARepeat) {
   void review() {
     Map<String, Optional<Double>> reached = new HashMap<>();
     for (Job job : context.state.activeJobs()) {
@@ -26,7 +27,7 @@ record SpendingWatch(LeaderContext context, FairQueue queue) {
     }
   }
 
-  /** Whether a job may open a stage. If not, it fails. */
+  /** Whether a job may open a stage. If not, it fails or is to ask again. */
   boolean admit(Job job) {
     Optional<Double> reached = capReachedBy(job.analyst());
     reached.ifPresent(cap -> fail(job, cap));
@@ -44,7 +45,9 @@ record SpendingWatch(LeaderContext context, FairQueue queue) {
                     >= cap);
   }
 
-  private void fail(Job job, double cap) {
+  /** A repeat needs no worker, so a job that may be one is left to the next review. */
+private void fail(Job job, double cap) {
+if (mayBeARepeat.test(job)) { return; }
     context.failJob(
         job,
         FailJob.newBuilder()

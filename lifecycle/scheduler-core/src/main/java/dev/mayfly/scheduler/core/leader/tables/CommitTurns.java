@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.tables;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Rider;
 import dev.mayfly.proto.TableBase;
@@ -86,26 +87,26 @@ final class CommitTurns {
 
   /**
    * Passes over the jobs that hold a turn and get no worker. Their analysts' other jobs go with
-   * them, or each would cost the same wait. Returns the jobs whose turn may have come.
-   */
-  List<Job> review(long nowMs) {
+   * them, or each would cost the same wait. One whose key can't be looked up loses its place.
+ * Returns the jobs whose turn may have come. */ List<Job> review(long nowMs, Predicate<Job> awaitsItsKey) {
+ boolean moved = false;
     Set<String> taken = new HashSet<>();
     Set<String> starved = new HashSet<>();
     for (Place place : line.values()) {
       long grants = place.job.tally(Tally.GRANTS);
       boolean holdsTurn = !place.isPassedOver() && Collections.disjoint(taken, place.tables);
-      boolean waits = holdsTurn && place.grants == grants && place.task().runnable();
+      boolean stuck = place.job.readyToSeal() && awaitsItsKey.test(place.job);
+boolean waits = holdsTurn && place.grants == grants && (stuck || place.task().runnable());
       place.waitedMs = waits ? place.waitedMs + nowMs - reviewedAtMs : 0;
       place.grants = grants;
       if (!place.isPassedOver()) {
         taken.addAll(place.tables);
       }
-      if (place.waitedMs >= PATIENCE_MS) {
-        starved.add(place.job.analyst());
+      if (place.waitedMs >= PATIENCE_MS && stuck) { place.passedOverAt = grants; moved = true; } else if (place.waitedMs >= PATIENCE_MS) { starved.add(place.job.analyst());
       }
     }
     reviewedAtMs = nowMs;
-    if (starved.isEmpty()) {
+    if (starved.isEmpty() && !moved) {
       return List.of();
     }
     line.values().stream()

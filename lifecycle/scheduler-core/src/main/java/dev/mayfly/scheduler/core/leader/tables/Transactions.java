@@ -103,7 +103,7 @@ public final class Transactions {
     if (grantors.advance()) {
       wake(awaitingGrantors);
     }
-    turns.review(context.nowMs()).forEach(proceed);
+    turns.review(context.nowMs(), holds::isInDoubt).forEach(proceed);
     holds.forEachNeedlessWait(
         (job, holder) -> {
           // The two overlap, so either may come first, even if that spends the key for the holder.
@@ -171,7 +171,10 @@ public final class Transactions {
         standing -> vouching.look(() -> context.serve(job, () -> act.accept(standing))));
   }
 
-  /** Runs a step that may fail a job, once that is known not to be a repeat. */
+  /** Whether it holds a key that may yet prove to be spent. */
+ public boolean mayBeARepeat(Job job) { return holds.isInDoubt(job); }
+
+/** Runs a step that may fail a job, once that is known not to be a repeat. */
   public void unlessRepeat(Job job, Object asker, Runnable step) {
     if (holds.isInDoubt(job)) {
       holds.holdBack(job, asker, step);
