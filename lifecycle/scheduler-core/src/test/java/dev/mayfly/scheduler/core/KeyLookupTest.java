@@ -1,12 +1,12 @@
 package dev.mayfly.scheduler.core;
 
-import dev.mayfly.proto.SpendingCap;
-import dev.mayfly.proto.LogRecord;
 import static dev.mayfly.scheduler.core.Rig.ANA;
 import static dev.mayfly.scheduler.core.TableRig.creation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.SpendingCap;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec.Action;
@@ -102,40 +102,42 @@ class KeyLookupTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aSpendingCapFailsNoRepeat(boolean spent) {
- if (spent) { spendAndForget(); }
- rig.apply(LogRecord.newBuilder().setSetCap(SpendingCap.newBuilder().setDollars(0)));
- holdLookups();
- String job = insert();
- rig.passSeconds(1);
+  @ValueSource(booleans = {false, true})
+  void aSpendingCapFailsNoRepeat(boolean spent) {
+    if (spent) {
+      spendAndForget();
+    }
+    rig.apply(LogRecord.newBuilder().setSetCap(SpendingCap.newBuilder().setDollars(0)));
+    holdLookups();
+    String job = insert();
+    rig.passSeconds(1);
 
- releaseLookups();
+    releaseLookups();
 
- assertThat(rig.status(job).state()).isEqualTo(spent ? JobState.SUCCEEDED : JobState.FAILED);
- assertThat(rig.status(job).counts().grants()).isZero();
-}
+    assertThat(rig.status(job).state()).isEqualTo(spent ? JobState.SUCCEEDED : JobState.FAILED);
+    assertThat(rig.status(job).counts().grants()).isZero();
+  }
 
-@Test
-void aLookThatIsStuckHoldsUpNoOtherWriterOfTheTable() {
- holdLookups();
- String stuck = insert();
- tables.commit(stuck, 1, List.of());
- String other = tables.define(ANA, tables.write(Action.COMMIT, "t"));
- rig.passSeconds(3);
+  @Test
+  void aLookThatIsStuckHoldsUpNoOtherWriterOfTheTable() {
+    holdLookups();
+    String stuck = insert();
+    tables.commit(stuck, 1, List.of());
+    String other = tables.define(ANA, tables.write(Action.COMMIT, "t"));
+    rig.passSeconds(3);
 
- assertThat(String.valueOf(rig.status(other).waitingFor())).doesNotContain("its turn");
- tables.commit(other, 1, List.of());
- assertThat(rig.status(other).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(String.valueOf(rig.status(other).waitingFor())).doesNotContain("its turn");
+    tables.commit(other, 1, List.of());
+    assertThat(rig.status(other).state()).isEqualTo(JobState.SUCCEEDED);
 
- rig.storageFails = _ -> false;
- rig.passSeconds(6);
- rig.workers.removeIf(worker -> !worker.working);
- tables.commit(stuck, 1, List.of());
- assertThat(rig.status(stuck).commit().outcome()).isEqualTo(Outcome.COMMITTED);
-}
+    rig.storageFails = _ -> false;
+    rig.passSeconds(6);
+    rig.workers.removeIf(worker -> !worker.working);
+    tables.commit(stuck, 1, List.of());
+    assertThat(rig.status(stuck).commit().outcome()).isEqualTo(Outcome.COMMITTED);
+  }
 
-private String insert() {
+  private String insert() {
     return tables.submit(
         ANA,
         TransactionSpec.newBuilder()

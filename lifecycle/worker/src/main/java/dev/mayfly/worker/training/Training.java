@@ -22,6 +22,7 @@ import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.connect.Stores;
+import dev.mayfly.tables.commit.Preparation;
 import dev.mayfly.worker.lambda.JobPrograms;
 import dev.mayfly.worker.lambda.RuntimeLoop;
 import dev.mayfly.worker.lambda.Scratch;
@@ -76,6 +77,7 @@ public final class Training {
             job.planCopy()));
     training.serve(null, List.of(job.planInRounds()));
     training.serve(null, job.planReports());
+    new Preparation.Rehearsal().run(job::read);
     // S3's certificates are RSA, and a cluster's own are EC.
     for (String algorithm : List.of("RSA", "EC")) {
       try (TrainingKeys keys = new TrainingKeys(algorithm)) {

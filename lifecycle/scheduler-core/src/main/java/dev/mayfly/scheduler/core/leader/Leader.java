@@ -119,11 +119,11 @@ public final class Leader {
     executors = new Executors(context);
     limits = new LimitWatch(context, executors);
     queue = new FairQueue(context);
-    
+
     vouching = new Vouching(context, chores, cluster);
     transactions = new Transactions(context, chores, vouching, this::advance);
     spending = new SpendingWatch(context, queue, transactions::mayBeARepeat);
-keyInquiries = new KeyInquiries(context, chores, vouching, transactions);
+    keyInquiries = new KeyInquiries(context, chores, vouching, transactions);
     stages =
         new StageOpener(
             queue, chores, stage -> transactions.mayOpen(stage) && spending.admit(stage.job()));

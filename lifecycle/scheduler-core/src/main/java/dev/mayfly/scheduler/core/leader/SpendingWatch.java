@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader;
 
-import java.util.function.Predicate;
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
@@ -11,6 +10,7 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Fails the jobs that need workers, once their analyst has reached the day's cap. A job that needs
@@ -46,8 +46,10 @@ record SpendingWatch(LeaderContext context, FairQueue queue, Predicate<Job> mayB
   }
 
   /** A repeat needs no worker, so a job that may be one is left to the next review. */
-private void fail(Job job, double cap) {
-if (mayBeARepeat.test(job)) { return; }
+  private void fail(Job job, double cap) {
+    if (mayBeARepeat.test(job)) {
+      return;
+    }
     context.failJob(
         job,
         FailJob.newBuilder()

@@ -91,19 +91,23 @@ public final class OutputCheck {
 
   /**
    * An ETag tells what was written, and not what the disk holds now. One file shows whether this
-   * store's disks can be checked. One whose disks can't be guards its own bytes.
+   * store's disks can be checked. One whose disks can't be guards its own bytes. A few large files
+   * don't wait for that answer.
    */
   private List<ObjectRef> rotten(List<ObjectRef> files) throws IOException {
     ObjectRef smallest = Collections.min(files, Comparator.comparingLong(ObjectRef::getSize));
-    if (store.checksumOnDisk(smallest.getKey(), smallest.getSize()).isEmpty()) {
+    if (files.size() > WORTH_READING_FILES && onDisk(smallest).isEmpty()) {
       return List.of();
     }
     return failing(
         files,
         file ->
-            store
-                .checksumOnDisk(file.getKey(), file.getSize())
-                .equals(OptionalLong.of(Integer.toUnsignedLong(file.getCrc32C()))));
+            onDisk(file).stream()
+                .allMatch(found -> found == Integer.toUnsignedLong(file.getCrc32C())));
+  }
+
+  private OptionalLong onDisk(ObjectRef file) throws IOException {
+    return store.checksumOnDisk(file.getKey(), file.getSize());
   }
 
   private static String neighbourhood(ObjectRef file) {

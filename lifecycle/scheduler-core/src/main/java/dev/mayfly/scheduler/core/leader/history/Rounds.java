@@ -25,7 +25,11 @@ import java.util.stream.Collectors;
 public final class Rounds {
   public static final int FIRST_LEVEL = 7;
 
-  /** Everybody waits for a marker, so only one large commit makes it larger. 0.6.0 reads no marker of over 1 MiB, and would then not know that it lacks commits. */ private static final int ROUND_BYTES = 768 << 10;
+  /**
+   * Everybody waits for a marker, so only one large commit makes it larger. 0.6.0 reads no marker
+   * of over 1 MiB, and would then not know that it lacks commits.
+   */
+  private static final int ROUND_BYTES = 768 << 10;
 
   /** Beyond either, commits wait for filing, since every member holds the unfiled ones. */
   private static final int MOST_UNFILED = 1000;

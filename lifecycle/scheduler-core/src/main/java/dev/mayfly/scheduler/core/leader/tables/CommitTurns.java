@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader.tables;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Rider;
 import dev.mayfly.proto.TableBase;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -88,21 +88,27 @@ final class CommitTurns {
   /**
    * Passes over the jobs that hold a turn and get no worker. Their analysts' other jobs go with
    * them, or each would cost the same wait. One whose key can't be looked up loses its place.
- * Returns the jobs whose turn may have come. */ List<Job> review(long nowMs, Predicate<Job> awaitsItsKey) {
- boolean moved = false;
+   * Returns the jobs whose turn may have come.
+   */
+  List<Job> review(long nowMs, Predicate<Job> awaitsItsKey) {
+    boolean moved = false;
     Set<String> taken = new HashSet<>();
     Set<String> starved = new HashSet<>();
     for (Place place : line.values()) {
       long grants = place.job.tally(Tally.GRANTS);
       boolean holdsTurn = !place.isPassedOver() && Collections.disjoint(taken, place.tables);
       boolean stuck = place.job.readyToSeal() && awaitsItsKey.test(place.job);
-boolean waits = holdsTurn && place.grants == grants && (stuck || place.task().runnable());
+      boolean waits = holdsTurn && place.grants == grants && (stuck || place.task().runnable());
       place.waitedMs = waits ? place.waitedMs + nowMs - reviewedAtMs : 0;
       place.grants = grants;
       if (!place.isPassedOver()) {
         taken.addAll(place.tables);
       }
-      if (place.waitedMs >= PATIENCE_MS && stuck) { place.passedOverAt = grants; moved = true; } else if (place.waitedMs >= PATIENCE_MS) { starved.add(place.job.analyst());
+      if (place.waitedMs >= PATIENCE_MS && stuck) {
+        place.passedOverAt = grants;
+        moved = true;
+      } else if (place.waitedMs >= PATIENCE_MS) {
+        starved.add(place.job.analyst());
       }
     }
     reviewedAtMs = nowMs;

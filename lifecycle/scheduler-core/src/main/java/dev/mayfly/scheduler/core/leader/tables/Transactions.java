@@ -172,9 +172,11 @@ public final class Transactions {
   }
 
   /** Whether it holds a key that may yet prove to be spent. */
- public boolean mayBeARepeat(Job job) { return holds.isInDoubt(job); }
+  public boolean mayBeARepeat(Job job) {
+    return holds.isInDoubt(job);
+  }
 
-/** Runs a step that may fail a job, once that is known not to be a repeat. */
+  /** Runs a step that may fail a job, once that is known not to be a repeat. */
   public void unlessRepeat(Job job, Object asker, Runnable step) {
     if (holds.isInDoubt(job)) {
       holds.holdBack(job, asker, step);
