@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.report;
 
-
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.protocol.Layout;
