@@ -235,6 +235,7 @@ final class Scheduler implements AutoCloseable {
         options.invocationType == SchedulerOptions.InvocationType.EVENT,
         platformKeys,
         tls.serviceTrust(),
+        TlsLibrary.forKeys(tls.keyManagers()),
         majorityTime.forSigning());
   }
 
@@ -265,7 +266,9 @@ final class Scheduler implements AutoCloseable {
     KeyManagerFactory keys = tls.keyManagers();
     return new WorkerPort.Options(
         new InetSocketAddress(options.bind, options.self().workerPort()),
-        keys == null ? null : SslContextBuilder.forServer(keys).build(),
+        keys == null
+            ? null
+            : SslContextBuilder.forServer(keys).sslProvider(TlsLibrary.forKeys(keys)).build(),
         WorkerPort.mostConnections(settings.slots(), descriptors, openCalls),
         options.helloTimeout,
         silence);

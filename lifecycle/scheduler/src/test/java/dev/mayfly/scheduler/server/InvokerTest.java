@@ -15,6 +15,7 @@ import dev.mayfly.scheduler.server.invoker.InvokerSettings;
 import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.http.Tls;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -228,6 +229,7 @@ class InvokerTest {
             asEvent,
             keys,
             Tls.NONE.trustManagers(),
+            SslProvider.JDK,
             InstantSource.system());
     invoker =
         new LambdaInvoker(settings, Settings.DEFAULTS, _ -> new Invocation("t", List.of("a:1")));

@@ -18,6 +18,8 @@ import java.util.Map;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreeMembersTest {
   private static final byte[] ROWS = "n\n7\n".getBytes(UTF_8);
@@ -130,15 +132,16 @@ class ThreeMembersTest {
     }
   }
 
-  @Test
-  void everyPortServesTls() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"EC", "Ed25519"})
+  void everyPortServesTls(String kindOfKey) throws Exception {
     Path keys = dir.resolve("keys.p12");
     Process keytool =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
                 "-genkeypair",
                 "-keyalg",
-                "EC",
+                kindOfKey,
                 "-dname",
                 "CN=test",
                 "-ext",

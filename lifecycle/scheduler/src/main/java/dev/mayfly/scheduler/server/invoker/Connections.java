@@ -31,7 +31,6 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.TrustManagerFactory;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +54,13 @@ final class Connections implements AutoCloseable {
   private final FixedChannelPool pool;
 
   /** Calls beyond {@code open} wait for a connection, and those beyond {@code waiting} fail. */
-  Connections(URI server, TrustManagerFactory trust, int open, int waiting) throws IOException {
+  Connections(InvokerSettings settings, int open, int waiting) throws IOException {
+    URI server = settings.endpoint();
     SslContext tls =
         server.getScheme().equals("https")
             ? SslContextBuilder.forClient()
-                .trustManager(trust)
+                .sslProvider(settings.tlsLibrary())
+                .trustManager(settings.trust())
                 .endpointIdentificationAlgorithm("HTTPS")
                 .build()
             : null;

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.server.invoker;
 
 import dev.mayfly.storage.Credentials;
+import io.netty.handler.ssl.SslProvider;
 import java.net.URI;
 import java.time.InstantSource;
 import javax.net.ssl.TrustManagerFactory;
@@ -18,6 +19,7 @@ public record InvokerSettings(
     boolean asEvent,
     Credentials credentials,
     TrustManagerFactory trust,
+    SslProvider tlsLibrary,
     InstantSource clock) {
   public InvokerSettings {
     if (endpoint.getHost() == null || !String.valueOf(endpoint.getScheme()).matches("https?")) {

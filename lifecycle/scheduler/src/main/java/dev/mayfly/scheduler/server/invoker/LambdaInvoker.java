@@ -86,8 +86,7 @@ public final class LambdaInvoker implements AutoCloseable {
     signer = new Signer(platform.credentials(), platform.region());
     connections =
         new Connections(
-            platform.endpoint(),
-            platform.trust(),
+            platform,
             // Zombies and the workers of earlier terms keep their calls, beyond the slots.
             platform.asEvent() ? EVENT_CALLS + WATCHED_CALLS : 4 * settings.slots() + 64,
             settings.slots() + 64);
