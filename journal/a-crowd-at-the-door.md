@@ -35,3 +35,23 @@ That was wrong. On the fleet a new worker cost a cold leader about 4 ms in all, 
 | **A worker keeps its dial for 8 s while others say that this member leads,** and asks them at doubling intervals | Chosen. It asks them five times in 8 s, and never loses its place to a leader that is only busy |
 | A worker keeps a silent connection while it looks for another leader | Not built. It would spare a leader that stands still for 1.5 s the redial of its whole fleet |
 | Resumed sessions | Not built. A worker's first dial has none to resume |
+
+## What it gained
+
+`bench scheduler --parts capacity --workers 10000 --tasks 20000 --seed 1` ran with TLS on a quiet machine of 32 cores, three times each in turn.
+The later build has BoringSSL on both sides, the door and the patient worker, so their gains are not apart. The fleet had BoringSSL alone, and that was not enough.
+
+| Simulated workers | Before | After |
+|---|---|---|
+| Runs that ended | Two of three | All |
+| Seconds until all have a task | 11.7, 11.9 | 4.7, 4.8, 4.4 |
+| Second attempts then | 11, 47 | None |
+| Seconds until all are back after the leader's death | 3.6, 3.9 | 2.5, 2.6, 2.5 |
+| Commits a second, in the worst of three jobs | 4,768, 5,057 | 7,207, 7,518, 7,558 |
+
+Without TLS, and with jobs three times as long, the worst job made 12,900 to 15,300 commits a second, and 15,500 to 16,600 on 0.6.0.
+
+## What BoringSSL broke
+
+A tester, which was a model, found that no job ran with a P-521 or Ed25519 key, which 0.6.0 took. The library's mere presence had also changed the client that calls the platform.
+Netty has no option for the signatures that BoringSSL accepts. So a scheduler with any key but RSA, P-256 or P-384 keeps the JDK's TLS on both.
