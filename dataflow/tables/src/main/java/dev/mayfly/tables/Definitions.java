@@ -128,6 +128,9 @@ public final class Definitions {
         requireNoPartitionField(table, to, column(schema, from).fieldId());
         columns.renameColumn(column(schema, from).name(), to).commit();
       }
+      case TableChange.AddField add -> draft.commit(table, RowFields.add(table, add));
+      case TableChange.DropField drop -> draft.commit(table, RowFields.drop(table, drop));
+      case TableChange.RenameField rename -> draft.commit(table, RowFields.rename(table, rename));
       case TableChange.SetType(String name, Type type) -> {
         require(!type.isNested(), "the type of a column can't be changed to " + type);
         columns

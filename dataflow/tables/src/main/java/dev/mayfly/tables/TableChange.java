@@ -12,6 +12,9 @@ public sealed interface TableChange extends Serializable {
     return this instanceof AddColumn
         || this instanceof DropColumn
         || this instanceof RenameColumn
+        || this instanceof AddField
+        || this instanceof DropField
+        || this instanceof RenameField
         || this instanceof CommentOnColumn;
   }
 
@@ -21,6 +24,17 @@ public sealed interface TableChange extends Serializable {
   record DropColumn(String name) implements TableChange {}
 
   record RenameColumn(String from, String to) implements TableChange {}
+
+  /**
+   * Gives a ROW a last field, which is null in the rows that are already there.
+   *
+   * @param path a column, and then a field, {@code element} or {@code value} for each level
+   */
+  record AddField(List<String> path, TableColumn field) implements TableChange {}
+
+  record DropField(List<String> path, String name) implements TableChange {}
+
+  record RenameField(List<String> path, String from, String to) implements TableChange {}
 
   /** Widens an INTEGER to a BIGINT, or a DECIMAL to more digits before the point. */
   record SetType(String name, Type type) implements TableChange {}

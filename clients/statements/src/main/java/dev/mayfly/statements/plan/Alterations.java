@@ -101,6 +101,8 @@ final class Alterations {
       case Alteration.RenameColumn rename ->
           making.apply(
               new TableChange.RenameColumn(existing(rename.column(), table), rename.to().name()));
+      case Alteration.OfField field ->
+          FieldChanges.of(field, table.schema()).map(making).orElse(Draft.NOTHING);
       case Alteration.SetType set ->
           making.apply(new TableChange.SetType(existing(set.column(), table), set.type()));
       case Alteration.DropNotNull drop ->

@@ -1,7 +1,9 @@
 package dev.mayfly.sql.script;
 
 import dev.mayfly.sql.Dialect;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the statements that change or drop a definition. */
@@ -80,15 +82,18 @@ final class AlterReader {
   private Alteration alteration() {
     if (tokens.skip("ADD", "COLUMN")) {
       boolean ifNotExists = tokens.skip("IF", "NOT", "EXISTS");
-      return new Alteration.AddColumn(definitions.column(), ifNotExists);
+      return atPath(() -> new Alteration.AddColumn(definitions.column(), ifNotExists));
     } else if (tokens.skip("DROP", "COLUMN")) {
       boolean ifExists = tokens.skip("IF", "EXISTS");
-      return new Alteration.DropColumn(names.column(), ifExists);
+      return atPath(() -> new Alteration.DropColumn(names.column(), ifExists));
     } else if (tokens.skip("RENAME", "COLUMN")) {
       boolean ifExists = tokens.skip("IF", "EXISTS");
-      Identifier column = names.column();
-      tokens.expect("TO");
-      return new Alteration.RenameColumn(column, ifExists, names.column());
+      return atPath(
+          () -> {
+            Identifier column = names.column();
+            tokens.expect("TO");
+            return new Alteration.RenameColumn(column, ifExists, names.column());
+          });
     } else if (tokens.skip("ALTER", "COLUMN")) {
       Identifier column = names.column();
       if (tokens.skip("DROP", "NOT", "NULL")) {
@@ -103,6 +108,16 @@ final class AlterReader {
     }
     throw tokens.expected(
         "RENAME TO, ADD, DROP, RENAME or ALTER COLUMN, SET PROPERTIES or EXECUTE");
+  }
+
+  /** Reads the levels above a field, if there are any, and then the rest of its change. */
+  private Alteration atPath(Supplier<Alteration> change) {
+    List<Identifier> path = new ArrayList<>();
+    while (tokens.peek(1).is(".")) {
+      path.add(names.column());
+      tokens.expect(".");
+    }
+    return path.isEmpty() ? change.get() : new Alteration.OfField(path, change.get());
   }
 
   private Alteration execute() {

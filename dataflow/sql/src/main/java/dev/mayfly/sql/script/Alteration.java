@@ -15,6 +15,13 @@ public sealed interface Alteration {
   /** RENAME COLUMN. */
   record RenameColumn(Identifier column, boolean ifExists, Identifier to) implements Alteration {}
 
+  /**
+   * One of those three, for a field of a ROW.
+   *
+   * @param path the column and the levels above the field
+   */
+  record OfField(List<Identifier> path, Alteration change) implements Alteration {}
+
   /** ALTER COLUMN ... SET DATA TYPE. */
   record SetType(Identifier column, Type type) implements Alteration {}
 

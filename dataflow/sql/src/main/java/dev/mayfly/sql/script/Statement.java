@@ -199,7 +199,12 @@ public sealed interface Statement {
   record AlterTable(Target target, boolean ifExists, Alteration alteration) implements Change {
     @Override
     public String type() {
+      return typeOf(alteration);
+    }
+
+    private static String typeOf(Alteration alteration) {
       return switch (alteration) {
+        case Alteration.OfField field -> typeOf(field.change());
         case Alteration.AddColumn _ -> "ADD COLUMN";
         case Alteration.DropColumn _ -> "DROP COLUMN";
         case Alteration.RenameColumn _ -> "RENAME COLUMN";

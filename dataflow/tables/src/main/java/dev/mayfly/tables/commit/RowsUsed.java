@@ -38,7 +38,9 @@ record RowsUsed(List<Wanted> reads, Commit.Removal removal, List<DataFile> added
   }
 
   private static boolean erases(TableChange change) {
-    return change instanceof TableChange.RollBack || change instanceof TableChange.DropColumn;
+    return change instanceof TableChange.RollBack
+        || change instanceof TableChange.DropColumn
+        || change instanceof TableChange.DropField;
   }
 
   /** The same without conditions, for a table whose columns or partitions may be others. */
