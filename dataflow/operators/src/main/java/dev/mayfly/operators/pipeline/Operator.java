@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,11 @@ public interface Operator extends Closeable {
 
   /** Says where a row of the last batch came from, for an error message. */
   String place(int row);
+
+  /** The same, for a failure on some of the row's columns, which it may name. */
+  default String place(int row, BitSet columns) {
+    return place(row);
+  }
 
   /** The file that the last batch's rows came from, or null. Unlike a place, it reads nothing. */
   default @Nullable String file() {

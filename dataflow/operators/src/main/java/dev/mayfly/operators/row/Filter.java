@@ -3,11 +3,13 @@ package dev.mayfly.operators.row;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ public final class Filter implements Operator {
   public record Spec(Expr condition) implements Operator.Spec {
     @Override
     public Operator open(Operator input, Setup setup) {
-      return new Filter(input, new Conjuncts(condition, input));
+      return new Filter(input, new Conjuncts(condition, input), Exprs.columns(List.of(condition)));
     }
   }
 
@@ -35,13 +37,15 @@ public final class Filter implements Operator {
 
   private final Operator input;
   private final Conjuncts conjuncts;
+  private final BitSet read;
   private final Selection kept = new Selection();
   private @Nullable Batch output;
 
   /** Whether the input applied the whole condition to the last batch. */
   private boolean keptAll;
 
-  private Filter(Operator input, Conjuncts conjuncts) {
+  private Filter(Operator input, Conjuncts conjuncts, BitSet read) {
+    this.read = read;
     this.input = input;
     this.conjuncts = conjuncts;
   }
@@ -58,7 +62,8 @@ public final class Filter implements Operator {
     if (condition == null) {
       return batch;
     }
-    kept.selectWhere(condition.evaluate(batch, input::place).longs(), 1, batch.size());
+    kept.selectWhere(
+        condition.evaluate(batch, row -> input.place(row, read)).longs(), 1, batch.size());
     if (kept.size() == batch.size()) {
       return batch;
     }
@@ -89,6 +94,11 @@ public final class Filter implements Operator {
   @Override
   public String place(int row) {
     return input.place(keptAll ? row : kept.rows()[row]);
+  }
+
+  @Override
+  public String place(int row, BitSet columns) {
+    return input.place(keptAll ? row : kept.rows()[row], columns);
   }
 
   @Override

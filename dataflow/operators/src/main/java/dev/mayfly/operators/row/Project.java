@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.formats.file.RowTest;
 import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Evaluator;
@@ -13,6 +14,7 @@ import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,11 @@ public final class Project implements Operator {
 
   private final Operator input;
   private final List<Evaluator> evaluators = new ArrayList<>();
-  private final IntFunction<String> place = this::place;
+
+  /** The column that is being computed. */
+  private int computing;
+
+  private final IntFunction<String> place = this::placeOfFailure;
   private final Attempts attempts = new Attempts(this::file);
   private final List<Expr> exprs;
 
@@ -107,6 +113,7 @@ public final class Project implements Operator {
     attempts.run(rows);
     Vector[] columns = new Vector[evaluators.size()];
     for (int column = 0; column < columns.length; column++) {
+      computing = column;
       columns[column] = evaluators.get(column).evaluate(rows, place);
     }
     return new Batch(columns, rows.size());
@@ -124,6 +131,19 @@ public final class Project implements Operator {
   @Override
   public String place(int row) {
     return placeable ? input.place(from + row) : "the row " + pending.row(Schema.of(), from + row);
+  }
+
+  @Override
+  public String place(int row, BitSet columns) {
+    return placeable
+        ? input.place(from + row, Exprs.columns(columns.stream().mapToObj(exprs::get).toList()))
+        : place(row);
+  }
+
+  private String placeOfFailure(int row) {
+    BitSet column = new BitSet();
+    column.set(computing);
+    return place(row, column);
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +27,20 @@ public final class TableSource implements Source {
     @Override
     public Source open(Setup setup) throws IOException {
       TaskContext context = setup.context();
-      return new TableSource(format.open(context, setup.saved()), context, seeksColumns);
+      return new TableSource(format.open(context, setup.saved()), context, this);
     }
   }
 
+  /** The start of the keys that Mayfly chooses. */
+  private static final String OWN_FILES = "_mayfly/";
+
   private final Scan scan;
   private final TaskContext context;
-  private final boolean seeksColumns;
+  private final Spec spec;
   private @Nullable UnaryOperator<Finding> judge;
 
-  private TableSource(Scan scan, TaskContext context, boolean seeksColumns) {
-    this.seeksColumns = seeksColumns;
+  private TableSource(Scan scan, TaskContext context, Spec spec) {
+    this.spec = spec;
     this.context = context;
     this.scan = scan;
   }
@@ -69,7 +73,7 @@ public final class TableSource implements Source {
 
   @Override
   public boolean finishUnasked() throws IOException {
-    return seeksColumns && !scan.hasFoundEveryColumn() && next(Batch.ROWS) != null;
+    return spec.seeksColumns() && !scan.hasFoundEveryColumn() && next(Batch.ROWS) != null;
   }
 
   @Override
@@ -95,7 +99,22 @@ public final class TableSource implements Source {
 
   @Override
   public String place(int row) {
-    return scan.place(row);
+    return place(row, new BitSet());
+  }
+
+  /** Users know a stored table's rows by its name, and not by those of its files. */
+  @Override
+  public String place(int row, BitSet columns) {
+    TableFormat format = spec.format();
+    if (format.fieldIds() == null || !String.valueOf(scan.file()).startsWith(OWN_FILES)) {
+      return scan.place(row);
+    }
+    List<String> names = columns.stream().mapToObj(format.neededNames()::get).toList();
+    return (names.isEmpty()
+            ? "a row"
+            : (names.size() == 1 ? "column " : "columns ") + String.join(", ", names))
+        + " of "
+        + format.location();
   }
 
   @Override
