@@ -21,6 +21,7 @@ SELECT true AS b, 1 AS i, -9223372036854775807 AS l, 1e300 AS d, 12.50 AS m, 'é
     ARRAY[CAST(ROW(1, 'y') AS ROW(n bigint, "s t" varchar)), NULL] AS r,
     TINYINT '-1' AS i8, REAL '0.1' AS f32, X'00ff' AS raw, TIME '01:02:03.5' AS clock,
     UUID 'f79c3e09-677c-4bbd-a479-3f349cb785e7' AS id, TIMESTAMP '2027-01-05 01:02' AS t0,
+    TIMESTAMP '2027-01-05 01:02' - TIMESTAMP '2027-01-07 03:04:05.5' AS length,
     ARRAY[TIMESTAMP '2047-07-05 01:02 Europe/Oslo', TIMESTAMP '2027-07-05 01:02:03.5 -03:30', NULL,
         TIMESTAMP '2027-07-05 01:02 UTC'] AS instants"""
 

@@ -28,11 +28,19 @@ _FOR_NUL = b"\xff"
 _CYCLE_YEARS, _CYCLE_DAYS = 400, 146_097
 
 
+def _duration(text: str) -> datetime.timedelta:
+    """Reads an interval such as `-2 10:11:12.345`."""
+    days, hours, minutes, seconds = map(float, text.lstrip("-").replace(" ", ":").split(":"))
+    length = datetime.timedelta(days=days, hours=hours, minutes=minutes, seconds=seconds)
+    return -length if text.startswith("-") else length
+
+
 # Arrow casts no text to these types.
 _PARSERS: list[tuple[pa.DataType, Callable[[str], object]]] = [
     (pa.binary(), base64.b64decode),
     (pa.uuid(), lambda text: uuid.UUID(text).bytes),
     (pa.time64("us"), datetime.time.fromisoformat),
+    (pa.duration("us"), _duration),
 ]
 
 

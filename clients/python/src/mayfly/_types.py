@@ -20,6 +20,7 @@ _TYPES = {
     "DATE": pa.date32(),
     "TIME": pa.time64("us"),
     "TIMESTAMP": pa.timestamp("us"),
+    "INTERVAL": pa.duration("us"),
 }
 _ZONED = " WITH TIME ZONE"
 _TOKEN = re.compile(r'"(?:[^"]|"")*"|\bTIME(?:STAMP)?\b(?:\(\d\))?(?: WITH TIME ZONE)?|\w+|[(),]')

@@ -2,6 +2,7 @@ package dev.mayfly.api.data;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -58,6 +59,10 @@ final class BoxedValues {
       append(time.atZone(ZoneOffset.UTC), out);
     } else if (value instanceof LocalTime time && kind == Type.Kind.TIME) {
       out.appendLong(time.toSecondOfDay() * MICROS_PER_SECOND + fraction(time, type));
+    } else if (value instanceof Duration length && kind == Type.Kind.INTERVAL) {
+      out.appendLong(
+          Math.addExact(
+              Math.multiplyExact(length.getSeconds(), MICROS_PER_SECOND), length.getNano() / 1000));
     } else if (value instanceof Float number && kind == Type.Kind.REAL) {
       out.appendDouble(number);
     } else if (value instanceof Binary binary && kind == Type.Kind.VARBINARY) {
@@ -190,6 +195,7 @@ final class BoxedValues {
         ByteBuffer bytes = ByteBuffer.wrap(in.getBytes(row));
         yield new UUID(bytes.getLong(), bytes.getLong());
       }
+      case INTERVAL -> Duration.of(in.getLong(row), ChronoUnit.MICROS);
       case TIME -> LocalTime.ofNanoOfDay(1000 * in.getLong(row));
       case TIMESTAMP_WITH_TIME_ZONE -> timeIn(ZoneKeys.zone(in.getZone(row)), in.getLong(row));
       case ARRAY, MAP, ROW -> getNested(in, row);

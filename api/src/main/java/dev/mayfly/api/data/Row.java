@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Integer}, {@link Long}, {@link Double}, {@link BigDecimal}, {@link String}, {@link LocalDate},
  * {@link LocalDateTime} or null. A TINYINT is a {@link Byte}, a SMALLINT a {@link Short}, a REAL a
  * {@link Float}, a VARBINARY a {@link Binary}, a UUID a {@link UUID}, a TIME a {@link LocalTime},
- * and a TIMESTAMP WITH TIME ZONE a {@link ZonedDateTime}. An ARRAY is a {@link List} of those, a
- * MAP is a {@link Map}, and a ROW is another row. The typed getters throw on a null: ask {@link
- * #isNull} first.
+ * an INTERVAL a {@link java.time.Duration}, and a TIMESTAMP WITH TIME ZONE a {@link ZonedDateTime}.
+ * An ARRAY is a {@link List} of those, a MAP is a {@link Map}, and a ROW is another row. The typed
+ * getters throw on a null: ask {@link #isNull} first.
  */
 public final class Row implements Serializable {
   private static final long serialVersionUID = 1;

@@ -45,10 +45,12 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
   public static final Type TIMESTAMP_WITH_TIME_ZONE =
       new Type(Kind.TIMESTAMP_WITH_TIME_ZONE, MAX_TIME_PRECISION, 0);
   public static final Type JSON = new Type(Kind.JSON, 0, 0);
+  public static final Type INTERVAL = new Type(Kind.INTERVAL, 0, 0);
 
   /**
    * The families of types. A TIMESTAMP WITH TIME ZONE is an instant and the zone in which it is
-   * shown, and only its instant is compared. JSON is held as text is.
+   * shown, and only its instant is compared. JSON is held as text is. An INTERVAL is a fixed length
+   * of time, in microseconds.
    */
   public enum Kind {
     BOOLEAN,
@@ -69,7 +71,8 @@ public record Type(Kind kind, int precision, int scale, List<Schema.Column> fiel
     UUID,
     TIME,
     TIMESTAMP_WITH_TIME_ZONE,
-    JSON;
+    JSON,
+    INTERVAL;
 
     /** Whether its values have a time of day. */
     public boolean hasSeconds() {

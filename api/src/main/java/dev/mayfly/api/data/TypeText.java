@@ -70,7 +70,8 @@ final class TypeText {
             Type.VARBINARY,
             Type.UUID,
             Type.TIME,
-            Type.JSON)) {
+            Type.JSON,
+            Type.INTERVAL)) {
       if (open < 0 && plain.toString().equals(name)) {
         return plain;
       }

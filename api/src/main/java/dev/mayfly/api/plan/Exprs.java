@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Binary;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -45,6 +46,7 @@ public final class Exprs {
           case Binary _, byte[] _ -> Type.VARBINARY;
           case UUID _ -> Type.UUID;
           case LocalTime _ -> Type.TIME;
+          case Duration _ -> Type.INTERVAL;
           case ZonedDateTime _, OffsetDateTime _, Instant _ -> Type.TIMESTAMP_WITH_TIME_ZONE;
           case LocalDate _ -> Type.DATE;
           case LocalDateTime _ -> Type.TIMESTAMP;

@@ -6,6 +6,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -70,6 +71,7 @@ final class RandomValues {
       case SMALLINT -> near(15).shortValue();
       case REAL -> pick(List.of(0f, 0.1f, -1.5e30f, Float.MIN_VALUE, Float.MAX_VALUE, Float.NaN));
       case VARBINARY -> Binary.of(random.nextInt(5) == 0 ? new byte[0] : near(160).toByteArray());
+      case INTERVAL -> Duration.ofNanos(1000 * near(50).longValue());
       case UUID -> new UUID(near(63).longValue(), near(63).longValue());
       case TIME -> LocalTime.MIDNIGHT.plusNanos(1000 * near(36).longValue());
       case TIMESTAMP_WITH_TIME_ZONE ->

@@ -103,7 +103,7 @@ final class RefusalTest {
     SELECT ^s = k FROM t => Cannot mix VARCHAR with INTEGER
     SELECT ^sum(s) FROM t => In SUM
     SELECT ^length(s, s) FROM t => cannot take 2 arguments
-    SELECT ^at_time - at_time FROM t => date_diff
+    SELECT ^at_time - 1 FROM t => Only another time
     SELECT at_time - at_time > ^INTERVAL '1' MONTH FROM t => count days
     SELECT ^n - k > INTERVAL '1' DAY FROM t => Expected TIMESTAMP
     SELECT ^CAST(day AS BIGINT) FROM t => Cannot cast DATE to BIGINT
@@ -114,7 +114,7 @@ final class RefusalTest {
     SELECT CAST(s AS ^INTEGER ARRAY) FROM t => type
     SELECT ^DATE '2023-02-29' => Cannot cast '2023-02-29' to DATE
     SELECT ^day >= '2024-01-10 12:00' FROM t => has a time of day
-    SELECT ^INTERVAL '1' DAY => INTERVAL
+    SELECT ^INTERVAL '1' MONTH => count days
     SELECT day + INTERVAL '1-2' ^YEAR TO MONTH FROM t => several units
     SELECT ^day + INTERVAL '1.5' DAY FROM t => Expected BIGINT
     SELECT ^extract(century FROM day) FROM t => 'century' is not supported

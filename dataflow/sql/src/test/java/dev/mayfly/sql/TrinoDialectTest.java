@@ -100,7 +100,12 @@ class TrinoDialectTest {
       boolean same =
           recorded.size() > 1
               && type.equals(
-                  Type.parse(recorded.get(1).asString().replaceAll("(varchar)\\(\\d+\\)", "$1")))
+                  Type.parse(
+                      recorded
+                          .get(1)
+                          .asString()
+                          .replaceAll("(varchar)\\(\\d+\\)", "$1")
+                          .replace(" DAY TO SECOND", "")))
               && same(recorded.get(2), values, Type.array(type));
       return same ? Optional.empty() : Optional.of(type + " " + values);
     } catch (IOException | IllegalArgumentException | TaskFailedException e) {

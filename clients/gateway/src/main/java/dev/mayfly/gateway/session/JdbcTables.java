@@ -67,7 +67,10 @@ final class JdbcTables {
                   + " #nullable ?case_sensitive #searchable ?unsigned_attribute ?fixed_prec_scale"
                   + " ?auto_increment local_type_name #minimum_scale #maximum_scale #sql_data_type"
                   + " #sql_datetime_sub #num_prec_radix",
-              _ -> Stream.of(Type.Kind.values()).map(JdbcTables::type)),
+              _ ->
+                  Stream.of(Type.Kind.values())
+                      .filter(kind -> kind != Type.Kind.INTERVAL)
+                      .map(JdbcTables::type)),
           empty("procedures", PROCEDURE + "remarks #procedure_type specific_name"),
           empty(
               "procedure_columns",
@@ -227,7 +230,7 @@ final class JdbcTables {
       case VARBINARY -> Types.VARBINARY;
       case TIME -> Types.TIME;
       case TIMESTAMP_WITH_TIME_ZONE -> Types.TIMESTAMP_WITH_TIMEZONE;
-      case MAP, ROW, UUID, JSON -> Types.JAVA_OBJECT;
+      case MAP, ROW, UUID, JSON, INTERVAL -> Types.JAVA_OBJECT;
     };
   }
 
@@ -246,7 +249,7 @@ final class JdbcTables {
       case TIME -> 8 + precision + Long.signum(precision);
       case TIMESTAMP -> 21 + precision + Long.signum(precision);
       case TIMESTAMP_WITH_TIME_ZONE -> 55 + precision + Long.signum(precision);
-      case BOOLEAN, UUID, JSON, ARRAY, MAP, ROW -> null;
+      case BOOLEAN, UUID, JSON, INTERVAL, ARRAY, MAP, ROW -> null;
     };
   }
 }

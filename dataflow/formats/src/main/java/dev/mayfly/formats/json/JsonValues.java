@@ -89,7 +89,16 @@ public final class JsonValues {
     return switch (vector.type().kind()) {
       case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL -> true;
       case DOUBLE, REAL -> Double.isFinite(vector.getDouble(row));
-      case VARCHAR, JSON, VARBINARY, UUID, DATE, TIME, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> false;
+      case VARCHAR,
+          JSON,
+          VARBINARY,
+          UUID,
+          DATE,
+          TIME,
+          INTERVAL,
+          TIMESTAMP,
+          TIMESTAMP_WITH_TIME_ZONE ->
+          false;
       case ARRAY, MAP, ROW -> throw new IllegalArgumentException("NestedJson writes those");
     };
   }

@@ -69,7 +69,10 @@ final class Conversion {
     this.oldCalendar = OldCalendar.of(element, stored.meaning(), keys);
     this.clamp = options.clampInfiniteTimes();
     // A file holds only the instant, which is read as one in UTC.
-    this.kind = column.type().isZoned() ? Kind.TIMESTAMP : column.type().kind();
+    this.kind =
+        column.type().isZoned()
+            ? Kind.TIMESTAMP
+            : column.type().kind() == Kind.INTERVAL ? Kind.BIGINT : column.type().kind();
     this.raw =
         column.type().isBinary()
             && (kind == Kind.VARBINARY

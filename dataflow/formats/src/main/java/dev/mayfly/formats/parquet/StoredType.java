@@ -167,7 +167,9 @@ record StoredType(Meaning meaning, int scale) {
     Type.Kind kind = declared.kind();
     return switch (meaning) {
       case BOOLEAN, UNREAD -> kind == Type.Kind.BOOLEAN;
-      case EXACT, UNSIGNED, FLOATING -> declared.isNumeric();
+      // A job writes an INTERVAL as its microseconds.
+      case EXACT -> declared.isNumeric() || (kind == Type.Kind.INTERVAL && scale == 0);
+      case UNSIGNED, FLOATING -> declared.isNumeric();
       case DATE, TIMESTAMP -> declared.hasDate();
       case TIME -> kind == Type.Kind.TIME;
       case UUID -> kind == Type.Kind.VARCHAR || declared.isBinary();

@@ -79,7 +79,7 @@ final class WrittenTypes {
               .setLogicalType(
                   LogicalType.TIME(new TimeType(false, TimeUnit.MICROS(new MicroSeconds()))));
       case INTEGER -> element.setType(Type.INT32);
-      case BIGINT -> element.setType(Type.INT64);
+      case BIGINT, INTERVAL -> element.setType(Type.INT64);
       case DOUBLE -> element.setType(Type.DOUBLE);
       case DECIMAL ->
           (precision <= Decimals.LONG_DIGITS

@@ -8,12 +8,15 @@ import java.time.DateTimeException;
 import java.time.LocalTime;
 import java.util.Base64;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads the types that have one spelling: VARBINARY in Base64, UUID and TIME. */
+/** Reads the types that have one spelling: VARBINARY in Base64, UUID, TIME and INTERVAL. */
 final class PlainParser extends ValueParser {
   private static final Pattern ID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  private static final Pattern INTERVAL = Pattern.compile("(-?)(\\d{1,8}) (.*)");
 
   private final boolean round;
 
@@ -37,6 +40,7 @@ final class PlainParser extends ValueParser {
     switch (column.type().kind()) {
       case VARBINARY -> vector.appendBytes(binary(text));
       case UUID -> vector.append(id(text));
+      case INTERVAL -> vector.appendLong(interval(text));
       default -> vector.appendLong(Times.micros(0, time(text).toNanoOfDay(), column, round));
     }
   }
@@ -55,6 +59,17 @@ final class PlainParser extends ValueParser {
       throw unreadable(text, "is not a UUID of 32 digits and four hyphens.");
     }
     return UUID.fromString(text);
+  }
+
+  private long interval(String text) {
+    Matcher parts = INTERVAL.matcher(text);
+    if (!parts.matches()) {
+      throw unreadable(text, "is not an interval written as days and HH:mm:ss.");
+    }
+    long micros =
+        Long.parseLong(parts.group(2)) * Times.MICROS_PER_DAY
+            + Times.micros(0, time(parts.group(3)).toNanoOfDay(), column, round);
+    return parts.group(1).isEmpty() ? micros : -micros;
   }
 
   private LocalTime time(String text) {

@@ -70,6 +70,7 @@ public final class TextBuffer {
       case DATE -> appendDate(value);
       case TIMESTAMP -> appendTimestamp(value);
       case TIME -> appendTime(value);
+      case INTERVAL -> append(Times.spellInterval(value).getBytes(UTF_8));
       case TIMESTAMP_WITH_TIME_ZONE -> appendZoned(value, vector.getZone(row));
       case REAL, VARBINARY, UUID -> append(String.valueOf(vector.get(row)).getBytes(UTF_8));
       case VARCHAR, JSON, ARRAY, MAP, ROW ->

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.util.Locale;
 
 /** Arithmetic on TIMESTAMP's microseconds since 1970. */
 public final class Times {
@@ -41,5 +42,22 @@ public final class Times {
     return negative
         ? LocalDate.of(1, 1, 1).toEpochDay() * perDay
         : LocalDate.of(10_000, 1, 1).toEpochDay() * perDay - 1;
+  }
+
+  /** An interval as Trino spells it, with three more digits if it has a part of a millisecond. */
+  public static String spellInterval(long micros) {
+    long ofDay = Math.abs(micros % MICROS_PER_DAY);
+    long seconds = ofDay / MICROS_PER_SECOND;
+    String text =
+        String.format(
+            Locale.ROOT,
+            "%s%d %02d:%02d:%02d.%06d",
+            micros < 0 ? "-" : "",
+            Math.abs(micros / MICROS_PER_DAY),
+            seconds / 3600,
+            seconds / 60 % 60,
+            seconds % 60,
+            ofDay % MICROS_PER_SECOND);
+    return ofDay % 1000 == 0 ? text.substring(0, text.length() - 3) : text;
   }
 }

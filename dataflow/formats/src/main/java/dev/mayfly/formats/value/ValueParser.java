@@ -76,7 +76,7 @@ public abstract sealed class ValueParser
           case VARCHAR, JSON -> new Text(column);
           case BOOLEAN -> new Flag(column);
           case ARRAY, MAP, ROW -> new Nested(column, options);
-          case VARBINARY, UUID, TIME -> new PlainParser(column, options);
+          case VARBINARY, UUID, TIME, INTERVAL -> new PlainParser(column, options);
           case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL, REAL, DOUBLE ->
               new NumberParser(column, options, pointIsCertain, wasExact);
           case DATE, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> new TimeParser(column, options);

@@ -7,6 +7,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.value.BadValueException;
+import dev.mayfly.formats.value.Times;
 import dev.mayfly.formats.value.ValueParser;
 import dev.mayfly.operators.nested.NestedCasts;
 import java.math.BigDecimal;
@@ -157,6 +158,8 @@ public final class Casts {
     Object value = in.get(row);
     if (value instanceof BigDecimal decimal) {
       return decimal.toPlainString();
+    } else if (in.type().equals(Type.INTERVAL)) {
+      return Times.spellInterval(in.getLong(row));
     }
     return value instanceof TemporalAccessor time && in.type().kind().hasSeconds()
         ? TimeCasts.format(time)

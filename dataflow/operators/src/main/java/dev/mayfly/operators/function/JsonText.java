@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -58,7 +59,8 @@ final class JsonText {
     };
   }
 
-  private static boolean read(Reading reading, Vector[] in, int row, Vector out) {
+  /** Returns whether the part that it has read was sound. */
+  static boolean read(Reading reading, Vector[] in, int row, Vector out) {
     try (JsonParser json =
         FACTORY.createParser(
             ObjectReadContext.empty(),
@@ -115,7 +117,7 @@ final class JsonText {
 
   /** Appends a whole text's value, with its keys in order. Of equal keys, the last counts. */
   static void sort(JsonParser from, Vector out) {
-    Object tree = tree(from);
+    Object tree = tree(from, TreeMap::new);
     requireEnd(from);
     write(out, to -> writeTree(tree, to));
   }
@@ -126,17 +128,18 @@ final class JsonText {
     }
   }
 
-  private static @Nullable Object tree(JsonParser json) {
+  /** A value as lists, maps of one kind and scalars. Of equal keys, the last counts. */
+  static @Nullable Object tree(JsonParser json, Supplier<Map<String, @Nullable Object>> maps) {
     if (json.currentToken() == JsonToken.START_ARRAY) {
       List<@Nullable Object> elements = new ArrayList<>();
       while (!json.nextToken().isStructEnd()) {
-        elements.add(tree(json));
+        elements.add(tree(json, maps));
       }
       return elements;
     } else if (json.currentToken() == JsonToken.START_OBJECT) {
-      Map<String, @Nullable Object> members = new TreeMap<>();
+      Map<String, @Nullable Object> members = maps.get();
       while (!json.nextValue().isStructEnd()) {
-        members.put(json.currentName(), tree(json));
+        members.put(json.currentName(), tree(json, maps));
       }
       return members;
     }

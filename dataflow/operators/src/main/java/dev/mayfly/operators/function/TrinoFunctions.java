@@ -58,6 +58,8 @@ public final class TrinoFunctions {
       case "atan2" -> ofDoubles(StrictMath::atan2);
       case "url" -> TrinoUrls.find(words[2]);
       case "json" -> StrictJson.find(words[2]);
+      case "json_path" -> SqlJson.named(words[2]);
+      case "interval" -> Intervals.named(words[2]);
       case "json_scalar" -> JsonCasts.scalarFor(words[2]);
       case "require" ->
           Definition.of(BOOLEAN, List.of(BOOLEAN, VARCHAR), TrinoFunctions::require).failing();

@@ -66,8 +66,7 @@ final class NumberRules {
       return Rule.call("date_diff day", right, left);
     } else if (left.type().kind().hasSeconds() || right.type().kind().hasSeconds()) {
       throw new IllegalArgumentException(
-          "A difference of timestamps is not a value; write epoch(end - start) or"
-              + " date_diff('second', start, end), or compare it with an INTERVAL");
+          "Only another time, or an INTERVAL, can be subtracted from a time");
     }
     return isDate(left)
         ? TimeRules.add(left, negate(right), "day")

@@ -8,7 +8,10 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Lets the rules for DOUBLE serve for REAL, and those for text serve for VARBINARY. */
+/**
+ * Lets the rules for DOUBLE serve for REAL, those for text for VARBINARY, and those for BIGINT for
+ * INTERVAL.
+ */
 final class Overloads {
   /** Those whose operands meet in one type, which is that of a numeric result too. */
   private static final Set<String> IN_ONE_TYPE =
@@ -43,11 +46,13 @@ final class Overloads {
   private Overloads() {}
 
   /** A call that is made with a dialect's other rules, or null if those can make it themselves. */
-  static @Nullable Expr apply(
-      String name, List<Expr> in, BiFunction<String, List<Expr>, Expr> dialect) {
+  static @Nullable Expr apply(String name, List<Expr> in, boolean isTrinos) {
+    BiFunction<String, List<Expr>, Expr> dialect = isTrinos ? TrinoRules::apply : Scalars::apply;
     List<Type> types = in.stream().map(Expr::type).toList();
-    Expr call = null;
-    if (types.contains(Type.REAL)
+    Expr call = IntervalRules.overload(name, in, isTrinos);
+    if (call != null) {
+      return Coercion.fold(call);
+    } else if (types.contains(Type.REAL)
         && (IN_ONE_TYPE.contains(name) || LIKE_THE_FIRST.contains(name))) {
       call = ofReals(name, in, dialect);
     } else if (types.contains(Type.VARBINARY) && types.stream().noneMatch(Type::isNested)) {

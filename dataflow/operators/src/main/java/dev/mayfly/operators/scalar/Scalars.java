@@ -21,7 +21,7 @@ public final class Scalars {
    * @throws IllegalArgumentException if the operands do not suit it
    */
   public static Expr apply(String name, List<Expr> operands) {
-    Expr converted = Overloads.apply(name, operands, Scalars::apply);
+    Expr converted = Overloads.apply(name, operands, false);
     if (converted != null) {
       return converted;
     }

@@ -75,6 +75,7 @@ final class TrinoCasts {
           case REAL, DOUBLE -> to.kind() == Type.Kind.DECIMAL || to.isFloating();
           case TIME, TIMESTAMP, TIMESTAMP_WITH_TIME_ZONE -> TimeCasts.exists(from, to);
           case VARCHAR -> to.equals(Type.VARBINARY);
+          case INTERVAL -> to.equals(VARCHAR);
           default -> false;
         };
   }

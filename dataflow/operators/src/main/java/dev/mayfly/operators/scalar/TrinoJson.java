@@ -9,6 +9,8 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Try;
 import dev.mayfly.operators.function.JsonCasts;
+import dev.mayfly.operators.function.SqlJson;
+import dev.mayfly.operators.function.SqlJsonPath;
 import dev.mayfly.operators.nested.Canonical;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +31,8 @@ final class TrinoJson {
           new Rule(1, 1, in -> call(name, in));
       case "json_array_get" -> new Rule(2, 2, in -> call(name, in));
       case "json_array_contains" -> new Rule(2, 2, TrinoJson::contains);
+      case "json_query", "json_value" ->
+          new Rule(3, 3, in -> atPath(name.equals("json_query"), in));
       case "json_format" -> Rule.unary(TrinoJson::format);
       case "cast as json" -> Rule.unary(TrinoJson::toJson);
       default -> null;
@@ -54,6 +58,23 @@ final class TrinoJson {
       return null;
     }
     return new Rule(1, Rule.MANY, in -> Scalars.apply(name, withText(in)));
+  }
+
+  /** The path and the clauses are constants, which the text of a query ensures. */
+  private static Expr atPath(boolean isQuery, List<Expr> in) {
+    if (!(in.get(1) instanceof Expr.Literal(String path, _))
+        || !(in.get(2) instanceof Expr.Literal(String words, _))) {
+      throw new IllegalArgumentException("Its path must be a constant");
+    }
+    var _ = SqlJsonPath.parse(path);
+    SqlJson.Clauses clauses = SqlJson.Clauses.parse(words, isQuery);
+    if (clauses.type().equals(VARCHAR)) {
+      return Rule.call("trino json_path " + (isQuery ? "query" : "value"), withText(in));
+    }
+    return TrinoNestedCasts.ofJson(
+        Rule.call("trino json_path item", withText(in)),
+        clauses.type(),
+        clauses.onError().equals("NULL"));
   }
 
   private static Expr parsed(Expr text, Type to, boolean orNull) {

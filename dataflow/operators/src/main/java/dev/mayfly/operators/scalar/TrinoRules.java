@@ -94,7 +94,7 @@ public final class TrinoRules {
    *     built
    */
   public static Expr apply(String name, List<Expr> operands) {
-    Expr converted = Overloads.apply(name, operands, TrinoRules::apply);
+    Expr converted = Overloads.apply(name, operands, true);
     if (converted != null) {
       return converted;
     }

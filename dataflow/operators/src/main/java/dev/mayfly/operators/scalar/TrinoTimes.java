@@ -48,6 +48,8 @@ final class TrinoTimes {
       case "microseconds between" ->
           Rule.binary(
               (end, start) -> Scalars.apply("*", milliseconds(end, start), Exprs.literal(1000)));
+      case "to_milliseconds" ->
+          Rule.unary(length -> Scalars.apply(name, Rule.typed(length, Type.INTERVAL)));
       case "milliseconds between" -> Rule.binary(TrinoTimes::milliseconds);
       case "microseconds in", TimeSequence.NAME -> TimeRules.find(name);
       case "at time zone" -> ZonedRules.find("at_timezone");

@@ -52,6 +52,8 @@ public final class TrinoTypeNames {
   }
 
   public static String rawName(Type type) {
-    return type.kind().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    return type.equals(Type.INTERVAL)
+        ? "interval day to second"
+        : type.kind().name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 }

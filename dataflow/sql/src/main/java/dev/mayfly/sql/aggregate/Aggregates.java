@@ -17,6 +17,7 @@ import dev.mayfly.operators.expression.AnyValue;
 import dev.mayfly.operators.nested.Canonical;
 import dev.mayfly.operators.nested.Forms;
 import dev.mayfly.operators.scalar.Coercion;
+import dev.mayfly.operators.scalar.IntervalRules;
 import dev.mayfly.operators.scalar.Scalars;
 import java.math.BigDecimal;
 import java.util.List;
@@ -79,6 +80,17 @@ public final class Aggregates {
    */
   public static Call apply(
       String name, List<Expr> arguments, List<Ordering> order, boolean distinct) {
+    if (name.matches("(trino )?(sum|avg)")
+        && arguments.size() == 1
+        && arguments.getFirst().type().equals(Type.INTERVAL)) {
+      boolean isTrinos = name.startsWith("trino");
+      return apply(
+              name,
+              List.of(IntervalRules.asNumber(arguments.getFirst(), isTrinos)),
+              order,
+              distinct)
+          .then(result -> IntervalRules.fromNumber(result, isTrinos));
+    }
     // With a count, these are Trino's in both dialects.
     boolean keepsSeveral =
         name.matches(

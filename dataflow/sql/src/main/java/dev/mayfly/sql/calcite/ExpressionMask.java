@@ -5,6 +5,7 @@ import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.scalar.IntervalRules;
 import dev.mayfly.operators.scalar.Lambdas;
 import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.Dialect;
@@ -82,6 +83,8 @@ final class ExpressionMask {
                   apply(lower(name.getSimple()), name, List.of());
               case SqlIdentifier name when session.has(name) -> constant(session.value(name), name);
               case SqlIdentifier name -> nested.name(name);
+              case SqlNode length when isInterval(length) ->
+                  apply(IntervalRules.OF_UNITS, length, interval(length, false));
               case SqlLiteral literal -> constant(Literals.value(literal, clocks.dialect()), node);
               case SqlDataTypeSpec type ->
                   constant(
@@ -158,9 +161,7 @@ final class ExpressionMask {
       case ARRAY_VALUE_CONSTRUCTOR -> apply("array of", call, mask(operands));
       case DOT -> nested.dot(call);
       case CAST -> isCastAsJson(call) ? castAsJson(call) : function(call);
-      case INTERVAL ->
-          throw unsupported(
-              call, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
+
       case ITEM -> subscript(call);
       case FILTER, WITHIN_GROUP, IGNORE_NULLS, RESPECT_NULLS -> aggregates.aggregate(call);
       case EXISTS ->

@@ -16,7 +16,6 @@ import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlBinaryStringLiteral;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlDataTypeSpec;
-import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNumericLiteral;
@@ -38,9 +37,7 @@ final class Literals {
       case SqlUnknownLiteral tagged -> tagged(tagged.tag, tagged.getValue(), dialect);
       case SqlBinaryStringLiteral bytes ->
           Exprs.literal(HexFormat.of().parseHex(bytes.getValueAs(BitString.class).toHexString()));
-      case SqlIntervalLiteral _ ->
-          throw Refusals.unsupported(
-              literal, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
+
       default ->
           switch (literal.getTypeName()) {
             case NULL -> Coercion.NULL;

@@ -40,7 +40,8 @@ final class Keywords {
       return true;
     }
     return switch (word) {
-      case "DATE", "TIME", "TIMESTAMP", "DATETIME" -> !is(1, "'.*|\\(|WITH|WITHOUT|ZONE");
+      case "DATE", "TIME", "TIMESTAMP", "DATETIME" ->
+          !is(1, "'.*|\\(|WITH|WITHOUT|ZONE") || isAliasWithColumns();
       case "EXISTS", "ROLLUP", "UNNEST", "TRY_CAST" -> !is(1, "\\(");
       case "GROUPING" -> !is(1, "\\(|SETS");
       case "VALUES" -> !is(1, "\\(|['0-9].*");
@@ -59,6 +60,11 @@ final class Keywords {
       case "TRIM" -> isCalledWithCommas();
       default -> false;
     };
+  }
+
+  /** Whether it is as in {@code AS time (a, b)}. A type has a number there. */
+  private boolean isAliasWithColumns() {
+    return is(-1, "AS|\\)") && is(1, "\\(") && tokens.peek(1).isName();
   }
 
   boolean isCalledWithCommas() {

@@ -185,6 +185,10 @@ public final class QueryText {
       write(token, "[");
       copyValue("a time zone in single quotes, or a column");
       text.append(']');
+    } else if (token.text().matches("(?i)json_(query|value)")
+        && tokens.peek().is("(")
+        && !previous.equals(".")) {
+      jsonPathCall(token);
     } else if (token.is("json_each") && tokens.peek().is("(")) {
       // Without TABLE, Calcite takes only the simplest arguments.
       write(token, "TABLE(" + token.text());
@@ -228,6 +232,23 @@ public final class QueryText {
   /** Whether a word is an operator in other dialects. After AS it is a name, and is quoted. */
   public static boolean isNullTest(String word) {
     return word.equalsIgnoreCase("isnull") || word.equalsIgnoreCase("notnull");
+  }
+
+  /** Calcite lacks some of their clauses, so all that follows the path becomes a last argument. */
+  private void jsonPathCall(Tokens.Token name) {
+    write(name, Tokens.quoteName(name.text()));
+    copy();
+    copyArgument();
+    if (!tokens.peek().is(",") || !tokens.peek(1).isString()) {
+      throw tokens.expected("a comma and a path in single quotes");
+    }
+    copy();
+    copy();
+    StringBuilder clauses = new StringBuilder();
+    for (int left = tokens.distanceTo(_ -> false); left > 0; left--) {
+      clauses.append(tokens.take().text().toUpperCase(Locale.ROOT)).append(' ');
+    }
+    text.append(", ").append(Tokens.quoteText(clauses.toString()));
   }
 
   /** Calcite lacks these operators, so {@code x->>k} becomes {@code x["->>"(k)]}. */

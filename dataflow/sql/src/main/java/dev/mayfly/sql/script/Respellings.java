@@ -3,6 +3,7 @@ package dev.mayfly.sql.script;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Spells single tokens for Calcite, where that depends on tokens before them. It sees each token of
@@ -19,6 +20,7 @@ public final class Respellings {
 
   private static final Pattern CLAUSE =
       Pattern.compile("(?i)from|where|group|having|union|except|intersect|order|select");
+  private static final Pattern QUERY = Pattern.compile("(?i)select|values|with|table");
   private static final Pattern ZERO_DOUBLE = Pattern.compile("[0.]+[eE].*");
   private static final String OPEN_AS_WRITTEN = Tokens.quoteName(AS_WRITTEN) + "(";
 
@@ -44,6 +46,8 @@ public final class Respellings {
     } else if (token.is("(")
         && (tokens.peek(-2).is("map_agg") || tokens.peek(-2).is("multimap_agg"))) {
       moveOrderOut();
+    } else if (token.is("(") && !inBoth.containsKey(token.offset())) {
+      unwrapTable();
     }
     return inBoth.getOrDefault(token.offset(), usual);
   }
@@ -104,6 +108,48 @@ public final class Respellings {
     if (clause.is("WHERE") || clause.is("GROUP") || clause.is("HAVING")) {
       inBoth.put(clause.offset(), " FROM " + Tokens.quoteName(NO_TABLE) + " " + clause.text());
     }
+  }
+
+  /**
+   * Calcite's grammar has no parentheses around a table's name. A column's name may lose them too,
+   * as after IS DISTINCT FROM, where they mean nothing.
+   */
+  private void unwrapTable() {
+    int opened = 1;
+    while (tokens.peek(opened - 1).is("(")) {
+      opened++;
+    }
+    int end = opened - 1;
+    if (!tokens.peek(end).isName() || QUERY.matcher(tokens.peek(end).text()).matches()) {
+      return;
+    }
+    for (end++; tokens.peek(end).is(".") && tokens.peek(end + 1).isName(); ) {
+      end += 2;
+    }
+    int last = end + opened - 1;
+    if (closing(-1) == last
+        && IntStream.range(end, last).allMatch(at -> tokens.peek(at).is(")"))
+        && startsTable()) {
+      for (int level = 0; level < opened; level++) {
+        inBoth.put(tokens.peek(level - 1).offset(), " ");
+        inBoth.put(tokens.peek(end + level).offset(), " ");
+      }
+    }
+  }
+
+  /** Whether the last token follows FROM, JOIN, or a comma of a FROM clause. */
+  private boolean startsTable() {
+    int at = -2;
+    if (tokens.peek(at).is(",")) {
+      for (int depth = 0;
+          !tokens.peek(at).is("") && depth <= 0;
+          depth += depthChange(tokens.peek(--at))) {
+        if (depth == 0 && CLAUSE.matcher(tokens.peek(at).text()).matches()) {
+          break;
+        }
+      }
+    }
+    return tokens.peek(at).is("FROM") || tokens.peek(at).is("JOIN");
   }
 
   /** Calcite's grammar has an order among the arguments of only a few aggregates. */

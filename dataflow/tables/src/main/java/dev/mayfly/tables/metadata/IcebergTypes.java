@@ -36,6 +36,9 @@ public final class IcebergTypes {
       case JSON ->
           throw new IllegalArgumentException(
               "a table can't hold JSON; store its text, from json_format");
+      case INTERVAL ->
+          throw new IllegalArgumentException(
+              "a table can't hold an INTERVAL; store its length, from to_milliseconds");
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withoutZone();
       case ARRAY -> Types.ListType.ofOptional(ids.incrementAndGet(), toIceberg(type.field(0), ids));
