@@ -176,7 +176,7 @@ final class RequestBudgetTest {
       List<Reuse> planned = new ArrayList<>();
       LastRewrite reusing =
           (plan, inputs) -> {
-            planned.add(new Reuse(plan, inputs, earlier, ""));
+            planned.add(new Reuse(plan, inputs, earlier, "", false));
             var files = new TableSink.Spec(plan.schema(), OutputFormat.parse("csv"), Map.of());
             return new LastRewrite.Result(planned.getLast().plan(), new Destination.Files(files));
           };

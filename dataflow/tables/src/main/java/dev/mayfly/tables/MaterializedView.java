@@ -10,7 +10,6 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.exchange.PartKeeper;
 import dev.mayfly.operators.exchange.StoredSegment;
 import dev.mayfly.operators.planner.Costs;
-import dev.mayfly.operators.planner.Destination;
 import dev.mayfly.operators.planner.LastRewrite;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.reuse.Reuse;
@@ -21,7 +20,6 @@ import dev.mayfly.tables.commit.ViewCommit;
 import dev.mayfly.tables.commit.ViewProperties;
 import dev.mayfly.tables.metadata.Draft;
 import dev.mayfly.tables.metadata.Stamps;
-import dev.mayfly.tables.write.DataFileSink;
 import dev.mayfly.tables.write.WrittenFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -105,9 +104,12 @@ public final class MaterializedView {
     List<Reuse> tried = new ArrayList<>();
     LastRewrite reusing =
         (plan, inputs) -> {
-          tried.add(new Reuse(plan, inputs, earlier.parts(), earlier.whyNone()));
-          return new LastRewrite.Result(
-              tried.getLast().plan(), destination(now, tried.getLast().parts()));
+          var reuse =
+              new Reuse(
+                  plan, inputs, earlier.parts(), earlier.whyNone(), table.layout().isArranged());
+          tried.add(reuse);
+          IntoView view = destination(now, reuse);
+          return new LastRewrite.Result(view.withKeys(reuse.plan()), view);
         };
     TaskGraph job =
         Planner.planRewriting(
@@ -135,11 +137,12 @@ public final class MaterializedView {
                     .build()));
   }
 
-  private Destination destination(Circumstances now, StoredParts parts) {
+  private IntoView destination(Circumstances now, Reuse reuse) {
     TableMetadata metadata = table.metadata;
     boolean isNew = metadata.currentSnapshot() == null;
     return new IntoView(
-        new DataFileSink.Spec(table.layout(), table.schema().types()),
+        table.layout(),
+        reuse.hasLayers(),
         new ViewCommit(
             table.name,
             table.bucket,
@@ -154,7 +157,7 @@ public final class MaterializedView {
                 metadata.property(ViewProperties.CONFIRMATION, ""),
                 ViewProperties.TIME_ZONE,
                 now.timeZone().getId()),
-            parts,
+            reuse.parts(),
             0));
   }
 
@@ -172,7 +175,8 @@ public final class MaterializedView {
     if (all == null) {
       return new Earlier(StoredParts.NONE, LOST);
     }
-    Set<String> lost = lostAmong(all.segments(), now.damage(), catalog);
+    Set<String> lost = new HashSet<>(lostAmong(all.segments(), now.damage(), catalog));
+    lost.addAll(lostAmong(all.data(), List.of(), catalog));
     return new Earlier(
         all.without(segment -> lost.contains(segment.key())),
         lost.isEmpty() ? "its columns, its plan or a time in that plan have changed" : LOST);

@@ -41,7 +41,7 @@ public record FileDigest(long high, long low) {
     }
   }
 
-  FileDigest plus(FileDigest other) {
+  public FileDigest plus(FileDigest other) {
     return new FileDigest(high + other.high, low + other.low);
   }
 

@@ -71,8 +71,12 @@ final class Listings implements AutoCloseable {
 
   /** The same files, with none left in a run. */
   List<InputFile> spelledOut(List<InputFile> files) {
+    return spelledOut(files, _ -> true);
+  }
+
+  List<InputFile> spelledOut(List<InputFile> files, Predicate<InputFile> chosen) {
     try {
-      return FileRuns.spellOut(files, _ -> true, catalog.lister());
+      return FileRuns.spellOut(files, chosen, catalog.lister());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

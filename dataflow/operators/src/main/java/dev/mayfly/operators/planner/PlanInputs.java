@@ -35,6 +35,11 @@ public final class PlanInputs {
     return listings.files(scan).stream().filter(inFolders(scan)).toList();
   }
 
+  /** The same entries, with its files in the place of each chosen run. */
+  public List<InputFile> spelledOut(List<InputFile> entries, Predicate<InputFile> chosen) {
+    return listings.spelledOut(entries, chosen);
+  }
+
   /** Those of them that may have a row for which a condition on the table is not true. */
   public List<InputFile> filesThatMayFail(Plan.Scan scan, Expr condition) {
     List<Expr> fails =

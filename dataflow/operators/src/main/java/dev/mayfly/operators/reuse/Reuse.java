@@ -44,6 +44,9 @@ public final class Reuse {
   /** So many of a table's last parts are looked into for its columns. */
   private static final int PREVIEWED_PARTS = 3;
 
+  /** Each ends a file of the view, in each partition. */
+  private static final int MOST_NEW_LAYERS = 64;
+
   private final PlanInputs inputs;
   private final StoredParts earlier;
   private final String whyNone;
@@ -53,25 +56,82 @@ public final class Reuse {
   private final List<TableUse> uses = new ArrayList<>();
   private final String fingerprint;
   private final Plan plan;
+  private final boolean isArranged;
+  private String rowSteps = "";
+  private List<Layer> layers = List.of();
 
   /**
    * Rewrites a plan that the planner's other passes have finished with.
    *
    * @param earlier from a refresh on this release, with the same parameters and time zone
    * @param whyNone ends the phrase "no parts are reused, since", for a cut that it lacks
+   * @param isArranged whether rows are sorted on their way to the view's writers
    */
-  public Reuse(Plan whole, PlanInputs inputs, StoredParts earlier, String whyNone) {
+  public Reuse(
+      Plan whole, PlanInputs inputs, StoredParts earlier, String whyNone, boolean isArranged) {
+    this.isArranged = isArranged;
     this.inputs = inputs;
     this.earlier = earlier;
     this.whyNone = whyNone;
-    fingerprint =
-        fingerprint(
-            whole,
-            source ->
-                List.of(
-                    source.reading(),
-                    partsOf(source).parts().stream().map(TableParts.Part::digest).toList()));
-    plan = rewrite(whole, null);
+    fingerprint = fingerprint(whole, this::withItsFiles);
+    RowSteps rows = RowSteps.of(whole, join -> !JoinPath.isLargerOnTheRight(join, inputs));
+    plan = rows != null && suitsLayers(rows) ? inLayers(rows) : rewrite(whole, null);
+  }
+
+  private Object withItsFiles(FilteredScan source) {
+    return List.of(
+        source.reading(), partsOf(source).parts().stream().map(TableParts.Part::digest).toList());
+  }
+
+  /**
+   * Whether the plan gives only the rows that the view lacks, each followed by its layer's number.
+   */
+  public boolean hasLayers() {
+    return !rowSteps.isEmpty();
+  }
+
+  /** Filtered rows are better kept before a join, since they outlast a change of its other side. */
+  private boolean suitsLayers(RowSteps rows) {
+    return whyReadWhole(rows.source().scan()) == null
+        && (rows.otherSides().isEmpty() || !isFiltered(rows.source()));
+  }
+
+  private Plan inLayers(RowSteps rows) {
+    Plan.Scan scan = rows.source().scan();
+    TableParts now = partsOf(rows.source());
+    List<Plan> others = rows.otherSides();
+    rowSteps =
+        fingerprint(rows.plan(), FilteredScan::reading) + fingerprint(others, this::withItsFiles);
+    boolean isSame = rowSteps.equals(earlier.rowSteps());
+    // A join may mix the rows of its input's files, which then only a sort would part.
+    boolean mixes =
+        !isArranged && Plans.steps(rows.plan()).stream().anyMatch(Plan.Join.class::isInstance);
+    int mostNew = mixes ? 1 : MOST_NEW_LAYERS;
+    var changes = new LayerChanges(now, isSame ? earlier.layers() : List.of(), mostNew, inputs);
+    boolean unsure =
+        changes.kept > 0
+            && !hasEveryColumn(scan, now, changes.kept == earlier.layers().size(), earlier.data());
+    changes = unsure ? new LayerChanges(now, List.of(), mostNew, inputs) : changes;
+    String why =
+        others.isEmpty() || earlier.rowSteps().isEmpty()
+            ? whyNone
+            : "its plan, or a table that it joins, has changed";
+    uses.add(changes.describe(scan.location(), unsure ? RARE_KEY : isSame ? null : why));
+    layers = changes.layers;
+    Plan numbered =
+        numbered(
+            scan,
+            changes.toRead,
+            new NumberedScan.Parts(now.depth(), changes.numbers, changes.kept > 0));
+    return rows.carrying(numbered, join -> rewrite(join.right(), rightSide(join)));
+  }
+
+  /** Some parts of the last table that was used, with a number after each row. */
+  private Plan numbered(Plan.Scan scan, List<TableParts.Part> parts, NumberedScan.Parts numbers) {
+    return Steps.addColumn(
+        Steps.note(scan.withIndex(new ChosenParts(scan, parts)), uses.getLast().note()),
+        numbers,
+        Type.INTEGER);
   }
 
   public Plan plan() {
@@ -80,7 +140,7 @@ public final class Reuse {
 
   /** What the refresh will leave, still without its segments. */
   public StoredParts parts() {
-    return new StoredParts(fingerprint, List.copyOf(cuts));
+    return new StoredParts(fingerprint, List.copyOf(cuts), rowSteps, layers);
   }
 
   public List<TableUse> uses() {
@@ -176,10 +236,22 @@ public final class Reuse {
     return named::contains;
   }
 
+  private boolean isFiltered(FilteredScan source) {
+    return source.conditions().stream()
+        .anyMatch(each -> !inputs.filesThatMayFail(source.scan(), each).isEmpty());
+  }
+
+  private @Nullable String whyReadWhole(Plan.Scan scan) {
+    if (TableOptions.parse(scan.options()).maxBadRecords().allowsAny()) {
+      return "its limit on bad records counts all of its files together";
+    }
+    return inputs.comparesFiles(scan)
+        ? "its nested values are spelled as JSON by comparing all of its files"
+        : null;
+  }
+
   private Plan keepRows(RowSteps rows) {
-    FilteredScan source = rows.source();
-    if (source.conditions().stream()
-        .allMatch(each -> inputs.filesThatMayFail(source.scan(), each).isEmpty())) {
+    if (!isFiltered(rows.source())) {
       throw new NotCovered("no filter or grouping makes its rows fewer");
     }
     List<Integer> columns = IntStream.range(0, rows.plan().schema().size()).boxed().toList();
@@ -189,10 +261,9 @@ public final class Reuse {
   /** The rows of all parts, or their groups' states, with each part's number. */
   private Plan keep(RowSteps rows, @Nullable InnerGrouping inner, List<Integer> bestKeys) {
     Plan.Scan scan = rows.source().scan();
-    if (TableOptions.parse(scan.options()).maxBadRecords().allowsAny()) {
-      throw new NotCovered("its limit on bad records counts all of its files together");
-    } else if (inputs.comparesFiles(scan)) {
-      throw new NotCovered("its nested values are spelled as JSON by comparing all of its files");
+    String whyWhole = whyReadWhole(scan);
+    if (whyWhole != null) {
+      throw new NotCovered(whyWhole);
     }
     TableParts now = partsOf(rows.source());
     String steps =
@@ -208,11 +279,10 @@ public final class Reuse {
     uses.add(changes.describe(scan.location(), unsure ? RARE_KEY : old == null ? whyNone : null));
 
     Plan numbered =
-        Steps.addColumn(
-            Steps.note(
-                scan.withIndex(new ChosenParts(scan, changes.toRead)), uses.getLast().note()),
-            new NumberedScan.Parts(now.depth(), changes.numbers, changes.reused() > 0),
-            Type.INTEGER);
+        numbered(
+            scan,
+            changes.toRead,
+            new NumberedScan.Parts(now.depth(), changes.numbers, changes.reused() > 0));
     Plan input = inner == null ? rows.carrying(numbered) : inner.inputFrom(rows.carrying(numbered));
     Grouping grouping = inner == null ? null : inner.grouping();
     int column = inner == null ? input.schema().size() - 1 : inner.keys().size();
@@ -229,10 +299,14 @@ public final class Reuse {
    */
   private boolean hasEveryColumn(Plan.Scan scan, TableParts now, StoredParts.Cut old) {
     int reused = new PartChanges(now, old.parts()).reused();
-    return reused == 0
-        || (reused == old.parts().size()
+    return reused == 0 || hasEveryColumn(scan, now, reused == old.parts().size(), old.segments());
+  }
+
+  private boolean hasEveryColumn(
+      Plan.Scan scan, TableParts now, boolean keepsAll, List<StoredSegment> stored) {
+    return (keepsAll
             && !inputs.usesFields(scan)
-            && old.segments().stream().anyMatch(segment -> segment.rows() > 0))
+            && stored.stream().anyMatch(segment -> segment.rows() > 0))
         || now.parts().reversed().stream()
             .limit(PREVIEWED_PARTS)
             .anyMatch(part -> inputs.showEveryColumn(scan, part.files()));

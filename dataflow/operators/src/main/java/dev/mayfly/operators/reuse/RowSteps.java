@@ -4,9 +4,12 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Plans;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 record RowSteps(Plan plan, FilteredScan source) {
   /** Null if the plan has any other step. */
   static @Nullable RowSteps of(Plan plan) {
+    return of(plan, join -> isConstant(join.right()));
+  }
+
+  /** The same, with any of these joins, whose left side has the scan. */
+  static @Nullable RowSteps of(Plan plan, Predicate<Plan.Join> allowed) {
     FilteredScan source = FilteredScan.of(plan);
     if (source != null) {
       return new RowSteps(plan, source);
@@ -24,10 +32,10 @@ record RowSteps(Plan plan, FilteredScan source) {
     boolean byRow =
         switch (plan) {
           case Plan.Filter _, Plan.Project _, Plan.Unnest _ -> true;
-          case Plan.Join join -> isConstant(join.right());
+          case Plan.Join join -> allowed.test(join);
           default -> false;
         };
-    RowSteps rest = byRow ? of(below(plan)) : null;
+    RowSteps rest = byRow ? of(below(plan), allowed) : null;
     return rest == null ? null : new RowSteps(plan, rest.source);
   }
 
@@ -44,16 +52,32 @@ record RowSteps(Plan plan, FilteredScan source) {
     return Plans.inputs(step).getFirst();
   }
 
-  /** The same steps on another scan, whose last column is also the last of theirs. */
-  Plan carrying(Plan scan) {
-    return carrying(plan, scan);
+  /** The right sides of its joins that read tables. */
+  List<Plan> otherSides() {
+    List<Plan> sides = new ArrayList<>();
+    for (Plan at = plan; !(at instanceof Plan.Scan); at = below(at)) {
+      if (at instanceof Plan.Join join && !isConstant(join.right())) {
+        sides.add(join.right());
+      }
+    }
+    return sides;
   }
 
-  private static Plan carrying(Plan step, Plan scan) {
+  /** The same steps on another scan, whose last column is also the last of theirs. */
+  Plan carrying(Plan scan) {
+    return carrying(scan, Plan.Join::right);
+  }
+
+  /** The same, with another right side for each join. */
+  Plan carrying(Plan scan, Function<Plan.Join, Plan> right) {
+    return carrying(plan, scan, right);
+  }
+
+  private static Plan carrying(Plan step, Plan scan, Function<Plan.Join, Plan> right) {
     if (step instanceof Plan.Scan) {
       return scan;
     }
-    Plan input = carrying(below(step), scan);
+    Plan input = carrying(below(step), scan, right);
     int carried = input.schema().size() - 1;
     return switch (step) {
       case Plan.Project project ->
@@ -66,7 +90,7 @@ record RowSteps(Plan plan, FilteredScan source) {
             Plans.renumber(join.condition(), index -> index < carried ? index : index + 1);
         yield withLast(
             new Plan.Join(
-                input, join.right(), join.kind(), join.keys(), condition, join.strategy()),
+                input, right.apply(join), join.kind(), join.keys(), condition, join.strategy()),
             carried);
       }
       default -> withLast(Plans.mapInputs(step, _ -> input), carried);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -17,9 +18,12 @@ import java.util.function.Predicate;
  * change freely.
  *
  * @param fingerprint of the whole plan and of all that it read
+ * @param rowSteps a fingerprint of the steps that made the rows of the layers, if it has those in
+ *     the place of cuts
  */
-public record StoredParts(String fingerprint, List<Cut> cuts) implements Serializable {
-  public static final StoredParts NONE = new StoredParts("", List.of());
+public record StoredParts(String fingerprint, List<Cut> cuts, String rowSteps, List<Layer> layers)
+    implements Serializable {
+  public static final StoredParts NONE = new StoredParts("", List.of(), "", List.of());
 
   /**
    * A place in the plan at which the rows of each part of a table are kept.
@@ -54,17 +58,36 @@ public record StoredParts(String fingerprint, List<Cut> cuts) implements Seriali
           written.stream().filter(each -> each.key().endsWith(ending)).toList();
       filled.add(new Cut(cut.plan(), cut.by(), cut.parts(), own, cut.givenUp()));
     }
-    return new StoredParts(fingerprint, filled);
+    return new StoredParts(fingerprint, filled, rowSteps, layers);
+  }
+
+  /** The same, with the data files that its job has written, by the numbers of their layers. */
+  public StoredParts withData(Map<Integer, List<StoredSegment>> written) {
+    return new StoredParts(
+        fingerprint,
+        cuts,
+        rowSteps,
+        layers.stream()
+            .map(layer -> layer.with(written.getOrDefault(layer.number(), layer.data())))
+            .toList());
+  }
+
+  /** The view's data files that its layers have. */
+  public List<StoredSegment> data() {
+    return layers.stream().flatMap(layer -> layer.data().stream()).toList();
   }
 
   public List<StoredSegment> segments() {
     return cuts.stream().flatMap(cut -> cut.segments().stream()).toList();
   }
 
-  /** The same, less each cut that has one of these segments. */
+  /** The same, less each cut and each layer that has one of these segments. */
   public StoredParts without(Predicate<StoredSegment> lost) {
     return new StoredParts(
-        fingerprint, cuts.stream().filter(cut -> cut.segments().stream().noneMatch(lost)).toList());
+        fingerprint,
+        cuts.stream().filter(cut -> cut.segments().stream().noneMatch(lost)).toList(),
+        rowSteps,
+        layers.stream().filter(layer -> layer.data().stream().noneMatch(lost)).toList());
   }
 
   public byte[] encode() throws IOException {
@@ -85,47 +108,62 @@ public record StoredParts(String fingerprint, List<Cut> cuts) implements Seriali
         out.writeInt(part.number());
         out.writeLong(part.bytes());
       }
-      out.writeInt(cut.segments().size());
-      for (StoredSegment segment : cut.segments()) {
-        out.writeUTF(segment.key());
-        out.writeLong(segment.size());
-        out.writeInt(segment.crc32c());
-        out.writeLong(segment.rows());
-        out.writeInt(segment.note().length);
-        out.write(segment.note());
-      }
+      write(cut.segments(), out);
       out.writeBoolean(cut.givenUp());
+    }
+    out.writeUTF(rowSteps);
+    out.writeInt(layers.size());
+    for (Layer layer : layers) {
+      layer.write(out);
     }
     return bytes.toByteArray();
   }
 
-  public static StoredParts decode(byte[] bytes) throws IOException {
-    DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
-    Item<Part> part = () -> new Part(in.readUTF(), in.readUTF(), in.readInt(), in.readLong());
-    Item<StoredSegment> segment =
+  static void write(List<StoredSegment> segments, DataOutputStream out) throws IOException {
+    out.writeInt(segments.size());
+    for (StoredSegment segment : segments) {
+      out.writeUTF(segment.key());
+      out.writeLong(segment.size());
+      out.writeInt(segment.crc32c());
+      out.writeLong(segment.rows());
+      out.writeInt(segment.note().length);
+      out.write(segment.note());
+    }
+  }
+
+  static List<StoredSegment> segmentsIn(DataInputStream in) throws IOException {
+    return list(
+        in,
         () ->
             new StoredSegment(
                 in.readUTF(),
                 in.readLong(),
                 in.readInt(),
                 in.readLong(),
-                in.readNBytes(in.readInt()));
+                in.readNBytes(in.readInt())));
+  }
+
+  public static StoredParts decode(byte[] bytes) throws IOException {
+    DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
+    Item<Part> part = () -> new Part(in.readUTF(), in.readUTF(), in.readInt(), in.readLong());
+
     Item<Cut> cut =
         () ->
             new Cut(
                 in.readUTF(),
                 list(in, in::readInt),
                 list(in, part),
-                list(in, segment),
+                segmentsIn(in),
                 in.readBoolean());
-    return new StoredParts(in.readUTF(), list(in, cut));
+    return new StoredParts(
+        in.readUTF(), list(in, cut), in.readUTF(), list(in, () -> Layer.read(in)));
   }
 
-  private interface Item<T> {
+  interface Item<T> {
     T read() throws IOException;
   }
 
-  private static <T> List<T> list(DataInputStream in, Item<T> item) throws IOException {
+  static <T> List<T> list(DataInputStream in, Item<T> item) throws IOException {
     List<T> items = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       items.add(item.read());

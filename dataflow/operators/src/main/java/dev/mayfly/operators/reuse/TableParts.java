@@ -7,13 +7,11 @@ import dev.mayfly.formats.listing.FileDigest;
 import dev.mayfly.operators.planner.PlanInputs;
 import dev.mayfly.operators.table.NumberedScan;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,8 +29,9 @@ record TableParts(int depth, List<Part> parts) {
    *
    * @param digest of those files, and of each condition that some row of them may fail. A window
    *     that has moved therefore leaves the days inside it as they were.
+   * @param conditions of those conditions alone
    */
-  record Part(String name, List<InputFile> files, String digest) {
+  record Part(String name, List<InputFile> files, String digest, String conditions) {
     long bytes() {
       return files.stream().mapToLong(InputFile::size).sum();
     }
@@ -62,8 +61,10 @@ record TableParts(int depth, List<Part> parts) {
                               own.stream().map(InputFile::key).anyMatch(each.getValue()::contains))
                       .map(Map.Entry::getKey)
                       .toList();
-              List<?> identity = List.of(name, digestOf(own), conditions);
-              parts.add(new Part(name, own, Fingerprint.of(identity)));
+              FileDigest digest =
+                  own.stream().map(TableParts::digestOf).reduce(FileDigest::plus).orElseThrow();
+              List<?> identity = List.of(name, digest.toString(), conditions);
+              parts.add(new Part(name, own, Fingerprint.of(identity), Fingerprint.of(conditions)));
             });
     return new TableParts(depth, parts);
   }
@@ -75,21 +76,20 @@ record TableParts(int depth, List<Part> parts) {
         : new InputFile(file.key(), 0, "").folder();
   }
 
-  /** Users' own files may come as runs, which each listing may cut elsewhere. */
-  private static String digestOf(List<InputFile> files) {
-    Predicate<InputFile> isRaw = file -> !file.isPublished() && file.amendments() == null;
-    return Fingerprint.of(
-        List.of(
-            FileDigest.of(files.stream().filter(isRaw).toList()).toString(),
-            files.stream()
-                .filter(isRaw.negate())
-                .sorted(Comparator.comparing(InputFile::key))
-                .toList()),
-        // Each listing numbers the scopes in the order in which it happens to meet them.
-        value ->
-            value instanceof Amendments.Keys keys
-                ? List.of(keys.file(), keys.origin(), keys.key(), keys.sequence())
-                : value);
+  /** Users' own files may come as runs, which each listing may cut elsewhere, so these add up. */
+  static FileDigest digestOf(InputFile file) {
+    if (!file.isPublished() && file.amendments() == null) {
+      return FileDigest.of(file);
+    }
+    // Each listing numbers the scopes in the order in which it happens to meet them.
+    String whole =
+        Fingerprint.of(
+            file,
+            value ->
+                value instanceof Amendments.Keys keys
+                    ? List.of(keys.file(), keys.origin(), keys.key(), keys.sequence())
+                    : value);
+    return FileDigest.of(new InputFile(file.key(), file.size(), whole));
   }
 
   private static int depthOf(List<InputFile> files) {

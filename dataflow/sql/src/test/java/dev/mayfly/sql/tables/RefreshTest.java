@@ -101,7 +101,7 @@ class RefreshTest {
           SELECT sum(n) FROM (SELECT n FROM t ORDER BY n DESC LIMIT 50)        | sorted or limited
           SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT id FROM rates)  | a UNION
           SELECT n FROM t WHERE n > 0 LIMIT 3                                  | a LIMIT
-          SELECT id, n + 1 FROM t WHERE day > 1                                | no filter or grouping
+          SELECT id, n + 1 FROM t WHERE day > 1 UNION ALL SELECT 1, 1          | no filter or grouping
           """)
   void anythingElseIsComputedInFull(String sql, String reason) throws IOException {
     ViewLake.View view = views.view(sql);

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.operators.scalar.SessionTime;
 import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.script.Script;
@@ -107,6 +109,11 @@ final class ViewLake {
     /** Its index, and then its parts' segments. */
     List<String> cached = List.of();
 
+    /** The data files that its last job wrote. */
+    List<String> written = List.of();
+
+    String[] partitioning = {};
+
     /** Those of its last job. */
     List<String> stages = List.of();
 
@@ -121,6 +128,10 @@ final class ViewLake {
       return Table.open("view", base.head(), Lake.BUCKET, tester.catalog());
     }
 
+    List<String> dataKeys() throws IOException {
+      return table().scan().index().files(List.of()).stream().map(InputFile::key).toList();
+    }
+
     MaterializedView.Refresh plan() throws IOException {
       Plan rows = query(sql);
       List<Schema.Column> columns = new ArrayList<>();
@@ -129,7 +140,7 @@ final class ViewLake {
           .forEach(type -> columns.add(new Schema.Column("c" + columns.size(), type)));
       MaterializedView view =
           base.head() == null
-              ? MaterializedView.define(Lake.define("view", new Schema(columns)), sql)
+              ? MaterializedView.define(Lake.define("view", new Schema(columns), partitioning), sql)
               : MaterializedView.of(table());
       return view.refresh(
           Stream.of(rows),
@@ -164,13 +175,14 @@ final class ViewLake {
         for (String list : head.releaseLists()) {
           new String(lake.store.get(list), UTF_8).lines().skip(1).forEach(released::add);
         }
-        assertThat(released).containsExactlyInAnyOrderElementsOf(owned);
+        base = new TableCommit.Base("view", base.version() + 1, head.head());
+        List<String> staying = dataKeys().stream().filter(owned::contains).toList();
+        assertThat(Plans.concat(released, staying)).containsExactlyInAnyOrderElementsOf(owned);
+        written = dataKeys().stream().filter(head.added()::contains).toList();
         lake.store.delete(keepsReleased ? List.of() : released);
         cached = head.cached();
         lake.owned.addAll(head.added());
-        owned = Stream.concat(head.added().stream(), cached.stream()).toList();
-
-        base = new TableCommit.Base("view", base.version() + 1, head.head());
+        owned = Stream.of(head.added(), cached, staying).flatMap(List::stream).toList();
       }
       return result;
     }

@@ -44,7 +44,20 @@ public record FileLayout(
         new Destination.Arrangement(new PartitionKeys.Spec(this), types, keys, sorting));
   }
 
-  private boolean isArranged() {
+  /** The same, as if it were also partitioned by an INTEGER that follows the table's columns. */
+  public FileLayout withLayers() {
+    var layer = new Transform(Transform.Kind.IDENTITY, columns.size(), 0);
+    return new FileLayout(
+        table,
+        columns,
+        fields,
+        Stream.concat(partitioning.stream(), Stream.of(layer)).toList(),
+        order,
+        orderId,
+        style);
+  }
+
+  public boolean isArranged() {
     return !partitioning.isEmpty() || !order.isEmpty();
   }
 
@@ -56,7 +69,12 @@ public record FileLayout(
   /** Those of the columns that {@link PartitionKeys} adds. */
   List<Type> keyTypes() {
     List<Type> types = new ArrayList<>();
-    partitioning.forEach(each -> types.add(each.resultType(columns.type(each.column()))));
+    partitioning.forEach(
+        each ->
+            types.add(
+                each.column() == columns.size()
+                    ? Type.INTEGER
+                    : each.resultType(columns.type(each.column()))));
     types.add(Type.BIGINT);
     return types;
   }

@@ -76,7 +76,7 @@ record FirstPlan(Workload workload, Segments segments, int slots, Speeds speeds)
     List<Reuse> tried = new ArrayList<>();
     LastRewrite reusing =
         (plan, inputs) -> {
-          tried.add(new Reuse(plan, inputs, earlier, "the view is new"));
+          tried.add(new Reuse(plan, inputs, earlier, "the view is new", false));
           return new LastRewrite.Result(tried.getLast().plan(), new Table());
         };
     Output rows = new Output(Sql.compile(tables.query()), "parquet");
