@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.input.NoFilesException;
+import dev.mayfly.formats.FileColumns;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.operators.planner.FolderFilters;
@@ -145,10 +146,17 @@ final class LoadPlanner {
     return choice.choose(
         location,
         listing,
-        FolderFilters.byFile(source, options).orElse(null),
+        FolderFilters.byFile(source, options)
+            .map(files -> new LoadChoice.Allowed(files, asksTheTime(source)))
+            .orElse(null),
         present,
         keepsChanged,
         catalog.storage());
+  }
+
+  private static boolean asksTheTime(Plan.Scan source) {
+    return Exprs.columns(source.conditions()).stream()
+        .anyMatch(column -> source.table().name(column).equals(FileColumns.MODIFIED.name()));
   }
 
   private static boolean isNeverTrue(Expr condition) {

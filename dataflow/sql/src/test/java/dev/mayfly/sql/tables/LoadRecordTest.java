@@ -10,6 +10,7 @@ import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.formats.FileColumns;
 import dev.mayfly.formats.listing.KeyRange;
 import dev.mayfly.formats.listing.Likeness;
 import dev.mayfly.formats.listing.Survey;
@@ -92,12 +93,15 @@ class LoadRecordTest {
         key, new ObjectInfo(key, text.length, lake.store.put(key, text), "2027-01-01T00:00:00Z"));
   }
 
+  private static List<InputFile> listing(String prefix, Catalog storage) throws IOException {
+    return new Survey(List.of(new KeyRange(prefix, "", null)), ALIKE, storage.lister())
+        .toTheEnd().found().stream().sorted(Comparator.comparing(InputFile::key)).toList();
+  }
+
   private TaskGraph loading(String prefix, LoadChoice.Present present, boolean keeps)
       throws IOException {
     Catalog storage = lake.tester.catalog();
-    List<InputFile> listing =
-        new Survey(List.of(new KeyRange(prefix, "", null)), ALIKE, storage.lister())
-            .toTheEnd().found().stream().sorted(Comparator.comparing(InputFile::key)).toList();
+    List<InputFile> listing = listing(prefix, storage);
     Table table = lake.table("t");
     listed.set(0);
     LoadChoice.Chosen chosen = table.loads().choose(prefix, listing, null, present, keeps, storage);
@@ -180,6 +184,34 @@ class LoadRecordTest {
     lake.rollBack("t", first);
     assertThat(lake.attempt("t", nothingNew)).isInstanceOf(TableCommit.Conflict.class);
     assertThat(lake.commit("t", loading("in/"))).isEqualTo(3);
+  }
+
+  @Test
+  void filesThatWereChosenByTheirTimesAreReadWithThoseTimes() throws IOException {
+    for (int n = 100; n < 200; n++) {
+      put("in/" + n + ".csv", n);
+    }
+    lake.create("dated", "n BIGINT, stored TIMESTAMP WITH TIME ZONE");
+    Catalog storage = lake.tester.catalog();
+    Table table = lake.table("dated");
+    var byTime = new LoadChoice.Allowed(_ -> true, true);
+    LoadChoice.Chosen chosen =
+        table
+            .loads()
+            .choose(
+                "in/", listing("in/", storage), byTime, LoadChoice.Present.UNKNOWN, false, storage);
+    Plan.Scan dated =
+        FileColumns.addTo(
+            new Plan.Scan("in", COLUMNS, Map.of()), List.of(FileColumns.MODIFIED), "b");
+    TaskGraph load =
+        lake.plan(TableWrite.load(table, chosen.load()), dated.withIndex(chosen.files()));
+
+    files.replaceAll(
+        (key, file) -> new ObjectInfo(key, file.size(), file.etag(), "2028-01-01T00:00:00Z"));
+    lake.commit("dated", load);
+
+    assertThat(lake.rows("SELECT count(*) FROM dated WHERE year(stored) = 2027"))
+        .containsExactly("100");
   }
 
   @Test

@@ -31,6 +31,14 @@ public record LoadChoice(String table, String uuid, boolean hasRows, LoadRecord 
     NEW
   }
 
+  /**
+   * The files that a load's conditions allow.
+   *
+   * @param asksTheTime whether those name a file's time, which changes if its bytes are stored
+   *     again
+   */
+  public record Allowed(Predicate<InputFile> files, boolean asksTheTime) {}
+
   /** What the commit is to record, and the files whose rows are to be read. */
   public record Chosen(Load load, FileIndex files) {}
 
@@ -58,7 +66,7 @@ public record LoadChoice(String table, String uuid, boolean hasRows, LoadRecord 
   public Chosen choose(
       String source,
       List<InputFile> listing,
-      @Nullable Predicate<InputFile> allowed,
+      @Nullable Allowed allowed,
       Present present,
       boolean keepsChanged,
       Catalog storage)
@@ -98,10 +106,12 @@ public record LoadChoice(String table, String uuid, boolean hasRows, LoadRecord 
     return new Chosen(load, new FixedFiles(reads ? unloaded : List.of()));
   }
 
-  /** A run stays one if all of its files are allowed. */
+  /**
+   * A run stays one if all of its files are allowed, whatever their times. Its scan lists it again,
+   * and with a later time the query would drop the rows of a file that is recorded.
+   */
   private static List<InputFile> only(
-      @Nullable Predicate<InputFile> allowed, List<InputFile> entries, FileLister lister)
-      throws IOException {
+      @Nullable Allowed allowed, List<InputFile> entries, FileLister lister) throws IOException {
     if (allowed == null) {
       return entries;
     }
@@ -109,8 +119,10 @@ public record LoadChoice(String table, String uuid, boolean hasRows, LoadRecord 
         entry -> {
           List<InputFile> files =
               FileRuns.withTimes(FileRuns.spellOut(List.of(entry), _ -> true, lister), lister);
-          List<InputFile> kept = files.stream().filter(allowed).toList();
-          return entry.run() != null && kept.size() == files.size() ? List.of(entry) : kept;
+          List<InputFile> kept = files.stream().filter(allowed.files()).toList();
+          boolean stays =
+              entry.run() != null && kept.size() == files.size() && !allowed.asksTheTime();
+          return stays ? List.of(entry) : kept;
         };
     return SideBySide.map(entries, PartReader.SMALL_REQUESTS, choice).stream()
         .flatMap(List::stream)
