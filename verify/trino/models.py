@@ -19,7 +19,7 @@ DOCUMENTS = [
     "7",
 ]
 PATHS = ["", ".a", ".e", ".*", ".b", ".b[0]", ".b[*]", ".b[last].c", ".b.c", '."A b".c[1][0]']
-PATHS += ["[0].a", "[1 to 2, 0]", "[3 to 1]", "[*].a", ".b[9]",  ".missing"]
+PATHS += ["[0].a", "[1 to 2, 0]", "[3 to 1]", "[*].a", ".b[9]", ".missing"]
 OF_QUERY = ["", "OMIT QUOTES", "WITH WRAPPER", "WITH CONDITIONAL ARRAY WRAPPER"]
 OF_QUERY += ["EMPTY ARRAY ON EMPTY EMPTY OBJECT ON ERROR"]
 TYPES = ["boolean", "tinyint", "int", "bigint", "double", "decimal(5, 1)", "varchar"]

@@ -29,6 +29,8 @@ store = {
     "s3.access-key-id": access_key,
     "s3.secret-access-key": secret_key,
 }
-catalog = RestCatalog("mayfly", uri=url.rstrip("/") + "/iceberg", token=os.environ["ADMIN"], **store)
+catalog = RestCatalog(
+    "mayfly", uri=url.rstrip("/") + "/iceberg", token=os.environ["ADMIN"], **store
+)
 rows = catalog.load_table("web.t").scan().to_arrow()
 check.assertEqual(sorted(rows["n"].to_pylist()), [1, 2, 3, 4, 5])

@@ -24,6 +24,7 @@ import dev.mayfly.statements.catalog.CatalogReader;
 import dev.mayfly.statements.catalog.RowShelf;
 import dev.mayfly.statements.catalog.SystemTables;
 import dev.mayfly.statements.local.LocalRun;
+import dev.mayfly.statements.plan.PlanText;
 import dev.mayfly.statements.plan.RetryGuard;
 import dev.mayfly.statements.plan.StatementPlanner;
 import dev.mayfly.statements.plan.UsedNames;
@@ -93,8 +94,26 @@ public final class PreparedSql {
         : Optional.empty();
   }
 
+  /**
+   * Whether it is EXPLAIN ANALYZE. Its job is its query's, and its answer is {@link #analysisOf}
+   * that.
+   */
+  public boolean isAnalysis() {
+    return script.statement() instanceof Statement.Explain explain && explain.runs();
+  }
+
+  /** Where a job's time went. This removes the rows that it has written to a path. */
+  public Outcome.Rows analysisOf(JobStatus job, String path) throws IOException {
+    List<String> lines = PlanText.ofJob(client.api(), job.id());
+    var _ = client.remove(path);
+    return new Outcome.Rows(PlanText.COLUMNS, PlanText.rowsOf(lines));
+  }
+
   /** The columns of its answer. A change has none. */
   public Schema columns() throws IOException {
+    if (script.statement() instanceof Statement.Explain) {
+      return PlanText.COLUMNS;
+    }
     return changeType().isPresent() ? Schema.of() : rows().schema();
   }
 

@@ -148,7 +148,13 @@ public final class Statements {
     if (!(outcome instanceof Outcome.Query started)) {
       return (Outcome.Rows) outcome;
     }
-    Manifest result = resultOf(started.job(), planner, path);
+    JobStatus job = new StatementDriver(client).finish(started.job(), planner);
+    if (job.state() != JobState.SUCCEEDED) {
+      throw new StatementFailedException(job);
+    } else if (query.isAnalysis()) {
+      return query.analysisOf(job, path);
+    }
+    Manifest result = client.newest(path);
     if (result.rows() > MOST_ROWS || result.bytes() > MOST_BYTES) {
       throw new IOException("the result is too large to hold in memory; it is kept at " + path);
     }
@@ -160,13 +166,5 @@ public final class Statements {
 
   private String newPath() throws IOException {
     return Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
-  }
-
-  private Manifest resultOf(JobStatus first, TryPlanner planner, String path) throws IOException {
-    JobStatus job = new StatementDriver(client).finish(first, planner);
-    if (job.state() != JobState.SUCCEEDED) {
-      throw new StatementFailedException(job);
-    }
-    return client.newest(path);
   }
 }

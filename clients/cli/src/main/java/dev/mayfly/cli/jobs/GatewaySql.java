@@ -40,11 +40,18 @@ final class GatewaySql {
           last.get("updateType").asString()
               + (last.has("updateCount")
                   ? ": " + Amounts.count(last.get("updateCount").asLong(), "row")
-                  : ""));
+                  : "")
+              + filesLoaded());
       return;
     }
     Schema columns = ProtocolRows.schemaOf(last.path("columns"));
     PrintedResult.print(columns, ProtocolRows.read(last.path("columns"), rows), style, terminal);
+  }
+
+  /** A load's one row has its count of files after that of its rows. */
+  private String filesLoaded() {
+    JsonNode files = last.at("/data/0/1");
+    return files.isNumber() ? " from " + Amounts.count(files.asLong(), "file") : "";
   }
 
   private void take(JsonNode response) {

@@ -204,7 +204,8 @@ public final class SqlCommand extends SubmittingCommand {
     requireOnlyGatewayOptions();
     if (explain || "mayfly".equalsIgnoreCase(dialect)) {
       throw new IllegalArgumentException(
-          "--explain and --dialect mayfly need the bucket's keys, which this profile lacks");
+          "--explain and --dialect mayfly need the bucket's keys, which this profile lacks"
+              + (explain ? "; put EXPLAIN before the statement" : ""));
     } else if (dialect == null) {
       terminal().note("a gateway runs this, in Trino's dialect");
     }
@@ -242,6 +243,9 @@ public final class SqlCommand extends SubmittingCommand {
       return true;
     } else if (sql.changeType().isPresent()) {
       return change(client, sql.asChange(), text.name());
+    } else if (publishes() && sql.isAnalysis()) {
+      throw new IllegalArgumentException(
+          "EXPLAIN ANALYZE prints its answer, and takes no --output");
     } else if (publishes()) {
       String key = key();
       PreparedSql query = key != null && retries() ? sql.retrying(key) : sql;
@@ -263,8 +267,13 @@ public final class SqlCommand extends SubmittingCommand {
     if (answer.isPresent()) {
       PrintedResult.print(answer.get(), style, terminal());
       return true;
-    } else if (!runForItself(client, unkeyed, first)) {
+    }
+    JobStatus job = runForItself(client, unkeyed, first).orElse(null);
+    if (job == null) {
       return false;
+    } else if (sql.isAnalysis()) {
+      PrintedResult.print(sql.analysisOf(job, path), style, terminal());
+      return true;
     }
     PrintedResult.print(client, path, columns == null ? sql.columns() : columns, style, terminal());
     return true;

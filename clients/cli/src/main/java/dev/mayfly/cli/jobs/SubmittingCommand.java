@@ -176,8 +176,9 @@ public abstract class SubmittingCommand extends FollowingCommand {
    * Returns whether it succeeded.
    *
    * @param first its job, if a gateway has started that
+   * @return its last job, unless that has failed
    */
-  protected final boolean runForItself(
+  protected final Optional<JobStatus> runForItself(
       MayflyClient client, Submission unkeyed, @Nullable JobStatus first) throws IOException {
     // The job may run before the answer to its plan has come.
     AtomicReference<@Nullable String> reserved =
@@ -200,7 +201,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
         driverOf(client)
             .finish(first == null ? client.submit(unkeyed, reserved::set) : first, planner);
     Runtime.getRuntime().removeShutdownHook(cancel);
-    return job.state() == JobState.SUCCEEDED || conclude(job);
+    return job.state() == JobState.SUCCEEDED || conclude(job) ? Optional.of(job) : Optional.empty();
   }
 
   /** Submits with the options applied, follows unless detached, and returns whether all is well. */

@@ -23,6 +23,7 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.StatementStatus;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.statements.StatementDriver;
+import dev.mayfly.statements.plan.PlanText;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -187,7 +188,9 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
       throws IOException, InterruptedException {
     String job = result.job();
     if (job != null) {
-      boolean isQuery = user.api().status(job).output().equals(cursor.output());
+      boolean isQuery =
+          !type.equals(PlanAnswer.Started.ANALYSIS)
+              && user.api().status(job).output().equals(cursor.output());
       return goOn(user, new Cursor.Running(cursor, job, isQuery ? null : type), results);
     }
     Closing closing = Objects.requireNonNull(result.closing());
@@ -236,6 +239,10 @@ public record StatementFlow(Cursors cursors, Planners planners, PagesAhead pages
     } else if (job.state() != JobState.SUCCEEDED) {
       return fail(
           user, cursor.origin().following(job.id()), failureOf(job, outcome), cursor.updateType());
+    } else if (PlanAnswer.Started.ANALYSIS.equals(cursor.updateType())) {
+      results.content(
+          Content.ofLines(PlanText.COLUMNS.name(0), PlanText.ofJob(user.api(), job.id())));
+      return Optional.empty();
     } else if (cursor.updateType() == null && job.manifest() == null) {
       results.content(ResultPages.ofAnswer(user, job.id()));
       return Optional.empty();

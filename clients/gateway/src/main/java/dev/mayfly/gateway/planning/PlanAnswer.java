@@ -18,7 +18,10 @@ public sealed interface PlanAnswer {
   /**
    * Its job is durable. A query has no update type. It has joined that job if it is another send's.
    */
-  record Started(String job, @Nullable String updateType, boolean joined) implements PlanAnswer {}
+  record Started(String job, @Nullable String updateType, boolean joined) implements PlanAnswer {
+    /** Stands in the place of the update type if the answer is to be the job's times. */
+    public static final String ANALYSIS = "EXPLAIN";
+  }
 
   /** This planner has given it up, which does not show that no job was started. */
   record Failed(StatementError error) implements PlanAnswer {}

@@ -108,7 +108,8 @@ public record ClientStatement(
   /** False only if it certainly changes nothing that is stored. */
   public boolean mayWrite() {
     return !firstWord()
-        .matches("SELECT|WITH|VALUES|TABLE|SHOW|DESC(RIBE)?|USE|(RE)?SET|PREPARE|DEALLOCATE");
+        .matches(
+            "SELECT|WITH|VALUES|TABLE|SHOW|DESC(RIBE)?|USE|(RE)?SET|PREPARE|DEALLOCATE|EXPLAIN");
   }
 
   /** dbt's adapter makes some changes in several commits, so one that fails halfway loses rows. */

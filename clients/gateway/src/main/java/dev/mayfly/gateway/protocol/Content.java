@@ -26,6 +26,13 @@ public record Content(
     return new Content(TrinoTypes.describe(columns), rows, null, null, Map.of(), List.of());
   }
 
+  /** Of some text, as one column with a row for each line. */
+  public static Content ofLines(String column, List<String> lines) {
+    return ofRows(
+        List.of(new ResultColumn(column, "VARCHAR")),
+        Json.MAPPER.writeValueAsString(lines.stream().map(List::of).toList()));
+  }
+
   /**
    * Of a change, with its count of rows unless it changed only definitions.
    *

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one try of a statement as far as its answer or its job. */
 public record Interpreter(MayflyClient client, PlanRequest request) {
@@ -103,7 +104,7 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
       if (due.next() != null) {
         new StatementDriver(client).start(due, prepared.planner(output));
       }
-      return new PlanAnswer.Started(request.after(), prepared.changeType().orElse(null), false);
+      return new PlanAnswer.Started(request.after(), typeOf(prepared), false);
     }
     var launch =
         new Launch(
@@ -118,12 +119,16 @@ public record Interpreter(MayflyClient client, PlanRequest request) {
     }
     return switch (prepared.start(launch)) {
       case Outcome.Rows rows -> new PlanAnswer.Done(own.contentOf(rows.columns(), rows.rows()));
-      case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), null, false);
+      case Outcome.Query query -> new PlanAnswer.Started(query.job().id(), typeOf(prepared), false);
       case Outcome.Change change ->
           new PlanAnswer.Started(change.job().id(), change.type(), change.job().repeat());
       case Outcome.Finished done when done.job() == null -> new PlanAnswer.NothingToDo(done.type());
       case Outcome.Finished done -> reportOf(done, runner);
     };
+  }
+
+  private static @Nullable String typeOf(PreparedSql prepared) {
+    return prepared.isAnalysis() ? PlanAnswer.Started.ANALYSIS : prepared.changeType().orElse(null);
   }
 
   private static PlanAnswer reportOf(Outcome.Finished done, Statements runner) throws IOException {

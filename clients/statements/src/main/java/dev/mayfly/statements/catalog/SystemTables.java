@@ -69,6 +69,9 @@ public final class SystemTables {
 
   /** Whether a statement asks only about the catalog. */
   public boolean answers(Script script) {
+    if (script.statement() instanceof Statement.Explain explain) {
+      return !explain.runs();
+    }
     if (!(script.statement() instanceof Statement.Query(QueryText query))) {
       return !(script.statement() instanceof Statement.Change);
     } else if (!script.tables().isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.mayfly.statements.plan;
 
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
@@ -9,6 +10,7 @@ import dev.mayfly.client.Parallel;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.PlannedTransaction;
 import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Forecast;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
@@ -19,11 +21,13 @@ import dev.mayfly.sql.ParsedQuery;
 import dev.mayfly.sql.Ways;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.script.StatedColumns;
 import dev.mayfly.sql.script.Statement;
 import dev.mayfly.sql.script.TableName;
 import dev.mayfly.sql.script.Target;
 import dev.mayfly.statements.catalog.CatalogReader;
+import dev.mayfly.statements.local.LocalRun;
 import dev.mayfly.tables.MaterializedView;
 import dev.mayfly.tables.TableWrites;
 import dev.mayfly.tables.commit.Commit;
@@ -39,6 +43,10 @@ import org.jspecify.annotations.Nullable;
 /** Plans one statement, once. */
 public final class StatementPlanner {
   private final Script script;
+
+  /** If there is one, the script is its subject. */
+  private final Statement.@Nullable Explain explain;
+
   private final CatalogReader catalog;
   private final Binder binder;
   private final Refreshes refreshes;
@@ -49,9 +57,10 @@ public final class StatementPlanner {
       StatedColumns stated,
       Parallel.Call<List<MaterializedView.Damage>> damagedParts) {
 
-    this.script = script;
+    this.script = script.subject();
+    this.explain = script.statement() instanceof Statement.Explain asked ? asked : null;
     this.catalog = catalog;
-    this.binder = new Binder(script, catalog, stated);
+    this.binder = new Binder(this.script, catalog, stated);
     this.refreshes = new Refreshes(binder, catalog, script.settings(), damagedParts);
   }
 
@@ -59,6 +68,56 @@ public final class StatementPlanner {
    * The {@linkplain ParsedQuery#plans ways to compute} the rows of a statement that is no change.
    */
   public Stream<Plan> rows() throws IOException {
+    if (explain == null) {
+      return ownRows();
+    } else if (explain.runs()) {
+      Stream<Plan> ways = ownRows();
+      requireAllInSight();
+      return ways;
+    }
+    Forecast forecast =
+        script.statement() instanceof Statement.Change ? forecastOfChange() : forecastOfQuery();
+    List<Row> lines = PlanText.rowsOf(PlanText.of(forecast, catalog.storage().speeds()));
+    catalog.storage().willRead(lines);
+    return Stream.of(new Plan.Values(PlanText.COLUMNS, lines));
+  }
+
+  private Forecast forecastOfQuery() throws IOException {
+    Stream<Plan> ways = ownRows();
+    requireAllInSight();
+    return Forecast.of(
+        () -> binder.located(script.place(), () -> graphOf(ways.map(LocalRun::asParquet))));
+  }
+
+  private Forecast forecastOfChange() throws IOException {
+    List<TableWrites.Rows> writes = step().draft().rows();
+    requireAllInSight();
+    return Forecast.of(
+        () ->
+            writes.isEmpty()
+                ? writes
+                : binder.located(
+                    script.place(),
+                    () ->
+                        writes
+                            .getFirst()
+                            .write()
+                            .plan(writes.getFirst().ways(), Tuning.AUTOMATIC, catalog.storage())));
+  }
+
+  /** A plan shows the names and sizes of all that a statement reads. */
+  private void requireAllInSight() throws IOException {
+    if (!catalog.mayRead(catalog.closed())) {
+      throw script
+          .place()
+          .error(
+              SqlException.Code.PERMISSION_DENIED,
+              "EXPLAIN needs the right to read the tables behind the statement's views, since a"
+                  + " plan tells of them");
+    }
+  }
+
+  private Stream<Plan> ownRows() throws IOException {
     return switch (script.statement()) {
       case Statement.Query(QueryText text) -> {
         ParsedQuery query = binder.parse(text);
@@ -73,7 +132,8 @@ public final class StatementPlanner {
       }
       case Statement.ExplainRefresh(Target view) ->
           Stream.of(binder.located(view.place(), () -> refreshes.explain(view)));
-      case Statement.Change _ -> throw new IllegalStateException("a change has no rows");
+      case Statement.Change _, Statement.Explain _ ->
+          throw new IllegalStateException("it has no rows of its own");
     };
   }
 
@@ -91,10 +151,12 @@ public final class StatementPlanner {
 
   /** The job that writes those rows. */
   public PlannedTransaction query(Function<Plan, Output> write) throws IOException {
+    return PlannedTransaction.ofQuery(graphOf(rows().map(write)), binder.reads());
+  }
+
+  private TaskGraph graphOf(Stream<Output> ways) throws IOException {
     Catalog storage = catalog.storage();
-    TaskGraph graph =
-        Planner.planFirstThatFits(rows().map(write), storage, Costs.of(storage.speeds()));
-    return PlannedTransaction.ofQuery(graph, binder.reads());
+    return Planner.planFirstThatFits(ways, storage, Costs.of(storage.speeds()));
   }
 
   /** The job of a single change. Its transaction has no writes if there is nothing to do. */

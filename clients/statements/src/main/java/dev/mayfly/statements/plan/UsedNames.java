@@ -54,7 +54,7 @@ public record UsedNames(Script script, List<TableReference> read) {
       case Statement.Show show -> Stream.ofNullable(show.subject()).toList();
       case Statement.ShowCreate(Target target) -> List.of(target);
       case Statement.ExplainRefresh(Target target) -> List.of(target);
-      case Statement.Query _ -> List.of();
+      case Statement.Query _, Statement.Explain _ -> List.of();
     };
   }
 

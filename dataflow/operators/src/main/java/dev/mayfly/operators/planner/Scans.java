@@ -257,6 +257,7 @@ final class Scans implements Serializable {
   private final ArrayList<Use> uses = new ArrayList<>();
 
   private final LenientTables[] lenient;
+  private final transient List<Plan.Scan> inOrder = new ArrayList<>();
   private boolean pinned;
 
   Scans(Listings listings, List<Previews> previews, int slots, Tuning tuning) {
@@ -302,6 +303,7 @@ final class Scans implements Serializable {
     return (result, scan) -> {
       int number = met.getAndIncrement();
       if (!pinned) {
+        inOrder.add(scan);
         var _ = bytes(scan);
         var _ = estimate(scan);
         lenient[result].note(scan, number, files(scan).files());
@@ -316,6 +318,21 @@ final class Scans implements Serializable {
       }
       return new Reading(scan, lenient[result].othersOf(scan, number), uses.get(number), result);
     };
+  }
+
+  /** Call once a trial round has met every scan. */
+  List<Forecast.Input> inputs() {
+    return inOrder.stream()
+        .map(
+            scan -> {
+              List<InputFile> files = files(scan).files();
+              return new Forecast.Input(
+                  scan.location(),
+                  files.stream().mapToLong(InputFile::count).sum(),
+                  files.stream().mapToLong(InputFile::size).sum(),
+                  files(scan).weight());
+            })
+        .toList();
   }
 
   static boolean hidesRows(Plan.Scan scan) {

@@ -84,6 +84,13 @@ public record Script(
     };
   }
 
+  /** What it explains, if it is an EXPLAIN, and else itself. */
+  public Script subject() {
+    return statement instanceof Statement.Explain explain
+        ? new Script(tables, explain.subject(), place, settings, words, ownWords)
+        : this;
+  }
+
   /** The rows of each table that it declares. */
   public Map<String, Plan> scans(StatedColumns stated) throws IOException {
     Map<String, Plan> scans = new HashMap<>();
@@ -112,13 +119,7 @@ public record Script(
       case "SHOW" -> new ShowReader(tokens, names).show();
       case "DESCRIBE", "DESC" -> new ShowReader(tokens, names).describe();
       case "REFRESH" -> new Statement.RefreshMaterializedView(refreshed(tokens, names));
-      case "EXPLAIN" -> {
-        if (!tokens.peek(1).is("REFRESH")) {
-          throw tokens.unsupported(word);
-        }
-        tokens.expect("EXPLAIN");
-        yield new Statement.ExplainRefresh(refreshed(tokens, names));
-      }
+      case "EXPLAIN" -> explain(tokens, names, settings);
       case "BEGIN", "START" -> throw tokens.unsupported(word + " at this place");
       case "COMMIT", "ROLLBACK" ->
           throw tokens.error(tokens.peek().offset(), "This " + word + " has no BEGIN");
@@ -126,6 +127,32 @@ public record Script(
           throw tokens.unsupported(word);
       default -> throw tokens.expected("a query or another statement");
     };
+  }
+
+  private static Statement explain(Tokens tokens, NameReader names, SqlSettings settings) {
+    tokens.expect("EXPLAIN");
+    boolean runs = tokens.skip("ANALYZE");
+    int offset = tokens.peek().offset();
+    if (!runs && tokens.peek().is("REFRESH")) {
+      return new Statement.ExplainRefresh(refreshed(tokens, names));
+    } else if (tokens.peek().is("VERBOSE")
+        || tokens.peek(1).is("TYPE")
+        || tokens.peek(1).is("FORMAT")) {
+      throw tokens.unsupported("EXPLAIN with options");
+    }
+    Statement subject = tokens.peek().is("EXPLAIN") ? null : statement(tokens, names, settings);
+    if (subject instanceof Statement.Query
+        || (!runs
+            && (subject instanceof Statement.RowChange
+                || subject instanceof Statement.CreateTableAs))) {
+      return new Statement.Explain(subject, runs);
+    }
+    throw tokens.error(
+        offset,
+        runs
+            ? "EXPLAIN ANALYZE takes only a query. For the times of a change, run it and see its"
+                + " job"
+            : "EXPLAIN takes a query, or a statement that writes rows");
   }
 
   private static Target refreshed(Tokens tokens, NameReader names) {

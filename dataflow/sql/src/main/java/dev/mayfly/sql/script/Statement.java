@@ -20,6 +20,13 @@ public sealed interface Statement {
   /** SHOW CREATE. */
   record ShowCreate(Target target) implements Statement {}
 
+  /**
+   * EXPLAIN of a query, or of a statement that writes rows.
+   *
+   * @param runs whether it is EXPLAIN ANALYZE, which takes only a query
+   */
+  record Explain(Statement subject, boolean runs) implements Statement {}
+
   /** EXPLAIN REFRESH MATERIALIZED VIEW. */
   record ExplainRefresh(Target target) implements Statement {}
 
