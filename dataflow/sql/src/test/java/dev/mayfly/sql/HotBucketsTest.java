@@ -90,6 +90,7 @@ final class HotBucketsTest {
           "lag(%1$s, 2) OVER (%2$s)",
           "lead(%1$s) OVER (%2$s)",
           "first_value(%1$s) OVER (%2$s)",
+          "nth_value(%1$s, 3) OVER (%2$s) + last_value(%1$s) OVER (%2$s)",
           "last_value(%1$s) OVER (%2$s ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)",
           "min(%1$s) OVER (%2$s ROWS BETWEEN 3 PRECEDING AND 1 FOLLOWING)");
 
@@ -197,6 +198,10 @@ final class HotBucketsTest {
         "SELECT u.id, c.id FROM u LEFT JOIN c ON u.k = c.k AND u.n <> c.n",
         "SELECT u.id, c.id FROM c RIGHT JOIN u ON u.s = c.s",
         "SELECT id, lag(n) OVER (PARTITION BY k ORDER BY id) FROM c",
+        "SELECT id, count(*) OVER (PARTITION BY k) FROM c",
+        "SELECT id, dense_rank() OVER (PARTITION BY k ORDER BY n) FROM c",
+        "SELECT first_value(w) OVER v, last_value(f) OVER v FROM c WINDOW v AS (PARTITION BY k"
+            + " ORDER BY id)",
         "SELECT id, rank() OVER (PARTITION BY k ORDER BY id) FROM (SELECT k, id FROM c GROUP BY 1,"
             + " 2)",
         "SELECT c.id, max(u.n + c.n) FROM c JOIN u ON c.k = u.k GROUP BY c.k, c.id"
@@ -205,8 +210,9 @@ final class HotBucketsTest {
     Random random = new Random(1);
     try (Engines engines =
         engines(row -> row % 5 < 2 ? 7 : random.nextInt(USERS), row -> row, random, 8, 256 << 10)) {
-      JobOutput output = engines.tester.run(engines.plan(query, TUNING, COSTS));
-      assertThat(output.files())
+      JobOutput output =
+          engines.assertAnswer(query, engines.duck.query(query), false, TUNING, COSTS, 1);
+      assertThat(engines.tester.run(engines.plan(query, TUNING, COSTS)).files())
           .as("%s", output.stages())
           .allMatch(file -> file.rows() < CLICKS / 3);
     }

@@ -272,8 +272,8 @@ final class ShapesTest {
   @ValueSource(
       strings = {
         "lag(k) OVER (PARTITION BY n % 5000 ORDER BY n)",
-        "dense_rank() OVER (ORDER BY s)",
-        "first_value(s) OVER (PARTITION BY k ORDER BY n)",
+        "lag(k, 101) OVER (ORDER BY n)",
+        "first_value(s) OVER (PARTITION BY k ORDER BY n ROWS 200 PRECEDING)",
         "sum(k) OVER (ORDER BY n ROWS BETWEEN UNBOUNDED PRECEDING AND 3 PRECEDING)",
         "count(*) OVER (ORDER BY n RANGE 5 PRECEDING)"
       })

@@ -20,6 +20,7 @@ import dev.mayfly.operators.window.Reach;
 import dev.mayfly.operators.window.Window;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,17 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
    * A hot key makes a window about this many times as slow as a grouping, so it is measured sooner.
    */
   private static final int DEARER = 4;
+
+  /**
+   * How ranges can share a window.
+   *
+   * @param compute takes the ranges, and whether those are sure to keep peers together
+   */
+  private record Sharer(
+      Window.Spec window,
+      List<SortKey> sorting,
+      boolean needsPeers,
+      BiFunction<Flow, Boolean, Flow> compute) {}
 
   /** Brings the rows of each key to one task, where they follow one another in an order. */
   Flow sortedByKeys(Flow rows, List<Integer> keys, List<SortKey> within, long bytes) {
@@ -73,15 +85,14 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
     }
     List<SortKey> sorting = sorting(window.keys(), Plans.concat(window.order(), window.ties()));
     Window.Spec spec = new Window.Spec(rows.types(), window.keys(), window.order(), window.calls());
-    Optional<Division> division =
-        Reach.of(window.calls(), Division.mark(rows.types()))
-            .map(reach -> new Division(spec, sorting, reach));
-    if (thinning.isEmpty() && division.isPresent() && !isGrouped(rows, window.keys())) {
+    Optional<Sharer> sharer = sharerOf(spec, sorting);
+    if (thinning.isEmpty() && sharer.isPresent() && !isGrouped(rows, window.keys())) {
       if (rows.order().equals(new Pipe.Order(peerOrder(spec), true))) {
-        return divided(rows, division.get(), true);
+        return sharer.get().compute().apply(rows, true);
       }
       if (isWorthMeasuring(rows, window)) {
-        return dividedIfLong(rows, division.get(), sizes.bytes(window), followed);
+        boolean keepsPeers = followed || sharer.get().needsPeers();
+        return dividedIfLong(rows, sharer.get(), sizes.bytes(window), keepsPeers);
       }
     }
     Flow flow = thin(rows, thinning);
@@ -89,6 +100,34 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
       flow = thin(byKeys(flow, window.keys(), sizes.bytes(window)), thinning);
     }
     return whole(flow, sorting, spec);
+  }
+
+  /** Returns nothing if some call needs all of a partition in one task. */
+  private Optional<Sharer> sharerOf(Window.Spec window, List<SortKey> sorting) {
+    TwoWindows two = new TwoWindows(window.types(), window.calls());
+    Optional<Division> first = division(window, window.types(), two.first(), sorting);
+    return first.map(
+        numbering ->
+            new Sharer(
+                window,
+                sorting,
+                numbering.reach().needsPeers(),
+                (ranges, keepsPeers) -> {
+                  Flow flow = divided(ranges, numbering, keepsPeers);
+                  if (!two.marks().isEmpty()) {
+                    flow.project(Plans.concat(Plans.identity(flow.types()), two.marks()));
+                    Division second =
+                        division(window, flow.types(), two.second(), sorting).orElseThrow();
+                    flow = divided(flow, second, keepsPeers);
+                  }
+                  return flow.project(two.result(Plans.identity(flow.types())));
+                }));
+  }
+
+  private static Optional<Division> division(
+      Window.Spec like, List<Type> types, List<WindowCall> calls, List<SortKey> sorting) {
+    Window.Spec window = new Window.Spec(types, like.keys(), like.order(), calls);
+    return Reach.of(calls, Division.mark(types)).map(reach -> new Division(window, sorting, reach));
   }
 
   private boolean isWorthMeasuring(Flow rows, Plan.Window window) {
@@ -99,22 +138,24 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
                 rows, new Shuffle(window.keys(), DEARER * sizes.bytes(window), null)));
   }
 
-  private Flow dividedIfLong(Flow rows, Division division, long bytes, boolean followed) {
-    Window.Spec window = division.window();
-    boolean keepsPeers = followed || division.reach().needsPeers();
-    List<SortKey> by = keepsPeers ? peerOrder(window) : division.sorting();
+  private Flow dividedIfLong(Flow rows, Sharer sharer, long bytes, boolean keepsPeers) {
+    Window.Spec window = sharer.window();
+    List<SortKey> by = keepsPeers ? peerOrder(window) : sharer.sorting();
     if (window.keys().isEmpty()) {
-      return divided(rangeSort.divide(by, !keepsPeers, bytes, rows, true), division, keepsPeers);
+      Flow ranges = rangeSort.divide(by, !keepsPeers, bytes, rows, true);
+      return ranges.width() == 1
+          ? whole(ranges, sharer.sorting(), window)
+          : sharer.compute().apply(ranges, keepsPeers);
     }
     List<Expr> columns = Plans.identity(window.types());
     Sent sent = exchanges.sendByKeys(rows, shuffle(rows, window.keys(), bytes), false);
     BucketSet hot = hotBuckets.of(sent, RANGES);
     if (hot.isEmpty()) {
-      return whole(read(sent).project(columns), division.sorting(), window);
+      return whole(read(sent).project(columns), sharer.sorting(), window);
     }
     Flow ranges = rangeSort.divideStored(sent.only(hot), columns, by, !keepsPeers);
-    Flow shared = divided(ranges, division, keepsPeers);
-    Flow others = whole(read(sent.only(hot.others())).project(columns), division.sorting(), window);
+    Flow shared = sharer.compute().apply(ranges, keepsPeers);
+    Flow others = whole(read(sent.only(hot.others())).project(columns), sharer.sorting(), window);
     return Flow.together(List.of(shared, others)).apartBy(window.keys());
   }
 

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param before how many of the nearest earlier rows they read
  * @param after the same for later rows
  * @param totals the aggregates whose frames start with the partition
+ * @param needsPeers whether rows that tie in the window's order must be in one range
  */
-public record Reach(int before, int after, List<WindowCall.Aggregate> totals)
+public record Reach(int before, int after, List<WindowCall.Aggregate> totals, boolean needsPeers)
     implements Serializable {
   /** Each task reads this many rows from both ends of every range, at most. */
   private static final int MOST_ROWS = 100;
@@ -30,10 +31,14 @@ public record Reach(int before, int after, List<WindowCall.Aggregate> totals)
     long before = 0;
     long after = 0;
     List<WindowCall.Aggregate> totals = new ArrayList<>();
+    boolean peers = false;
     for (WindowCall call : calls) {
       WindowCall.Aggregate total = asTotal(call, mark);
       if (total != null) {
         totals.add(total);
+        peers |= total.frame().end() instanceof WindowCall.Peers;
+      } else if (picksTheLastPeer(call)) {
+        peers = true;
       } else if (rowsRead(call)
           instanceof WindowCall.Frame(WindowCall.Rows start, WindowCall.Rows end)) {
         before = Math.max(before, -start.offset());
@@ -44,7 +49,7 @@ public record Reach(int before, int after, List<WindowCall.Aggregate> totals)
     }
     return Math.max(before, after) > MOST_ROWS
         ? Optional.empty()
-        : Optional.of(new Reach((int) before, (int) after, totals));
+        : Optional.of(new Reach((int) before, (int) after, totals, peers));
   }
 
   /** The call as an aggregate that has all rows of each other range or none, or else null. */
@@ -90,8 +95,10 @@ public record Reach(int before, int after, List<WindowCall.Aggregate> totals)
     return frame;
   }
 
-  /** Whether rows that tie in the window's order must be in one range. */
-  public boolean needsPeers() {
-    return totals.stream().anyMatch(total -> total.frame().end() instanceof WindowCall.Peers);
+  private static boolean picksTheLastPeer(WindowCall call) {
+    return call instanceof WindowCall.Pick pick
+        && pick.position() == -1
+        && pick.frame()
+            .equals(new WindowCall.Frame(WindowCall.Edge.FIRST, new WindowCall.Peers(true)));
   }
 }
