@@ -79,9 +79,9 @@ final class HashJoin implements Operator {
         spec.kind() == Plan.JoinKind.INNER || spec.kind() == Plan.JoinKind.SEMI;
     int[] keys = spec.left().keys();
     for (int key = 0; dropsUnmatched && key < keys.length; key++) {
-      if (!spec.nullSafe()[key]) {
-        input.offer(List.of(keys[key]), new KeyTest(right, key, setup.heap() / keys.length));
-      }
+      input.offer(
+          List.of(keys[key]),
+          new KeyTest(right, key, spec.nullSafe()[key], setup.heap() / keys.length));
     }
   }
 
@@ -190,6 +190,10 @@ final class HashJoin implements Operator {
     }
     Batch rows = probe.rows();
     chosen.selectWhere(probe.matched(), spec.kind() == Plan.JoinKind.SEMI ? 1 : 0, rows.size());
+    if (!spec.kind().yieldsRight()) {
+      output = chosen.copy(rows, leftOnly);
+      return;
+    }
     for (int column = 0; column < rows.width(); column++) {
       output.column(column).appendRows(rows.column(column), chosen.rows(), 0, chosen.size());
     }

@@ -15,12 +15,14 @@ final class KeyTest implements RowTest {
 
   private final RightSide right;
   private final int key;
+  private final boolean nullMatches;
   private final long mostBytes;
   private final Hasher hasher = new Hasher();
   private int[] places = {};
   private int resting;
 
-  KeyTest(RightSide right, int key, long mostBytes) {
+  KeyTest(RightSide right, int key, boolean nullMatches, long mostBytes) {
+    this.nullMatches = nullMatches;
     this.right = right;
     this.key = key;
     this.mostBytes = mostBytes;
@@ -30,7 +32,7 @@ final class KeyTest implements RowTest {
   public Chosen choose(Batch rows) {
     int size = rows.size();
     JoinTable table = table();
-    if (table == null || resting-- > 0) {
+    if (table == null || (nullMatches && rows.column(0).nulls() != null) || resting-- > 0) {
       return Chosen.all(size);
     }
     places = places.length < size ? new int[size] : places;
@@ -56,7 +58,8 @@ final class KeyTest implements RowTest {
   @Override
   public boolean mayKeep(Vector range) {
     JoinTable table = table();
-    if (table == null || range.type().isFloating() || range.highs() != null) {
+    // A range says nothing of nulls.
+    if (table == null || nullMatches || range.type().isFloating() || range.highs() != null) {
       return true;
     }
     if (table.size() == 0 || (range.isText() && Comparing.compare(range, 0, range, 1) != 0)) {
