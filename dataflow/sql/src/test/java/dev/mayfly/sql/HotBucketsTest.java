@@ -118,7 +118,7 @@ final class HotBucketsTest {
       Random random = new Random(seed);
       String keys = any(PARTITIONS, random);
       boolean ties = random.nextBoolean();
-      String order = ties ? any(List.of("n", "n % 3"), random) : any(ORDERS, random);
+      String order = ties ? any(List.of("n", "n % 3", "n > 9 DESC"), random) : any(ORDERS, random);
       String query = "SELECT *, ARRAY[n, id] AS l, n AS x FROM c";
       for (int window = random.nextInt(3); window >= 0; window--) {
         String by = random.nextInt(5) == 0 ? any(PARTITIONS, random) : keys;
@@ -150,7 +150,7 @@ final class HotBucketsTest {
             "SELECT k, count(*), max(w), ARRAY[min(n), 1] FROM c GROUP BY k",
             "SELECT c.k, u.n, c.w, ARRAY[c.n, u.n] FROM c JOIN u ON c.k = u.k AND c.n < u.n",
             "SELECT u.k, c.n, u.w, ARRAY[u.id, c.n] FROM u LEFT JOIN c ON u.id = c.id",
-            "SELECT k, rank() OVER (PARTITION BY k ORDER BY n), w, CASE WHEN n > 9 THEN ARRAY[n]"
+            "SELECT k, rank() OVER (PARTITION BY k ORDER BY n), w, CASE WHEN n > 9 THEN ARRAY[n, k]"
                 + " END FROM c",
             "SELECT 1, 2, NULL, ARRAY[3, 4]");
     List<String> uses =
@@ -199,6 +199,9 @@ final class HotBucketsTest {
         "SELECT u.id, c.id FROM c RIGHT JOIN u ON u.s = c.s",
         "SELECT id, lag(n) OVER (PARTITION BY k ORDER BY id) FROM c",
         "SELECT id, count(*) OVER (PARTITION BY k) FROM c",
+        "SELECT id, rank() OVER v, max(w) OVER v FROM c WINDOW v AS (PARTITION BY k ORDER BY n >"
+            + " 9)",
+        "SELECT k, dense_rank() OVER (PARTITION BY k ORDER BY n > 9) FROM c",
         "SELECT id, dense_rank() OVER (PARTITION BY k ORDER BY n) FROM c",
         "SELECT first_value(w) OVER v, last_value(f) OVER v FROM c WINDOW v AS (PARTITION BY k"
             + " ORDER BY id)",

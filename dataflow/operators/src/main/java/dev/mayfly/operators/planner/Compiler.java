@@ -47,7 +47,7 @@ final class Compiler {
   private final Joins joins;
   private final Map<Plan.Shared, Exchanges.Sent> kept = new HashMap<>();
 
-  /** The windows whose rows go on to another of the same keys and order. */
+  /** The windows whose rows go on to one of the same keys and order that needs all peers. */
   private final Set<Plan.Window> followed = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final FirstRows firstRows;
@@ -290,7 +290,9 @@ final class Compiler {
   }
 
   private Flow window(Plan.Window window, Optional<Operator.Spec> thinning) {
-    WindowStages.sameOrderBelow(window).ifPresent(followed::add);
+    if (followed.contains(window) || !WindowStages.takesPeersApart(window)) {
+      WindowStages.sameOrderBelow(window).ifPresent(followed::add);
+    }
     Flow rows = compile(window.input(), Consumer.SENDS.preferring(window.keys()));
     UnaryOperator<Flow> compute =
         flow -> windows.window(flow, window, thinning, followed.contains(window));

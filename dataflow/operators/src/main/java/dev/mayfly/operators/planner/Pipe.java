@@ -33,13 +33,17 @@ final class Pipe {
   /** How far a pipe had been built. */
   record Mark(int operators, int inputs, int steps) {}
 
-  /**
-   * The order of each task's rows.
-   *
-   * @param ranged whether each task has one range of that order, with all rows that tie in it
-   */
-  record Order(List<SortKey> keys, boolean ranged) {
-    static final Order NONE = new Order(List.of(), false);
+  /** Whether each task has one range of an order. */
+  enum Ranging {
+    NONE,
+    /** Rows that tie in it may be in several. */
+    PARTS_PEERS,
+    KEEPS_PEERS
+  }
+
+  /** The order of each task's rows. */
+  record Order(List<SortKey> keys, Ranging ranging) {
+    static final Order NONE = new Order(List.of(), Ranging.NONE);
   }
 
   private Source.Spec source;
@@ -236,7 +240,7 @@ final class Pipe {
             .map(Optional::orElseThrow)
             .toList();
     add(project, project.exprs().stream().map(Expr::type).toList());
-    order = new Order(kept, before.ranged() && kept.size() == before.keys().size());
+    order = new Order(kept, kept.size() == before.keys().size() ? before.ranging() : Ranging.NONE);
   }
 
   /** Where some columns are after a projection, or none if it drops any. */

@@ -77,7 +77,7 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
   /**
    * Adds a window's calls to the rows of its input, of which an operator may first drop some.
    *
-   * @param followed whether a later window will want the same ranges
+   * @param followed whether a later window will want the same ranges, with their peers together
    */
   Flow window(Flow rows, Plan.Window window, Optional<Operator.Spec> thinning, boolean followed) {
     if (rows.isApartBy(window.keys())) {
@@ -87,8 +87,11 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
     Window.Spec spec = new Window.Spec(rows.types(), window.keys(), window.order(), window.calls());
     Optional<Sharer> sharer = sharerOf(spec, sorting);
     if (thinning.isEmpty() && sharer.isPresent() && !isGrouped(rows, window.keys())) {
-      if (rows.order().equals(new Pipe.Order(peerOrder(spec), true))) {
-        return sharer.get().compute().apply(rows, true);
+      Pipe.Ranging ranging =
+          rows.order().keys().equals(peerOrder(spec)) ? rows.order().ranging() : Pipe.Ranging.NONE;
+      if (ranging == Pipe.Ranging.KEEPS_PEERS
+          || (ranging == Pipe.Ranging.PARTS_PEERS && takesPeersApart(window))) {
+        return sharer.get().compute().apply(rows, ranging == Pipe.Ranging.KEEPS_PEERS);
       }
       if (isWorthMeasuring(rows, window)) {
         boolean keepsPeers = followed || sharer.get().needsPeers();
@@ -100,6 +103,15 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
       flow = thin(byKeys(flow, window.keys(), sizes.bytes(window)), thinning);
     }
     return whole(flow, sorting, spec);
+  }
+
+  /** Whether it can use ranges that have parted peers by the columns of another window. */
+  static boolean takesPeersApart(Plan.Window window) {
+    List<Type> types = window.input().schema().types();
+    return window.calls().stream().allMatch(WindowStages::ignoresTies)
+        && Reach.of(new TwoWindows(types, window.calls()).first(), Division.mark(types))
+            .filter(reach -> !reach.needsPeers())
+            .isPresent();
   }
 
   /** Returns nothing if some call needs all of a partition in one task. */
@@ -179,14 +191,17 @@ record WindowStages(Exchanges exchanges, Sizes sizes, HotBuckets hotBuckets, Ran
         .then(new Neighbours.WindowSpec(), types)
         .then(new Filter.Spec(mark), types)
         .project(Plans.identity(types).stream().filter(column -> !column.equals(mark)).toList())
-        .inOrder(new Pipe.Order(peerOrder(window), keepsPeers))
+        .inOrder(
+            new Pipe.Order(
+                peerOrder(window),
+                keepsPeers ? Pipe.Ranging.KEEPS_PEERS : Pipe.Ranging.PARTS_PEERS))
         .named("window of a range");
   }
 
   private static Flow whole(Flow partitions, List<SortKey> sorting, Window.Spec window) {
     return sortUnlessInOrder(partitions, sorting, window)
         .then(window, withCalls(window.types(), window))
-        .inOrder(new Pipe.Order(peerOrder(window), false))
+        .inOrder(new Pipe.Order(peerOrder(window), Pipe.Ranging.NONE))
         .named("window");
   }
 

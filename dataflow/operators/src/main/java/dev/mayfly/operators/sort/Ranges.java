@@ -11,6 +11,7 @@ import dev.mayfly.operators.pipeline.Setup;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * Routes rows by their rank among a sample, so that no row of a bucket sorts after one of a later
@@ -32,11 +33,15 @@ public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, In
     RowOrder order = new RowOrder(keys);
     long[] scores = new long[bounds.size()];
     Arrays.setAll(scores, row -> score(bounds, row));
+    SplittableRandom random = new SplittableRandom(setup.context().origin());
     return new Routing(
         input,
         Buckets.MOST,
         (batch, row) ->
-            (int) (rank(order, bounds, scores, batch, row) * Buckets.MOST / (bounds.size() + 1)));
+            (int)
+                (rank(order, bounds, scores, batch, row, random)
+                    * Buckets.MOST
+                    / (bounds.size() + 1)));
   }
 
   private long score(Batch batch, int row) {
@@ -46,19 +51,34 @@ public record Ranges(List<Type> types, List<SortKey> keys, boolean partsTies, In
   }
 
   /** How many of the bounds come before a row. Their scores tell that for most. */
-  private long rank(RowOrder order, Batch bounds, long[] scores, Batch batch, int row) {
+  private long rank(
+      RowOrder order, Batch bounds, long[] scores, Batch batch, int row, SplittableRandom random) {
     long score = score(batch, row);
     int from = countBelow(scores, score);
     int to = from;
     if (from < scores.length && scores[from] == score) {
       to = score == Long.MAX_VALUE ? scores.length : countBelow(scores, score + 1);
     }
+    int first = search(order, bounds, from, to, batch, row, 0);
+    if (!partsTies || first == to || order.compare(bounds, first, batch, row) != 0) {
+      return first;
+    }
+    // Identical rows may lie on either side of the bounds that they equal.
+    int end = search(order, bounds, first, to, batch, row, 1);
+    return random.nextInt(first, end + 1);
+  }
+
+  /** The first of some bounds that does not come before a row, or with {@code past}, equal it. */
+  private int search(
+      RowOrder order, Batch bounds, int start, int end, Batch batch, int row, int past) {
+    int from = start;
+    int to = end;
     while (from < to) {
       int middle = (from + to) >>> 1;
       if ((partsTies
               ? order.compare(bounds, middle, batch, row)
               : order.compareKeys(bounds, middle, batch, row))
-          < 0) {
+          < past) {
         from = middle + 1;
       } else {
         to = middle;

@@ -17,13 +17,23 @@ import java.util.List;
 
 /**
  * A window whose sorted rows are divided into ranges, one for each task. The tasks first tell one
- * another of their {@link RangeEnds}, in notes. A note is one of the rows, its range's number,
- * whether it stands for its partition's totals in that range, and the states of those.
+ * another of their {@link RangeEnds}, in notes. A note is one of the rows, its range's number, its
+ * {@link Note kind}, and the states of the totals that it stands for.
  *
  * @param sorting the keys, the window's order and its ties
  */
 public record Division(Window.Spec window, List<SortKey> sorting, Reach reach)
     implements Serializable {
+  /** What a note stands for. */
+  enum Note {
+    /** Only itself. */
+    ROW,
+    /** The rows of its partition in that range, whose first or last partition that is. */
+    PARTITION,
+    /** Its peers in that range, which come first or last there. */
+    PEERS
+  }
+
   /**
    * A column after the rows' own, which is false in the rows that are borrowed from other ranges.
    */
@@ -38,7 +48,7 @@ public record Division(Window.Spec window, List<SortKey> sorting, Reach reach)
 
   public List<Type> noteTypes() {
     List<Type> types = new ArrayList<>(window.types());
-    types.addAll(List.of(Type.INTEGER, Type.BOOLEAN));
+    types.addAll(List.of(Type.INTEGER, Type.INTEGER));
     types.addAll(stateTypes(reach.totals()));
     return types;
   }
@@ -47,12 +57,12 @@ public record Division(Window.Spec window, List<SortKey> sorting, Reach reach)
     return window.types().size();
   }
 
-  int totalsColumn() {
+  int kindColumn() {
     return rangeColumn() + 1;
   }
 
   int stateColumn(int total) {
-    return totalsColumn() + 1 + stateTypes(reach.totals().subList(0, total)).size();
+    return kindColumn() + 1 + stateTypes(reach.totals().subList(0, total)).size();
   }
 
   private static List<Type> stateTypes(List<WindowCall.Aggregate> totals) {
@@ -61,10 +71,11 @@ public record Division(Window.Spec window, List<SortKey> sorting, Reach reach)
         .stateTypes();
   }
 
-  /** Compares the partitions of two rows or notes. */
-  int compareKeys(Batch left, int leftRow, Batch right, int rightRow) {
+  /** Compares the partitions of two rows or notes, and for {@code PEERS} their order too. */
+  int compare(Note kind, Batch left, int leftRow, Batch right, int rightRow) {
+    int keys = window.keys().size() + (kind == Note.PEERS ? window.order().size() : 0);
     int order = 0;
-    for (int at = 0; order == 0 && at < window.keys().size(); at++) {
+    for (int at = 0; order == 0 && at < keys; at++) {
       SortKey key = sorting.get(at);
       order =
           RowOrder.compare(

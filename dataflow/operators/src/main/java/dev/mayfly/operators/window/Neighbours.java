@@ -4,7 +4,6 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.WindowCall;
-import dev.mayfly.operators.aggregate.MovingAggregate;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
@@ -12,6 +11,7 @@ import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +53,10 @@ public final class Neighbours implements Operator {
   private final class Side {
     private final int direction;
 
-    /** The notes of the totals of its nearest partition. */
-    private final Batch totals = new Batch(division.noteTypes());
+    /** The notes of the totals of its nearest partition, and of its nearest peers. */
+    private final Batch partition = new Batch(division.noteTypes());
+
+    private final Batch peers = new Batch(division.noteTypes());
 
     private Batch rows = new Batch(division.window().types());
 
@@ -67,10 +69,12 @@ public final class Neighbours implements Operator {
         if (Long.signum(notes.column(division.rangeColumn()).getLong(row) - range) != direction) {
           continue;
         }
-        if (notes.column(division.totalsColumn()).getLong(row) == 0) {
+        Division.Note kind =
+            Division.Note.values()[(int) notes.column(division.kindColumn()).getLong(row)];
+        if (kind == Division.Note.ROW) {
           rows.appendRange(notes, row, row + 1);
         } else {
-          takeTotals(notes, row);
+          takeTotals(kind, notes, row);
         }
       }
       Reach reach = division.reach();
@@ -80,11 +84,16 @@ public final class Neighbours implements Operator {
               : division.ends(rows, reach.after(), 0);
     }
 
-    private void takeTotals(Batch notes, int row) {
+    private Batch totals(Division.Note kind) {
+      return kind == Division.Note.PEERS ? peers : partition;
+    }
+
+    private void takeTotals(Division.Note kind, Batch notes, int row) {
+      Batch totals = totals(kind);
       int distance =
           totals.size() == 0
               ? 0
-              : direction * Integer.signum(division.compareKeys(notes, row, totals, 0));
+              : direction * Integer.signum(division.compare(kind, notes, row, totals, 0));
       if (distance < 0) {
         totals.clear();
       }
@@ -93,10 +102,13 @@ public final class Neighbours implements Operator {
       }
     }
 
-    void addTo(MovingAggregate aggregate, int column, Tape.Cursor member) {
-      if (totals.size() > 0 && division.compareKeys(member.batch(), member.row(), totals, 0) == 0) {
-        aggregate.merge(totals, column);
-      }
+    /** The notes of the totals that it has of a row's partition or peers, or null if none. */
+    @Nullable Batch totalsOf(Division.Note kind, Tape.Cursor member) {
+      Batch totals = totals(kind);
+      return totals.size() > 0
+              && division.compare(kind, member.batch(), member.row(), totals, 0) == 0
+          ? totals
+          : null;
     }
   }
 
@@ -160,18 +172,25 @@ public final class Neighbours implements Operator {
   Computation total(WindowCall.Aggregate call, Frame frame, Partition partition, Setup setup)
       throws IOException {
     int column = division.stateColumn(division.reach().totals().indexOf(call));
-    boolean whole = call.frame().equals(WindowCall.Frame.WHOLE);
+    WindowCall.Edge end = call.frame().end();
+    Tape.Cursor row = partition.current();
+    Supplier<@Nullable Batch> none = () -> null;
     return new CarriedTotal(
         call.aggregation(),
         frame,
         partition,
         setup,
-        aggregate -> {
-          before.addTo(aggregate, column, partition.current());
-          if (whole) {
-            after.addTo(aggregate, column, partition.current());
-          }
-        });
+        new CarriedTotal.Others(
+            column,
+            () -> before.totalsOf(Division.Note.PARTITION, row),
+            end.equals(WindowCall.Edge.LAST)
+                ? () -> after.totalsOf(Division.Note.PARTITION, row)
+                : end.equals(new WindowCall.Peers(true))
+                    ? () -> after.totalsOf(Division.Note.PEERS, row)
+                    : none,
+            Reach.countsRowsBeforePeers(call)
+                ? () -> before.totalsOf(Division.Note.PEERS, row)
+                : none));
   }
 
   @Override

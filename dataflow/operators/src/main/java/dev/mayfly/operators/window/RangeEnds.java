@@ -24,8 +24,9 @@ public final class RangeEnds implements Operator {
     }
   }
 
-  /** The totals of the first or of the last partition so far. */
+  /** The totals of the first or of the last partition so far, or of its peers. */
   private final class Outermost {
+    private final Division.Note kind;
     private final int direction;
 
     /** One of its rows, once there is any. */
@@ -33,7 +34,8 @@ public final class RangeEnds implements Operator {
 
     private final List<MovingAggregate> totals = new ArrayList<>();
 
-    Outermost(int direction, Setup setup) throws IOException {
+    Outermost(Division.Note kind, int direction, Setup setup) throws IOException {
+      this.kind = kind;
       this.direction = direction;
       this.sample = setup.rows(division.window().types());
       for (WindowCall.Aggregate total : division.reach().totals()) {
@@ -52,7 +54,7 @@ public final class RangeEnds implements Operator {
       int order =
           sample.size() == 0
               ? 1
-              : direction * Integer.signum(division.compareKeys(batch, row, sample, 0));
+              : direction * Integer.signum(division.compare(kind, batch, row, sample, 0));
       if (order > 0) {
         sample.clear();
         sample.appendRange(batch, row, row + 1);
@@ -70,12 +72,12 @@ public final class RangeEnds implements Operator {
     }
 
     /** Notes a row. Its states count only if it stands for them. */
-    void note(Batch rows, int row, boolean isTotals, Batch notes) {
+    void note(Batch rows, int row, Division.Note as, Batch notes) {
       for (int column = 0; column < rows.width(); column++) {
         notes.column(column).appendFrom(rows.column(column), row);
       }
       notes.column(division.rangeColumn()).appendLong(range);
-      notes.column(division.totalsColumn()).appendLong(isTotals ? 1 : 0);
+      notes.column(division.kindColumn()).appendLong(as.ordinal());
       for (int at = 0; at < totals.size(); at++) {
         totals.get(at).writeState(notes, division.stateColumn(at));
       }
@@ -86,8 +88,9 @@ public final class RangeEnds implements Operator {
   private final Division division;
   private final Operator input;
   private final int range;
-  private final Outermost first;
-  private final Outermost last;
+
+  /** The first and then the last of each kind that is needed. */
+  private final List<Outermost> outermost = new ArrayList<>();
 
   /** Stands for the {@link Division#mark} of any row. */
   private final Vector mark = new Vector(Type.BOOLEAN);
@@ -100,16 +103,21 @@ public final class RangeEnds implements Operator {
     this.input = input;
     this.mark.appendLong(1);
     this.range = Division.rangeOf(setup);
-    this.first = new Outermost(-1, setup);
-    this.last = new Outermost(1, setup);
+    for (Division.Note kind : List.of(Division.Note.PARTITION, Division.Note.PEERS)) {
+      if (kind == Division.Note.PARTITION || division.reach().totalsPeers()) {
+        outermost.add(new Outermost(kind, -1, setup));
+        outermost.add(new Outermost(kind, 1, setup));
+      }
+    }
     this.ends = setup.rows(division.window().types());
     this.noted = setup.saved() != null && setup.saved().readBoolean();
   }
 
   @Override
   public void save(StateWriter out) throws IOException {
-    first.save(out);
-    last.save(out);
+    for (Outermost each : outermost) {
+      each.save(out);
+    }
     out.writeRows(ends, 0);
     out.writeBoolean(noted);
   }
@@ -118,11 +126,12 @@ public final class RangeEnds implements Operator {
   public @Nullable Batch next(int wanted) throws Exception {
     Batch batch = input.next(Batch.ROWS);
     if (batch == null) {
-      return noted || first.sample.size() == 0 ? null : notes();
+      return noted || outermost.getFirst().sample.size() == 0 ? null : notes();
     }
-    for (int row = 0; row < batch.size(); row++) {
-      first.add(batch, row);
-      last.add(batch, row);
+    for (Outermost each : outermost) {
+      for (int row = 0; row < batch.size(); row++) {
+        each.add(batch, row);
+      }
     }
     Reach reach = division.reach();
     if (batch.size() > 0 && reach.before() + reach.after() > 0) {
@@ -134,13 +143,18 @@ public final class RangeEnds implements Operator {
 
   private Batch notes() {
     Batch notes = new Batch(division.noteTypes());
-    first.note(first.sample, 0, true, notes);
-    if (division.compareKeys(first.sample, 0, last.sample, 0) != 0) {
-      last.note(last.sample, 0, true, notes);
+    for (int at = 0; at < outermost.size(); at += 2) {
+      Outermost first = outermost.get(at);
+      Outermost last = outermost.get(at + 1);
+      first.note(first.sample, 0, first.kind, notes);
+      if (division.compare(first.kind, first.sample, 0, last.sample, 0) != 0) {
+        last.note(last.sample, 0, last.kind, notes);
+      }
     }
+    Outermost first = outermost.getFirst();
     first.totals.forEach(MovingAggregate::clear);
     for (int row = 0; row < ends.size(); row++) {
-      first.note(ends, row, false, notes);
+      first.note(ends, row, Division.Note.ROW, notes);
     }
     noted = true;
     return notes;

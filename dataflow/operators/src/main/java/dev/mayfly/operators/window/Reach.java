@@ -22,6 +22,8 @@ public record Reach(int before, int after, List<WindowCall.Aggregate> totals, bo
   /** Each task reads this many rows from both ends of every range, at most. */
   private static final int MOST_ROWS = 100;
 
+  private static final WindowCall.Edge BEFORE_PEERS = new WindowCall.Peers(false);
+
   /**
    * Returns nothing if some call needs more.
    *
@@ -36,7 +38,7 @@ public record Reach(int before, int after, List<WindowCall.Aggregate> totals, bo
       WindowCall.Aggregate total = asTotal(call, mark);
       if (total != null) {
         totals.add(total);
-        peers |= total.frame().end() instanceof WindowCall.Peers;
+        peers |= total.frame().end().equals(BEFORE_PEERS) && !countsRowsBeforePeers(total);
       } else if (picksTheLastPeer(call)) {
         peers = true;
       } else if (rowsRead(call)
@@ -93,6 +95,17 @@ public record Reach(int before, int after, List<WindowCall.Aggregate> totals, bo
       return new WindowCall.Frame(frame.start(), new WindowCall.Rows(start + 1));
     }
     return frame;
+  }
+
+  /** Whether the notes must total the peers at each end of a range. */
+  boolean totalsPeers() {
+    return totals.stream().anyMatch(total -> total.frame().end() instanceof WindowCall.Peers);
+  }
+
+  /** As a rank does. The peers in earlier ranges can be taken off a count, but off no extreme. */
+  static boolean countsRowsBeforePeers(WindowCall.Aggregate total) {
+    return total.frame().end().equals(BEFORE_PEERS)
+        && total.aggregation().function() == Aggregation.Function.COUNT;
   }
 
   private static boolean picksTheLastPeer(WindowCall call) {
