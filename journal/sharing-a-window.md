@@ -9,7 +9,7 @@
 | Divide only the hot buckets | The two kinds of result must then be united, which moves all rows again |
 | **Deal all rows into ranges as a sort does, and read them twice** | |
 
-Only the last was built. The first reading notes each range's outermost rows, and the totals of its first and last partitions. The second borrows its neighbours' rows,
+Only the last was built then, and [the third has since replaced it](hot-buckets.md) for windows with keys. The first reading notes each range's outermost rows, and the totals of its first and last partitions. The second borrows its neighbours' rows,
 and starts from their totals. A row's number and its rank are counts, so they are totals too. Sums are exact, so the results are those of one task to the last digit.
 
 It moves every row three times, so the planner first measures the exchange by keys, and divides only if the hottest bucket would take longer than all of that.

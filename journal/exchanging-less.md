@@ -1,0 +1,51 @@
+# Exchanging fewer bytes, in less time
+
+**The problem.** A tester, which was a model, measured jobs that move whole rows at 3.8 to 5.2 times their limit. 659 MB of Parquet became 2,005 MB of exchange, a sort moved its rows six times, and
+removing 1% of duplicates exchanged all of 100 columns.
+
+## Compressing
+
+| Option | Verdict |
+|---|---|
+| zstd over the whole block | Not built. Packed numbers are noise to it, and would spoil its codes for the text |
+| One dictionary for a segment | Not built. Every reader would need a second request for it |
+| **All of a block's text in one place, with zstd at level 1** | Chosen. It is a step of its own, so blocks that stay in memory are never compressed |
+
+A block of 100 columns had about 30 rows, too few for any dictionary. Writers now hold 64 MB and not 8, and nulls take a bit and not a byte. Rows of nine columns take 24 bytes, against 43 in their Parquet files, whose three keys are
+plain. Rows of 100 columns take about 140, as in theirs.
+
+**That made the jobs bound by their cores.** Sessions still took 4.3 times their limit, a sort 5.4 and a write by day 4.3. The profiles showed cache misses: a bucket's rows were picked out of 64 MB, and a sorted block's out of
+its whole run, with two misses for each text.
+
+| Change | What it showed |
+|---|---|
+| A writer puts each 16,000 rows in order, one column at a time, and makes blocks of ranges. A sort permutes its run likewise | `Vector.appendRows` fell from 14% of the sort's samples to 5% |
+| Runs that fit in memory are not encoded | With the row above, sorting and merging fell from 30% of the samples of removing duplicates to 16% |
+| A grouping of sorted rows starts anew every 8,000 rows, and the least and greatest of plain numbers are kept in an array | The grouping fell from 19% of the sessions' samples to 9% |
+| A task that writes partitions passes on the first one that it meets | Not measured alone. A large day is no longer sorted or spilled |
+| Spilled runs are read ahead, all at once | Not measured alone. A merge of 64 runs began with 64 requests in turn |
+
+These are shares of one profile each, in one process on a busy machine.
+
+**A wrong turn.** Small segments let a task send while it computes, so I cut them to 16 MB on a small fleet. With so many segments the planner saved requests by taking 8 readers and not 64, and those spilled. It priced a spill by the
+compressed bytes. It now prices it by the rows' size in memory too, and a segment has room for a read of each bucket.
+
+## Not moving the rows at all
+
+Both remedies scan the keys of a Parquet table first, in the same tasks as its rows.
+
+**A sort** takes its sample from that scan, and so moves its rows four times. [The first design](sorting-by-ranges.md) rejected this for text, where it reads everything twice. A sample of keys can't part a hot key, so it is hashed and measured
+first, and a hot key sends the sort the old way.
+
+**Duplicates:**
+
+| Option | Verdict |
+|---|---|
+| Exchange keys with row numbers, and drop the losers in a second scan | Not built. Ties would be broken by position, where every other plan breaks them by the other columns |
+| Broadcast the keys that repeat | Not built. 1% of 60 billion keys fits in no worker |
+| **Send each repeated key back to the tasks that read it** | Chosen. A task is known by a hash of its payload, which splits and branches keep |
+
+It reads the table twice more, since only a job's last stage can write. On 3 million rows in a table, 346 MB of Parquet made 24 MB of exchange. What is left is mostly the writing of Parquet, with half of the samples.
+
+## Figures
+
