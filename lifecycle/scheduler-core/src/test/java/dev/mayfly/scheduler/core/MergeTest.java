@@ -243,17 +243,17 @@ class MergeTest {
     ScriptedWorker last = working(0).getFirst();
     last.position = last.grant.getEnd() - 1;
     rig.passSeconds(1);
-    assertThat(mergeStates()).startsWith(SavedMerge.State.OPEN);
+    assertThat(merges().getFirst().state()).isEqualTo(SavedMerge.State.OPEN);
 
     merger.die();
     rig.passSeconds(1);
-    assertThat(mergeStates()).startsWith(SavedMerge.State.DROPPED);
+    assertThat(merges().getFirst().state()).isEqualTo(SavedMerge.State.DROPPED);
     assertThat(last.working).isTrue();
   }
 
-  private List<SavedMerge.State> mergeStates() {
+  private List<Merge> merges() {
     Stage scan = rig.core.state().activeJobs().iterator().next().stages().getFirst();
-    return Objects.requireNonNull(scan.merges()).all().stream().map(Merge::state).toList();
+    return Objects.requireNonNull(scan.merges()).all();
   }
 
   @ParameterizedTest
@@ -382,6 +382,19 @@ class MergeTest {
     rig.passSeconds(1);
 
     assertThat(rig.status(job).stages().get(1).tasks()).isEqualTo(parts);
+  }
+
+  @Test
+  void theFirstMergeIsShortSinceTheOthersWaitToSeeItShrink() {
+    rig = new Rig(2 * WIDTH);
+    MergeSpec.Builder divisible = MergeSpec.newBuilder().setMostParts(256).setShrinks(true);
+    job = rig.submit(ANA, stage(WIDTH), merging(true).setMerges(divisible), stage(1, 0));
+    scanners = rig.dial(WIDTH, 1);
+    rig.passSeconds(80);
+    IntStream.range(0, 2).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 12 * MB));
+    rig.passSeconds(1);
+
+    assertThat(merges()).extracting(each -> each.tasks().size()).containsExactly(2, 1);
   }
 
   @Test

@@ -36,6 +36,7 @@ final class Backlog {
   private static final double BUSY = 0.7;
 
   private static final double SLOWEST_ON_A_FULL_HOST = 0.3;
+  private static final double EMPTYING_SECONDS = 3;
 
   /** Tasks that could read this part of the store's bytes fill it, with their requests. */
   private static final double BYTES_AT_A_FULL_STORE = 0.6;
@@ -146,7 +147,9 @@ final class Backlog {
       merging.boundByCores = busy[busy.length / 2] >= BUSY;
     }
     double seen = merging.pace.speed() > 0 ? merging.pace.speed() : free;
-    double slowest = merging.boundByCores ? SLOWEST_ON_A_FULL_HOST : SLOWEST_PACE;
+    // The hosts empty as the stage ends.
+    boolean crowded = merging.boundByCores && source.even > EMPTYING_SECONDS;
+    double slowest = crowded ? SLOWEST_ON_A_FULL_HOST : SLOWEST_PACE;
     return Math.clamp(seen, slowest * free, free);
   }
 

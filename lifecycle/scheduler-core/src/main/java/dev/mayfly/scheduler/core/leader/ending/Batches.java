@@ -215,7 +215,10 @@ final class Batches {
       batch.add(segment);
       bytes += (double) segment.getSize();
       count += spanOf(segment);
-      full = bytes >= enough && Math.round(count) >= FEWEST_SEGMENTS;
+      // A trial needs only enough to show whether rows shrink.
+      full =
+          (onTrial() && count >= LEAST_SEGMENTS && bytes >= least)
+              || (bytes >= enough && Math.round(count) >= FEWEST_SEGMENTS);
     }
     // With a quick store, the sooner the trial is over the better.
     boolean trialIsUrgent = onTrial() && Double.isInfinite(terms.sure());

@@ -40,6 +40,9 @@ record MergeShapes(
   /** While there is time, requests may take this many times as long, so that a merge is in time. */
   private static final double SPARE_REQUESTS = 1.5;
 
+  private static final double SHORTEST_TRIAL_SECONDS = 1;
+  private static final int TRIALS_IN_THE_HORIZON = 10;
+
   /** For how long each part should read. */
   double seconds() {
     // At this length the parts, their requests and their outputs each take a third of the time.
@@ -76,5 +79,12 @@ record MergeShapes(
             : Math.min(alone / seconds(), SPARE_REQUESTS * byRequests);
     long byMemory = Math.round(read / partBytes + 1 / 3.0);
     return Math.clamp(Math.max(byMemory, Math.min(slots, Math.round(byTime))), 1, mostParts);
+  }
+
+  /** The same for the first merge, whose end most others wait for. */
+  int partsForATrial(double read, int slots) {
+    double seconds = Math.max(SHORTEST_TRIAL_SECONDS, horizon / TRIALS_IN_THE_HORIZON);
+    long parts = Math.min(slots, Math.round(read / taskRate / seconds));
+    return Math.clamp(parts, partsFor(read, slots), mostParts);
   }
 }

@@ -171,7 +171,11 @@ record Merging(LeaderContext context, Recalls recalls, ReadBudget reads) impleme
         break;
       }
       List<ObjectRef> batch = next.segments();
-      int parts = next.shapes().partsFor((double) Batches.bytesOf(batch), backlog.most);
+      double bytes = (double) Batches.bytesOf(batch);
+      int parts =
+          batches.onTrial() && backlog.open.isEmpty() && possible.isEmpty()
+              ? next.shapes().partsForATrial(bytes, backlog.most)
+              : next.shapes().partsFor(bytes, backlog.most);
       possible.add(
           new Planned(
               planOf(batch, parts, backlog.merges.stage()), backlog.times.of(batch, parts)));
