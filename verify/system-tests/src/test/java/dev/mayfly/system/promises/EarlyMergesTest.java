@@ -9,24 +9,29 @@ import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Audit;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.fixture.WorkerProxy;
 import dev.mayfly.system.jobs.Gates;
 import dev.mayfly.system.jobs.RemaindersJob;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The engine's own merges of a grouping scan, which has more segments than a grant can list. */
 class EarlyMergesTest {
@@ -36,6 +41,7 @@ class EarlyMergesTest {
 
   @TempDir static Path folder;
   @AutoClose static TestCluster cluster;
+  @AutoClose static WorkerProxy control;
 
   private final Gates gates = Gates.in(folder);
 
@@ -43,7 +49,8 @@ class EarlyMergesTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = TestCluster.start(folder);
+    control = new WorkerProxy();
+    cluster = control.startCluster(folder, _ -> {});
     Parallel.map(
         LongStream.range(0, FILES).boxed().toList(),
         Parallel.TRANSFERS,
@@ -77,6 +84,31 @@ class EarlyMergesTest {
 
     assertThat(awaitExact(job).counts().rollbacks()).isPositive();
     assertThat(results(job, 0)).extracting(Audit.Entry::task).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyWorkerDiesAsAMergeCommits(boolean commitArrives) throws Exception {
+    CompletableFuture<Long> struck = new CompletableFuture<>();
+    control.fromWorkers(
+        (_, message) -> {
+          LeaseRef lease = message.getCommit().getLease();
+          if (lease.getStage() != MERGING_STAGE || !struck.complete(lease.getToken())) {
+            return true;
+          }
+          cluster.killEveryWorker();
+          return commitArrives;
+        });
+
+    RunningJob job = holdAfterAMerge();
+    gates.openAll();
+
+    assertThat(awaitExact(job).counts().lost()).isPositive();
+    long token = struck.getNow(0L);
+    assertThat(job.attempts())
+        .filteredOn(each -> each.token() == token)
+        .singleElement()
+        .matches(each -> commitArrives || !"FINISHED".equals(each.ending()));
   }
 
   /** The leader may plan another merge at any moment, which could read the newest in time. */

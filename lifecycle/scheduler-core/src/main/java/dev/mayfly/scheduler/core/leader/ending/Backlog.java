@@ -35,7 +35,7 @@ final class Backlog {
   /** Unless they spend this part of their time on a core or in its queue. */
   private static final double BUSY = 0.7;
 
-  private static final double SLOWEST_ON_A_FULL_HOST = 0.3;
+  private static final double SLOWEST_ON_A_FULL_HOST = 0.5;
   private static final double EMPTYING_SECONDS = 3;
 
   /** Tasks that could read this part of the store's bytes fill it, with their requests. */

@@ -48,7 +48,9 @@ record MergeShapes(
     // At this length the parts, their requests and their outputs each take a third of the time.
     double quickest = Math.cbrt(segments * cost.perRead() * bytes * outputSeconds() / taskRate);
     double inTime = Math.max(horizon / 2, busy - NEXT_MERGE_SECONDS);
-    return Math.clamp(Math.max(inTime, quickest), SHORTEST_SECONDS, LONGEST_SECONDS);
+    // At a full store, more parts would end no sooner.
+    double longest = Math.clamp(busy - NEXT_MERGE_SECONDS, LONGEST_SECONDS, 2 * LONGEST_SECONDS);
+    return Math.clamp(Math.max(inTime, quickest), SHORTEST_SECONDS, longest);
   }
 
   /** Whether a merge that waited for more segments would keep the stage's readers waiting. */

@@ -11,7 +11,7 @@ public record StoreCost(double perWrite, double perRead, double perByte) {
   private static final double MOST_TIMES_THE_DECLARED = 2.5;
 
   /** Reads come in bursts, which get less than the declared rate. */
-  private static final double BURST = 1.6;
+  private static final double BURST = 1.4;
 
   /** A store that has never been full. */
   static StoreCost of(ClusterSpeeds declared) {
