@@ -85,7 +85,7 @@ function resumption({ id, resume: { from, inheritedTasks, keptUntil, by, bySameR
 
 /** The command names the version, since the path may hold a newer one by now. */
 function result(job, successor) {
-  if (job.manifest && isPrinted(job)) {
+  if (job.state === 'SUCCEEDED' && isPrinted(job)) {
     return card('result', 'Result', 'Its rows were for the client that asked, and are not kept.');
   }
   if (job.unverified) {

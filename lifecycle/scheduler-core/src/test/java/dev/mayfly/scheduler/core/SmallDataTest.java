@@ -8,8 +8,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.DropMerge;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkPruned;
+import dev.mayfly.proto.MergeSpec;
+import dev.mayfly.proto.PlanMerge;
 import dev.mayfly.proto.SealJob;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.WriteSpec;
@@ -100,6 +103,32 @@ class SmallDataTest {
     rig.passSeconds(5);
 
     assertThat(rig.objects).doesNotContain(stored);
+  }
+
+  @Test
+  void whatADroppedMergeWroteForAnAnsweredQueryIsSwept() {
+    String job =
+        query(stage(3), stage(0).setMerges(MergeSpec.newBuilder().setMostParts(1)), stage(1, 0));
+    List<ScriptedWorker> workers = rig.dial(3, 0);
+    List<String> inputs = List.of(workers.get(0).finishInLog("a"), workers.get(1).finishInLog("b"));
+    rig.apply(
+        LogRecord.newBuilder()
+            .setPlanMerge(
+                PlanMerge.newBuilder().setJob(job).setStage(1).addAllInputs(inputs).setParts(1)));
+    ScriptedWorker merger =
+        workers.stream()
+            .filter(each -> each.grant.getLease().getStage() == 1)
+            .findAny()
+            .orElseThrow();
+    String late = merger.prepare(Commit.Kind.FINISHED, 0).getCheckpoint().getSegments(0).getKey();
+    rig.apply(LogRecord.newBuilder().setDropMerge(DropMerge.newBuilder().setJob(job).setStage(1)));
+    workers.get(2).finishInLog("c");
+    tables.workerOf(job).finishInLog("abc");
+    assertThat(answerOf(job)).contains("abc");
+
+    rig.passSeconds(10);
+
+    assertThat(rig.objects).doesNotContain(late);
   }
 
   @Test

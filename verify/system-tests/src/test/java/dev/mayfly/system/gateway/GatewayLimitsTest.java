@@ -176,7 +176,8 @@ class GatewayLimitsTest {
         cluster.nodes().start("platform");
       }
 
-      assertThat(sent)
+      // The query first, since its rows expire after two seconds, and the write may take longer.
+      assertThat(List.of(sent.get(1), sent.get(0), sent.get(2)))
           .map(each -> RawClient.errorOf(admin.finish(each, 1)))
           .containsExactly("", "", "ABANDONED_QUERY");
       admin.finish(admin.post(1, "DROP TABLE kept.t"), 1);

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.proto.CommitId;
+import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.ExpireReservation;
 import dev.mayfly.proto.ForgetJob;
 import dev.mayfly.proto.LogRecord;
@@ -16,6 +17,7 @@ import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Answers;
+import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.FailedSends;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Markers;
@@ -82,7 +84,7 @@ final class Janitor {
 
   private final Set<Job> largeInTurn = new HashSet<>();
 
-  /** The queries whose folders are empty, as far as their clients and the leaders go. */
+  /** The queries for which this leader has seen that nobody wrote anything. */
   private final Set<Job> bare = new HashSet<>();
 
   /** The jobs that the last round found work for, and that have yet to get a place. */
@@ -114,6 +116,15 @@ final class Janitor {
   void begin(Job job) {
     if (Answers.suit(context.state, job) && job.tally(Tally.GRANTS) == 0 && !job.mayHaveUploads()) {
       bare.add(job);
+    }
+  }
+
+  /**
+   * Only an attempt that ends with its result has reported all that it wrote, and leaves no zombie.
+   */
+  void attemptEnded(Change.LeaseEnded end) {
+    if (end.ending() != Ending.FINISHED) {
+      bare.remove(end.job());
     }
   }
 

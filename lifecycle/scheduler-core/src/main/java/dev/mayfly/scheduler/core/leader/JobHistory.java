@@ -38,8 +38,8 @@ public final class JobHistory {
   }
 
   /**
-   * Whether it is a small query that was answered from the log, and whose tasks each ran once and
-   * wrote nothing. It has no zombie, and its timeline is not stored.
+   * Whether it is a small query that was answered from the log, with no write and no second attempt
+   * on record. Its timeline is not stored. That alone does not show that its folder is empty.
    */
   public static boolean isFleeting(Job job) {
     return job.wasAnswered()

@@ -326,7 +326,10 @@ public final class Leader {
       case Change.Granted(Lease lease) -> attempts.granted(lease);
       case Change.Promoted(Lease lease) -> attempts.promoted(lease);
       case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());
-      case Change.LeaseEnded end -> attempts.ended(end);
+      case Change.LeaseEnded end -> {
+        janitor.attemptEnded(end);
+        attempts.ended(end);
+      }
       case Change.StageOutgrown(Stage stage) -> queue.reclassify(stage.job());
       case Change.TaskAdded(Task task) -> placement.requeue(task);
       case Change.StageFinished(Stage stage) -> advance(stage.job());
