@@ -4,6 +4,8 @@ import dev.mayfly.cli.text.Terminal;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.rehearsal.MadeUpCluster;
 import dev.mayfly.cluster.Installation;
+import dev.mayfly.cluster.Secrets;
+import dev.mayfly.storage.StorageSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The run that the JVM records for one of this command's ahead-of-time caches. It takes the
@@ -43,17 +46,34 @@ final class CommandTraining {
         Main.run(silent, words.toArray(String[]::new));
       }
       if (sql) {
-        Profile profile = cluster.profile();
-        profile.planningAt(profile.schedulers()).write(folder);
-        Main.run(silent, "sql", TABLE_STATEMENT, "--detach", "--cluster=" + folder);
+        runWithTls(silent, folder);
       }
       HeadStart.of(sql ? "sql" : "submit").await();
       return notes.toString(StandardCharsets.UTF_8);
     } finally {
 
-      Files.deleteIfExists(folder.resolve(Profile.FILE));
-      Files.deleteIfExists(folder.resolve(QUERY_FILE));
-      Files.delete(folder);
+      try (Stream<Path> files = Files.walk(folder)) {
+        for (Path file : files.toList().reversed()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /** A cluster on several machines has TLS, which has many classes. */
+  private static void runWithTls(Terminal silent, Path folder) throws IOException {
+    Profile plain = Profile.read(folder);
+    Secrets.generate(
+        folder,
+        plain.schedulers(),
+        StorageSettings.fromEnvironment(plain.environment()),
+        List.of("127.0.0.1"));
+    try (var cluster = new MadeUpCluster(Secrets.read(folder))) {
+      Profile profile = cluster.profile();
+      for (Profile each : List.of(profile, profile.planningAt(profile.schedulers()))) {
+        each.write(folder);
+        Main.run(silent, "sql", TABLE_STATEMENT, "--cluster=" + folder);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.mayfly.cli;
 
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.client.rehearsal.Samples;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.sql.Sql;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 
 /**
@@ -36,10 +38,9 @@ final class HeadStart {
     HeadStart start = new HeadStart();
     switch (arguments.length == 0 ? "" : arguments[0]) {
       case "sql" -> {
-        start.leavesOutSql = hasGateways(List.of(arguments));
-        if (!start.leavesOutSql) {
-          start.forSql();
-        }
+        profileIn(List.of(arguments))
+            .filter(profile -> !profile.environment().getOrDefault(Profile.GATEWAYS, "").isBlank())
+            .ifPresentOrElse(start::forGateway, start::forSql);
       }
       case "submit" -> start.forPlans();
       case "jobs", "status", "wait", "cancel" -> start.forStatus();
@@ -49,7 +50,7 @@ final class HeadStart {
   }
 
   /** A wrong guess only costs time. */
-  private static boolean hasGateways(List<String> arguments) {
+  private static Optional<Profile> profileIn(List<String> arguments) {
     String folder = ".mayfly";
     for (int at = 1; at < arguments.size(); at++) {
       if (arguments.get(at - 1).equals("--cluster")) {
@@ -59,10 +60,28 @@ final class HeadStart {
       }
     }
     try {
-      return !Profile.read(Path.of(folder)).gateways().isEmpty();
+      return Optional.of(Profile.read(Path.of(folder)));
     } catch (IOException | IllegalArgumentException reportedLater) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  /**
+   * Nothing waits for this, since a gateway may be silent, and it loads little but the JDK's
+   * classes.
+   */
+  private void forGateway(Profile profile) {
+    leavesOutSql = true;
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            new FutureTask<>(
+                () -> {
+                  new SchedulerApi(profile, WaitLimits.BRIEF, _ -> {})
+                      .planningAt(profile.gateways())
+                      .greet();
+                  return true;
+                }));
   }
 
   private void forSql() {

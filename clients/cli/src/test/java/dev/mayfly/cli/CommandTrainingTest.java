@@ -9,7 +9,7 @@ final class CommandTrainingTest {
   @Test
   void everyStatementIsSubmitted() throws Exception {
     assertThat(CommandTraining.run(true))
-        .containsPattern("(job job is accepted.*\\R){3}")
+        .containsPattern("(job job is accepted.*\\R){5}")
         .doesNotContain("mayfly:");
   }
 }

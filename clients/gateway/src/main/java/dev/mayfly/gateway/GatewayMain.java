@@ -122,6 +122,7 @@ public final class GatewayMain {
                     schedulers.getFirst().resolve("/"),
                     tls != null)));
     planning.warmUp();
+    Handovers.warmUp();
     new Housekeeping(cluster.own(), resultLifetime, new Adoptions(cluster, planning)).start();
     return server;
   }

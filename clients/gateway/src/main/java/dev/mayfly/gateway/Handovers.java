@@ -1,13 +1,16 @@
 package dev.mayfly.gateway;
 
+import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.gateway.flow.User;
 import dev.mayfly.gateway.planning.PlanAnswer;
 import dev.mayfly.gateway.planning.PlannerTask;
 import dev.mayfly.gateway.planning.Planners;
 import dev.mayfly.gateway.protocol.Json;
 import dev.mayfly.http.Response;
+import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.statements.Handover;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +18,17 @@ import org.slf4j.LoggerFactory;
 /** Plans the statements of trusted users' commands, which start cold. It blocks its caller. */
 record Handovers(Planners planners) {
   private static final Logger LOG = LoggerFactory.getLogger(Handovers.class);
+
+  /** Converts its messages once, which takes a tenth of a second the first time. */
+  static void warmUp() {
+    var user = new SignedIn("", false, false, List.of(), List.of());
+    var _ = Json.MAPPER.writeValueAsBytes(new PlannerTask.FirstTry("", user, new byte[0]));
+    var _ =
+        Json.MAPPER.readValue(
+            Json.MAPPER.writeValueAsBytes(new PlanAnswer.Taken(Handover.Answer.DECLINED)),
+            PlanAnswer.class);
+    SchedulerApi.rehearse(List.of(), List.of(user));
+  }
 
   /** Its status is 202 while it plans, and the command then repeats its request. */
   Response answer(User user, byte @Nullable [] body) throws IOException, InterruptedException {

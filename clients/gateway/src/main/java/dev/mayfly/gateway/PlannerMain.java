@@ -60,6 +60,7 @@ public final class PlannerMain {
   }
 
   public static void main(String[] schedulers) throws IOException {
+
     var pipe =
         new Pipe(
             new DataInputStream(System.in),

@@ -30,6 +30,11 @@ public final class PlanningGateways {
     Collections.shuffle(this.gateways);
   }
 
+  /** Asks one for nothing, so that the next request finds the code for HTTP and TLS loaded. */
+  public void greet() throws IOException {
+    var _ = transport.send(gateways.getFirst(), Request.get("/v1/info"), SILENCE);
+  }
+
   /** Returns the answer of the first that can be reached, or nothing if it has none. */
   public Optional<byte[]> ask(byte[] request) {
     for (URI gateway : gateways) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.PlanningGateways;
 import dev.mayfly.protocol.Layout;
@@ -24,6 +26,7 @@ import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,6 +41,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -52,22 +56,37 @@ public final class MadeUpCluster implements AutoCloseable {
   private static final String BUCKET = "mayfly";
 
   private final HttpServer server;
+  private final Map<String, String> tlsSettings;
 
   // Only the server's one thread uses these.
   private final Map<String, byte[]> objects = new HashMap<>();
   private final Map<EntryName, CatalogEntry> entries = new LinkedHashMap<>();
 
   public MadeUpCluster() throws IOException {
+    this(Map.of());
+  }
+
+  /** It serves with TLS if these settings name a key. */
+  public MadeUpCluster(Map<String, String> tlsSettings) throws IOException {
+    this.tlsSettings = tlsSettings;
     add(EntryName.ofSchema("s"), EntryKind.SCHEMA, null, List.of());
-    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    SSLContext tls = Tls.fromEnvironment(tlsSettings).serverContext();
+    server = tls == null ? HttpServer.create(address, 0) : HttpsServer.create(address, 0);
+    if (server instanceof HttpsServer secure) {
+      secure.setHttpsConfigurator(new HttpsConfigurator(tls));
+    }
     server.createContext("/", this::answer);
     server.start();
   }
 
   public Profile profile() {
-    List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+    String scheme = server instanceof HttpsServer ? "https" : "http";
+    List<URI> urls = List.of(URI.create(scheme + "://127.0.0.1:" + server.getAddress().getPort()));
     var storage = new StorageSettings(urls, BUCKET, new Credentials("access", "secret"));
-    return new Profile(urls, "token", storage.withKind(StoreKind.BUNDLED).toEnvironment());
+    Map<String, String> settings = new HashMap<>(tlsSettings);
+    settings.putAll(storage.withKind(StoreKind.BUNDLED).toEnvironment());
+    return new Profile(urls, "token", settings);
   }
 
   private void add(EntryName name, EntryKind kind, @Nullable Head head, List<EntryName> reads) {
