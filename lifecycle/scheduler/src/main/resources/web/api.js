@@ -5,6 +5,8 @@ const TOKEN = 'mayfly-token';
 const DRAFT = 'mayfly-draft';
 const LAST_WRITE = 'mayfly-last-write';
 const SESSION = 'mayfly-session';
+const LAST_QUERY = 'mayfly-last-query';
+const EARLIER = 'mayfly-earlier';
 
 /** A gateway takes no longer statement, and a browser's storage is small. */
 const MOST_DRAFT = 1_000_000;
@@ -33,7 +35,7 @@ export const currentToken = () => sessionStorage.getItem(TOKEN);
 export const hasToken = () => currentToken() !== null;
 
 export function forgetToken() {
-  for (const name of [TOKEN, DRAFT, LAST_WRITE, SESSION]) sessionStorage.removeItem(name);
+  for (const name of [TOKEN, DRAFT, LAST_WRITE, SESSION, LAST_QUERY, EARLIER]) sessionStorage.removeItem(name);
 }
 
 export function setToken(token) {
@@ -57,6 +59,12 @@ export const lastWrite = kept(LAST_WRITE);
 
 /** And what the session's statements have set, since the text means another thing without it. */
 export const lastSession = kept(SESSION);
+
+/** And the `sql` of the query whose rows are shown, with the `place` at which a gateway has them. */
+export const lastQuery = kept(LAST_QUERY);
+
+/** And the texts that were last run, latest first. */
+export const earlierTexts = kept(EARLIER);
 
 async function send(member, method, path, token) {
   // A browser refuses to send such a header, which would look like silence.

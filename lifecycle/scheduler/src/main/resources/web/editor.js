@@ -1,6 +1,6 @@
 // The SQL editor. It runs one statement at a time, which goes on while another view is open.
 
-import { currentToken, draft, get, keepDraft, lastWrite } from './api.js';
+import { currentToken, draft, earlierTexts, get, keepDraft, lastQuery, lastWrite } from './api.js';
 import { bytes, count, dollars, el, plural } from './dom.js';
 import { download } from './download.js';
 import { Session } from './gateway.js';
@@ -10,6 +10,9 @@ import { failure, grid, noGateway, shownRows } from './rows.js';
 import { Statement } from './statement.js';
 
 const QUOTED_CHARACTERS = 500;
+
+/** A browser's storage is small. */
+const RECALLED = { texts: 20, characters: 20_000 };
 
 const rowCount = (number) => `${count(number)} ${plural(number, 'row')}`;
 const hasRows = (statement) => statement?.ended && !statement.error && !statement.updateType;
@@ -101,6 +104,7 @@ class Editor {
     placeholder: 'SELECT * FROM schema.table LIMIT 100',
   });
   #controls = el('div', { className: 'filters' });
+  #earlier = el('details', { id: 'earlier' });
   #status = el('span', { role: 'status' });
   #figures = el('span', { className: 'figures' });
   #notices = el('div', {});
@@ -114,16 +118,15 @@ class Editor {
   #written = null;
   #asksToRepeat = false;
 
+  /** Whether the statement only fetches the rows that were shown before a reload. */
+  #refetches = false;
+
   /** The last download: what to say of it, and its `stop` while it runs. */
   #saving = {};
 
   constructor(box, session) {
     this.#session = session;
-    this.#text.oninput = () => {
-      keepDraft(this.#text.value);
-      this.#asksToRepeat = false;
-      this.#draw();
-    };
+    this.#text.oninput = () => this.#edited();
     this.#text.onkeydown = (event) => {
       if (event.key !== 'Enter' || !(event.ctrlKey || event.metaKey)) return;
       event.preventDefault();
@@ -131,7 +134,7 @@ class Editor {
     };
     const title = el('h2', {}, el('label', { htmlFor: 'sql' }, 'One statement, in Trino’s dialect'));
     box.replaceChildren(
-      el('section', { className: 'card' }, title, this.#text, this.#controls),
+      el('section', { className: 'card' }, title, this.#text, this.#controls, this.#earlier),
       el(
         'section',
         { id: 'outcome', className: 'card' },
@@ -143,7 +146,37 @@ class Editor {
     const last = lastWrite.read();
     if (last?.place) this.#follow(last.sql, last.place);
     else this.#written = last?.sql ?? null;
+    const shown = lastQuery.read();
+    if (shown && !this.#statement) this.#follow(shown.sql, shown.place);
+    this.#listEarlier();
     this.#draw();
+  }
+
+  #edited() {
+    keepDraft(this.#text.value);
+    this.#asksToRepeat = false;
+    this.#draw();
+  }
+
+  #remember(sql) {
+    if (sql.length > RECALLED.characters) return;
+    const others = (earlierTexts.read() ?? []).filter((other) => other !== sql);
+    earlierTexts.keep([sql, ...others].slice(0, RECALLED.texts), this.#token);
+    this.#listEarlier();
+  }
+
+  #listEarlier() {
+    const texts = earlierTexts.read() ?? [];
+    const recall = (sql) => {
+      this.#text.value = sql;
+      this.#text.focus();
+      this.#edited();
+    };
+    this.#earlier.hidden = texts.length === 0;
+    this.#earlier.replaceChildren(
+      el('summary', {}, 'Earlier statements'),
+      ...texts.map((sql, index) => button(`earlier-${index}`, sql.slice(0, QUOTED_CHARACTERS), () => recall(sql))),
+    );
   }
 
   get #busy() {
@@ -156,7 +189,7 @@ class Editor {
     if (!id) return;
     // A small query soon leaves the history, and then its last figures stay.
     const job = await get(`jobs/${encodeURIComponent(id)}`).catch(() => null);
-    if (job && id === this.#statement.job) this.#job = job;
+    if (job && id === this.#statement?.job) this.#job = job;
     this.#draw();
   }
 
@@ -174,6 +207,11 @@ class Editor {
   /** Sends a text, or goes on from a place. */
   #follow(sql, place) {
     this.#asksToRepeat = false;
+    this.#refetches = Boolean(place?.reads);
+    if (!place) {
+      this.#remember(sql);
+      lastQuery.keep(null, this.#token);
+    }
     this.#saving.stop?.abort();
     [this.#saving, this.#job] = [{}, null];
     this.#rows.replaceChildren();
@@ -189,9 +227,18 @@ class Editor {
     if (this.#statement.ended) {
       removeEventListener('beforeunload', askBeforeLeaving);
       if (hasRows(this.#statement)) this.#rows.replaceChildren(grid(this.#statement));
+      const rowsAt = this.#statement.placeOfRows;
+      lastQuery.keep(rowsAt && sql.length <= RECALLED.characters ? { sql, place: rowsAt } : null, this.#token);
+      // A result that has expired since is no failure of anything that the user has just done.
+      if (this.#refetches && !rowsAt) this.#forget();
       this.refresh();
     }
     this.#draw();
+  }
+
+  #forget() {
+    this.#statement = null;
+    for (const part of [this.#status, this.#figures]) fill(part, []);
   }
 
   #goTo({ lineNumber, columnNumber }) {
@@ -266,7 +313,9 @@ class Editor {
     fill(this.#figures, statement.job ? figures(statement, job) : []);
     fill(this.#notices, [
       question,
-      statement.mayWrite && statement.sql.trim() !== this.#text.value.trim() && earlierText(statement.sql),
+      (statement.mayWrite || this.#refetches) &&
+        statement.sql.trim() !== this.#text.value.trim() &&
+        earlierText(statement.sql),
       ...notices(statement, job, (place) => this.#goTo(place)),
       ...(hasRows(statement) ? this.#downloads() : []),
     ]);

@@ -26,14 +26,17 @@ export class Statement {
   #changed;
   #next = null;
 
-  /** With a `place`, it follows a write that was sent before a reload. */
+  /** The request that gave its first rows. Any request can be repeated. */
+  #firstRows = null;
+
+  /** With a `place`, it follows a write, or fetches a query's rows, from before a reload. */
   constructor(session, sql, changed, place) {
     this.sql = sql;
     this.#session = session;
     this.#changed = changed;
     if (place) {
       ({ next: this.#next, job: this.job, stats: this.stats, cancelling: this.cancelling } = place);
-      this.mayWrite = true;
+      this.mayWrite = !place.reads;
     }
     this.#run();
   }
@@ -42,6 +45,14 @@ export class Statement {
   get place() {
     const { job, stats, cancelling } = this;
     return this.mayWrite && !this.ended && this.#next ? { next: this.#next, job, stats, cancelling } : null;
+  }
+
+  /** All that it takes to fetch its rows again, if it is a query whose job has given any. */
+  get placeOfRows() {
+    const { job, stats, ended, error } = this;
+    return ended && !error && job && this.#firstRows
+      ? { next: this.#firstRows, job, stats, cancelling: false, reads: true }
+      : null;
   }
 
   /** Whether `rows` has them all. */
@@ -77,6 +88,7 @@ export class Statement {
   }
 
   #take(answer) {
+    if (answer.data.length > 0) this.#firstRows ??= this.#next;
     this.#next = answer.nextUri;
     this.trouble = null;
     this.error = answer.error && {

@@ -117,6 +117,12 @@ class MorningPageTest extends InBrowser {
     assertThat(ana.get("/v1/totals?from=" + boundary, Totals.class).failures())
         .extracting(Totals.FailedJob::id)
         .containsExactly(failed);
+    Totals later = ana.get("/v1/totals?from=" + (boundary + 1), Totals.class);
+    assertThat(later.failures())
+        .as("it began before this period, and failed in it")
+        .extracting(Totals.FailedJob::id)
+        .containsExactly(failed);
+    assertThat(later.analysts()).extracting(Totals.Analyst::name).doesNotContain("ben");
 
     browser.click("#analyst-ben a");
     browser.awaitText("History");

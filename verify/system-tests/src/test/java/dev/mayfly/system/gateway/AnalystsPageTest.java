@@ -306,6 +306,23 @@ class AnalystsPageTest extends InBrowser {
   }
 
   @Test
+  void aReloadKeepsAResultAndEarlierStatementsCanBeRecalled() throws Exception {
+    openEditor();
+    run("SELECT 'fir' || 'st' AS word", "first");
+    run("SELECT 'sec' || 'ond' AS word", "second");
+    String job = job();
+
+    browser.call("Page.reload", Map.of());
+    browser.awaitTrue("document.getElementById('rows')?.innerText.includes('second') === true");
+    assertThat(job()).as("it has not run again").isEqualTo(job);
+
+    browser.evaluate("earlier.open = true");
+    activate("#earlier-1");
+    assertThat(browser.evaluate("sql.value").asString()).isEqualTo("SELECT 'fir' || 'st' AS word");
+    assertThat(browser.text()).contains("that has not run");
+  }
+
+  @Test
   void aDownloadReadsBackAsItsRows() throws Exception {
     openEditor();
     run("VALUES 1, NULL, -infinity()", "3 rows.");

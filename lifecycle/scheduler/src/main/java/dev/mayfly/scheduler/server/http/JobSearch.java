@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,7 +39,7 @@ final class JobSearch {
   static List<JobStatus> list(Call call, List<JobStatus> jobs, long nowMs) {
     String sort = Objects.requireNonNullElse(call.exchange().query("sort"), "-started");
     Comparator<JobStatus> order = order(sort.replaceFirst("^-", ""), nowMs);
-    return chosen(call, jobs)
+    return chosen(call, jobs, JobState.FAILED.name().equals(call.exchange().query("state")))
         .sorted(
             comparing((JobStatus job) -> job.state().ended())
                 .thenComparing(sort.startsWith("-") ? order.reversed() : order)
@@ -66,8 +67,11 @@ final class JobSearch {
     };
   }
 
-  /** A job belongs to the period in which it began, so that periods' costs add up. */
-  private static Stream<JobStatus> chosen(Call call, List<JobStatus> jobs) {
+  /**
+   * A job belongs to the period in which it began, so that periods' costs add up. Among failures it
+   * is also in the one in which it ended.
+   */
+  private static Stream<JobStatus> chosen(Call call, List<JobStatus> jobs, boolean amongFailures) {
     String analyst = call.exchange().query("analyst");
     String output = call.exchange().query("output");
     String state = call.exchange().query("state");
@@ -76,10 +80,14 @@ final class JobSearch {
         "state must be one of " + Arrays.toString(JobState.values()));
     long from = call.number("from", 0);
     long to = call.number("to", Long.MAX_VALUE);
+    LongPredicate isInPeriod = time -> from <= time && time < to;
     String search = Objects.requireNonNullElse(call.exchange().query("search"), "");
     List<String> words = List.of(search.toLowerCase(Locale.ROOT).strip().split("\\s+", -1));
     return jobs.stream()
-        .filter(job -> from <= job.reservedAt() && job.reservedAt() < to)
+        .filter(
+            job ->
+                isInPeriod.test(job.reservedAt())
+                    || (amongFailures && isInPeriod.test(job.endedAt())))
         .filter(job -> analyst == null || job.analyst().equals(analyst))
         .filter(job -> output == null || job.output().equals(output))
         .filter(job -> state == null || job.state().name().equals(state))
@@ -92,7 +100,7 @@ final class JobSearch {
   }
 
   static Totals totals(Call call, List<JobStatus> all, long forgottenUntil) {
-    List<JobStatus> jobs = chosen(call, all).toList();
+    List<JobStatus> jobs = chosen(call, all, false).toList();
     List<Totals.Analyst> analysts =
         jobs.stream()
             .collect(Collectors.groupingBy(JobStatus::analyst, TreeMap::new, Collectors.toList()))
@@ -104,7 +112,7 @@ final class JobSearch {
                         own.getFirst().analyst(), own.size(), failed(own).size(), dollars(own)))
             .sorted(comparingDouble(Totals.Analyst::dollars).reversed())
             .toList();
-    List<JobStatus> failed = failed(jobs);
+    List<JobStatus> failed = failed(chosen(call, all, true).toList());
     return new Totals(
         jobs.size(),
         (int) jobs.stream().filter(job -> !job.state().ended()).count(),
