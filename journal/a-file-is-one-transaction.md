@@ -102,6 +102,8 @@ cure is for each entry to know the place in the catalog at which it got its name
 
 ## What is left
 
+[Later work](gateways-drive-statements.md) has ended all of this, and the faults of the guard above.
+
 The client still drives the phases, so a detached file needs its command until the last is planned. All the state that
 it holds follows from the first listing of the catalog and the phases' last segments, so a gateway could take over once
 that listing is stored. The job's notes and recipe are still in the first line of its source, since a 0.6.0 scheduler
