@@ -35,7 +35,8 @@ export const currentToken = () => sessionStorage.getItem(TOKEN);
 export const hasToken = () => currentToken() !== null;
 
 export function forgetToken() {
-  for (const name of [TOKEN, DRAFT, LAST_WRITE, SESSION, LAST_QUERY, EARLIER]) sessionStorage.removeItem(name);
+  for (const name of [TOKEN, DRAFT, LAST_WRITE, SESSION, LAST_QUERY, EARLIER])
+    sessionStorage.removeItem(name);
 }
 
 export function setToken(token) {

@@ -175,7 +175,9 @@ class Editor {
     this.#earlier.hidden = texts.length === 0;
     this.#earlier.replaceChildren(
       el('summary', {}, 'Earlier statements'),
-      ...texts.map((sql, index) => button(`earlier-${index}`, sql.slice(0, QUOTED_CHARACTERS), () => recall(sql))),
+      ...texts.map((sql, index) =>
+        button(`earlier-${index}`, sql.slice(0, QUOTED_CHARACTERS), () => recall(sql)),
+      ),
     );
   }
 
@@ -228,7 +230,10 @@ class Editor {
       removeEventListener('beforeunload', askBeforeLeaving);
       if (hasRows(this.#statement)) this.#rows.replaceChildren(grid(this.#statement));
       const rowsAt = this.#statement.placeOfRows;
-      lastQuery.keep(rowsAt && sql.length <= RECALLED.characters ? { sql, place: rowsAt } : null, this.#token);
+      lastQuery.keep(
+        rowsAt && sql.length <= RECALLED.characters ? { sql, place: rowsAt } : null,
+        this.#token,
+      );
       // A result that has expired since is no failure of anything that the user has just done.
       if (this.#refetches && !rowsAt) this.#forget();
       this.refresh();
