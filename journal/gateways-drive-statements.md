@@ -21,6 +21,9 @@ Only the last option was built.
 The leader offers a try to gateways once it has been due for 2 s. A gateway has no token for an absent user, and letting its secret stand for anybody would have made it an
 administrator. So each offer has a signed token for that one user, which counts only beside the gateways' secret, for 12 hours, and not after the user's removal.
 
+I first treated the try after a lost sender like one after a conflict, since nobody had been told of a failure. A tester, which was a model, killed a command, wrote a correction, and saw the gateway overwrite that.
+People take a killed command for a failed one, so such a try is now guarded as a retry is. So is any that a gateway makes over 30 s late.
+
 A gateway closes a try that fails for the statement's own reason. It leaves one that fails for want of a JAR, of memory or of time, since the sender may do better.
 
 ## Handing over a first try

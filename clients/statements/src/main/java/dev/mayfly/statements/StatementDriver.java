@@ -70,7 +70,10 @@ public record StatementDriver(MayflyClient client, Follower follower) {
     try {
       Recipe recipe = Recipes.of(client, due.job().id()).orElseThrow(Recipes::tooLong);
       TryPlanner planner = Replanning.of(client, due.job(), recipe, null);
-      return isOfAPoller(due) && isMadeByItsSender(due) ? null : forAnother(due, planner);
+      if (!isOfAPoller(due)) {
+        return planner;
+      }
+      return isMadeByItsSender(due) ? null : asRetry(planner);
     } catch (BadInputException notHere) {
       if (isMadeByItsSender(due)) {
         return null;
@@ -83,12 +86,10 @@ public record StatementDriver(MayflyClient client, Follower follower) {
     return !Objects.requireNonNull(due.next()).key().startsWith(StatementStatus.NextTry.AFTER);
   }
 
-  /** A gateway's client that has gone never waits for its statement, and may have sent it again. */
-  private static TryPlanner forAnother(StatementStatus due, TryPlanner planner) {
-    return !isOfAPoller(due)
-        ? planner
-        : (earlier, options, reserved) ->
-            planner.with(earlier.retried()::passOn).start(earlier.retried(), options, reserved);
+  /** A client that has gone never waits for its statement, and may have sent it again. */
+  private static TryPlanner asRetry(TryPlanner planner) {
+    return (earlier, options, reserved) ->
+        planner.with(earlier.retried()::passOn).start(earlier.retried(), options, reserved);
   }
 
   /**
@@ -107,7 +108,10 @@ public record StatementDriver(MayflyClient client, Follower follower) {
             ? Optional.empty()
             : Replanning.inGateway(client, due.job().name(), recipe, trusted);
     if (planner.isPresent()) {
-      start(due, forAnother(due, planner.get()));
+      boolean isLate =
+          isOfAPoller(due)
+              || System.currentTimeMillis() - due.job().endedAt() > SENDERS_TURN.toMillis();
+      start(due, isLate ? asRetry(planner.get()) : planner.get());
     }
     return planner.isPresent();
   }

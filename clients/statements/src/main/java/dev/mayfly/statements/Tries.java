@@ -116,7 +116,9 @@ record Tries(MayflyClient client, Follower follower) {
 
   /** Returns why the try needs no job of its own, or null. */
   private @Nullable Closing submit(StatementStatus due, TryPlanner planner) throws IOException {
-    EarlierTry earlier = Recipes.earlierTry(client, due.job().id());
+    EarlierTry before = Recipes.earlierTry(client, due.job().id());
+    // Such a job may have stood for long, and its user have taken it for dead.
+    EarlierTry earlier = due.job().hasLostItsSender() ? before.retried() : before;
     // A send that has joined may make the try, but that is still the first send's, comments and
     // all.
     String text = client.api().source(due.job().id()).text();

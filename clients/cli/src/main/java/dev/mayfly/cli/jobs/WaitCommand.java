@@ -55,7 +55,8 @@ public final class WaitCommand extends FollowingCommand {
     }
     JobStatus ended = await(client, job.id());
     if (ended.statementGoesOn()) {
-      terminal().note("job " + job.id() + " has met a conflict, so its statement is tried again");
+      String cause = ended.hasLostItsSender() ? "lost its planner" : "met a conflict";
+      terminal().note("job " + job.id() + " has " + cause + ", so its statement is tried again");
     }
     return ended;
   }

@@ -187,7 +187,12 @@ class DrivenByGatewaysTest {
   }
 
   @Test
-  void aFileGoesOnFromItsWorkOnceItsSenderHasGone() throws Exception {
+  void aFileGoesOnFromItsWorkOnceItsSenderHasGoneUnlessItWouldUndoNewerWork() throws Exception {
+    Analyst corrected = withTables();
+    String overtaken =
+        Proxied.leftAfterAPhase(
+            cluster, corrected.withKey("overtaken"), FILE.replace("INTO c", "OVERWRITE c"));
+    corrected.run("INSERT OVERWRITE c VALUES 99");
     Analyst sql = withTables();
     String left = Proxied.leftAfterAPhase(cluster, sql, "BEGIN; " + FILE + "; COMMIT");
 
@@ -197,6 +202,8 @@ class DrivenByGatewaysTest {
     assertThat(last.repeat()).isFalse();
     assertThat(last.id()).as("it has resumed the first").startsWith(left).isNotEqualTo(left);
     assertThat(allRows(sql)).containsExactly("1", "2", "3");
+    assertThat(outcomeOf(overtaken).failure().message()).contains(".c has been written since");
+    assertThat(allRows(corrected)).containsExactly("99");
   }
 
   @Test
