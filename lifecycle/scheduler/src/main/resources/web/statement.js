@@ -50,7 +50,7 @@ export class Statement {
   /** All that it takes to fetch its rows again, if it is a query whose job has given any. */
   get placeOfRows() {
     const { job, stats, ended, error } = this;
-    return ended && !error && job && this.#firstRows
+    return ended && !error && !this.updateType && job && this.#firstRows
       ? { next: this.#firstRows, job, stats, cancelling: false, reads: true }
       : null;
   }
