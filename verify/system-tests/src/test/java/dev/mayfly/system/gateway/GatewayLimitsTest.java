@@ -90,7 +90,7 @@ class GatewayLimitsTest {
     admin.run("GRANT SELECT ON wide.t TO ana");
     String sql =
         IntStream.range(0, 300)
-            .mapToObj("SELECT x, count(*) FROM wide.t WHERE x > %d GROUP BY x"::formatted)
+            .mapToObj("SELECT x FROM wide.t WHERE x > (SELECT max(x) - %d FROM wide.t)"::formatted)
             .collect(Collectors.joining(" UNION ALL "));
 
     JsonNode last = ana.finish(ana.post(1, sql), 1).getLast();
