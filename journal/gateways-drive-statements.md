@@ -36,8 +36,6 @@ A gateway that finds an error looks at the key before it answers. The JDK repeat
 
 ## The launch
 
-FIGURES
-
 A gateway was not warm enough by itself. Its planners had compiled one query, while the command has a start-up cache of the whole path. On four busy cores, the first statement that was handed over took 1.3 s,
 against 0.8 s in the command. Planners now plan eight statements against a made-up cluster while they are idle, and the command's cache is trained on the same one.
 
@@ -60,6 +58,16 @@ I had expected most of a second. A trace of every request, from one run of a fir
 | 853 to 980 | The journal and the stamp again, the reservation and the plan |
 
 So warm planning is a tenth of it, and the rest is a JVM and about ten trips in turn. The command's cache now holds TLS, and the command greets a gateway while it reads its options.
+
+No quiet machine has timed that version. `verify/benchmarks/launch-time` creates a view over 2,400 tiny files at S3's latency, with and without the profile's gateway.
+These are three commands each on four cores of a machine at a load of 115, so only the differences mean much.
+
+| Seconds from the launch to the submit | Planned by the command | By the gateway |
+|---|---|---|
+| With TLS | 3.37, 3.94, 3.40 | 2.56, 2.64, 2.16 |
+| Without | 2.46, 2.98, 2.66 | 1.76, 1.92, 1.67 |
+
+Both columns have TLS in the cache and read definitions side by side. Neither change was timed by itself.
 
 ### Starting workers sooner
 
