@@ -6,7 +6,6 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.RowFilter.Bounds;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TextUse;
@@ -413,13 +412,7 @@ public final class ParquetReader implements RowReader {
   }
 
   private String placeAmongAll(int row) {
-    InputFile file = range.file();
-    // Users know a stored table's files only by that table.
-    String table =
-        file.isPublished() && file.written() == null
-            ? "the table " + format.location() + ", file "
-            : "";
-    return table + file.name() + " row " + (batchStart + row + 1);
+    return range.file().name() + " row " + (batchStart + row + 1);
   }
 
   @Override

@@ -120,7 +120,7 @@ class TransactionsTest {
     String file = NIGHT + " WHERE day NOT IN (SELECT CAST(day AS INT) FROM gate)";
     sql.run("CREATE TABLE gate AS SELECT 'n/a' AS day");
 
-    sql.onDay(4).assertRefused(file, "n/a", ".gate, file");
+    sql.onDay(4).assertRefused(file, "n/a");
     assertThat(
             sql.rows(
                 "SELECT day FROM facts UNION ALL SELECT day FROM stage UNION ALL SELECT day FROM"
