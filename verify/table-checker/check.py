@@ -13,14 +13,21 @@ import sys
 import tempfile
 from pathlib import Path
 
+import copies_judge
+from copies import CopyRun
 from report import report
 from rig import Cluster
 from run import Run
 
 
+def judge(path: Path) -> int:
+    record = json.loads(path.read_text())
+    return (copies_judge.report if record["options"].get("copies") else report)(record)
+
+
 def main() -> int:
     if sys.argv[1:2] == ["--record"]:
-        return report(json.loads(Path(sys.argv[2]).read_text()))
+        return judge(Path(sys.argv[2]))
     os.environ.update(AWS_EC2_METADATA_DISABLED="true", MAYFLY_SKIP_BUILD="1")
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -63,6 +70,7 @@ def main() -> int:
         help="most looks for a key's mark reach an old disk; use a small --max-history",
     )
     add("--only", help="the clients to run, such as writer,reader,keeper")
+    add("--copies", action="store_true", help="run the clients of COPY INTO in their place")
     given = parser.parse_args()
     given.schedulers = given.schedulers or (3 if given.seed % 2 else 5)
     folder = os.path.abspath(given.dir or tempfile.mkdtemp(prefix="mayfly-tables-"))
@@ -107,7 +115,7 @@ def main() -> int:
         storage=["--profile", f"{folder}/store.json", "--seed", given.seed] * given.faults,
         gateway=["--planners", 3, "--planning-memory-mb", 400],
     )
-    run = Run(cluster, given)
+    run = (CopyRun if given.copies else Run)(cluster, given)
     print(f"seed {given.seed}, {given.schedulers} schedulers, in {folder}", flush=True)
     try:
         run.thread(run.go, given.seconds).join(given.seconds + 600)
@@ -123,7 +131,7 @@ def main() -> int:
         for entry in os.scandir(folder):
             if entry.is_dir():
                 shutil.rmtree(entry.path, ignore_errors=True)
-    status = report(json.loads(Path(folder, "record.json").read_text()))
+    status = judge(Path(folder, "record.json"))
     if status == 0 and not given.dir:
         shutil.rmtree(folder, ignore_errors=True)
     return status

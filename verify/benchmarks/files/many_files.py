@@ -28,6 +28,8 @@ def options() -> argparse.Namespace:
     parser.add_argument("--workers", default="4")
     parser.add_argument("--heap", default="256m", help="of the client")
     parser.add_argument("--start-only", action="store_true", help="cancel once files are read")
+    parser.add_argument("--load", type=int, help="time a COPY INTO of so many new files instead")
+    parser.add_argument("--scattered", action="store_true", help="those lie among the loaded ones")
     parser.add_argument("--base-port", type=int, default=28000, help="the first of 34")
     parser.add_argument("--mayfly", default=str(Path(__file__).parents[3] / "mayfly"))
     return parser.parse_args()
@@ -103,11 +105,33 @@ def measure(given: argparse.Namespace, mayfly: list[str], store: Store, files: i
     subprocess.run([*mayfly, "jobs"], check=True)
 
 
+def measure_load(given: argparse.Namespace, mayfly: list[str], store: Store, files: int) -> None:
+    source = f"CREATE EXTERNAL TABLE raw (n BIGINT) LOCATION 's3://virt/{given.style}-{files}/';"
+    environment = {**os.environ, "MAYFLY_JAVA_OPTS": f"-Xmx{given.heap}"}
+
+    def timed(what: str, sql: str, *more: str) -> None:
+        store.lists[:] = [0] * FRONTS
+        began = time.monotonic()
+        said = subprocess.check_output([*mayfly, "sql", sql, *more], text=True, env=environment)
+        took = time.monotonic() - began
+        print(f"{what}: {took:.1f} s, {sum(store.lists)} listings; {said.splitlines()[-1]}")
+
+    store.late.value = given.load
+    store.late_step.value = files // given.load if given.scattered else 1
+    timed("setting up", "CREATE SCHEMA s; CREATE TABLE s.t AS SELECT BIGINT '-1' AS n")
+    timed("declaring", f"{source} COPY INTO s.t FROM raw WITH (present_files = 'loaded')")
+    store.late.value = 0
+    timed("listing and planning a query", f"{source} SELECT sum(n) FROM raw", "--explain")
+    timed("loading", f"{source} COPY INTO s.t FROM raw")
+    timed("loading nothing", f"{source} COPY INTO s.t FROM raw")
+    timed("counting", "SELECT count(*) - 1, count(DISTINCT n) - 1 FROM s.t")
+
+
 def main() -> None:
     given = options()
     for files in given.files:
         with ExitStack() as stack:
-            measure(given, *start(given, stack), files)
+            (measure_load if given.load else measure)(given, *start(given, stack), files)
             for front in multiprocessing.active_children():
                 stack.callback(front.kill)
 

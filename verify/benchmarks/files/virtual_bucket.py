@@ -30,6 +30,14 @@ class Store:
     throttled: Any = field(default_factory=lambda: multiprocessing.RawArray("q", FRONTS))
     free_at: Any = field(default_factory=lambda: multiprocessing.Value("d", 0))
 
+    # So many files of a table have yet to arrive. They are its last, or one in each `late_step`.
+    late: Any = field(default_factory=lambda: multiprocessing.RawValue("q", 0))
+    late_step: Any = field(default_factory=lambda: multiprocessing.RawValue("q", 1))
+
+    def lacks(self, number: int, count: int) -> bool:
+        steps, rest = divmod(count - 1 - number, self.late_step.value)
+        return rest == 0 and steps < self.late.value
+
     def admits_a_read(self) -> bool:
         """Allows a burst of a tenth of a second."""
         with self.free_at.get_lock():
@@ -68,7 +76,7 @@ def reply(status: int, body: bytes, headers: str = "") -> bytes:
     return f"HTTP/1.1 {status} X\r\nContent-Length: {len(body)}\r\n{headers}\r\n".encode() + body
 
 
-def listing(query: dict[str, str]) -> str:
+def listing(store: Store, query: dict[str, str]) -> str:
     prefix = query.get("prefix", "")
     style, _, size = prefix.split("/")[0].partition("-")
     count = int(size) if size.isdigit() else 0
@@ -90,6 +98,8 @@ def listing(query: dict[str, str]) -> str:
             entries.append(f"<CommonPrefixes><Prefix>{folder}</Prefix></CommonPrefixes>")
             after = folder + "~"
             number = above(after)
+        elif store.late.value and store.lacks(number, count):
+            number += 1
         else:
             entries.append(
                 f"<Contents><Key>{key}</Key><LastModified>2027-01-04T00:00:00.000Z</LastModified>"
@@ -104,7 +114,7 @@ def answer(store: Store, front: int, target: str, headers: dict[str, str]) -> by
     path, _, query = target.partition("?")
     if path.strip("/") == "virt":
         store.lists[front] += 1
-        return reply(200, listing(dict(urllib.parse.parse_qsl(query))).encode())
+        return reply(200, listing(store, dict(urllib.parse.parse_qsl(query))).encode())
     if not store.admits_a_read():
         store.throttled[front] += 1
         return reply(503, b"<Error><Code>SlowDown</Code></Error>")
