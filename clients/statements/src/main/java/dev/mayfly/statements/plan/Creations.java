@@ -1,6 +1,7 @@
 package dev.mayfly.statements.plan;
 
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans CREATE. */
 final class Creations {
+
+  /** The level from which every member and client knows the type INTERVAL. */
+  private static final int LEVEL_OF_INTERVALS = 7;
 
   private final Binder binder;
   private final CatalogReader catalog;
@@ -178,6 +182,7 @@ final class Creations {
       }
     }
     Schema columns = NewColumns.of(rows.schema(), List.of(), create.query().place());
+    requireKnownTypes(create.target(), columns);
     return Draft.storing(
         StoredDefinition.ofView(columns, create.comment(), create.text(), script.settings())
             .upload(),
@@ -210,8 +215,29 @@ final class Creations {
 
   Draft externalTable(Statement.CreateExternalTable create) throws IOException {
     Vacancy vacancy = vacancy(create.target(), EntryKind.EXTERNAL, create.ifExists(), List.of());
-    return vacancy == null
-        ? Draft.NOTHING
-        : Draft.storing(binder.define(create.table()).upload(), vacancy::fill);
+    if (vacancy == null) {
+      return Draft.NOTHING;
+    }
+    StoredDefinition definition = binder.define(create.table());
+    requireKnownTypes(create.target(), definition.schema());
+    return Draft.storing(definition.upload(), vacancy::fill);
+  }
+
+  /** The release before could not list the columns of a schema that has one of an unknown type. */
+  private void requireKnownTypes(Target target, Schema columns) throws IOException {
+    if (columns.types().stream().anyMatch(Creations::holdsAnInterval)
+        && catalog.level() < LEVEL_OF_INTERVALS) {
+      throw target
+          .place()
+          .error(
+              Code.NOT_SUPPORTED,
+              "A column of the type INTERVAL needs the cluster to be at level "
+                  + LEVEL_OF_INTERVALS);
+    }
+  }
+
+  private static boolean holdsAnInterval(Type type) {
+    return type.equals(Type.INTERVAL)
+        || type.fields().stream().anyMatch(field -> holdsAnInterval(field.type()));
   }
 }

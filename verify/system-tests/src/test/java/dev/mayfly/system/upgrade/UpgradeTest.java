@@ -251,6 +251,8 @@ class UpgradeTest {
       assertThat(sql(cy, "SELECT * FROM shop.totals")).contains("Lima,10", "Oslo,10").hasSize(3);
       assertThat(sql(cy, "SELECT * FROM shop.oslo")).containsExactly("amount", "10");
       Command.run(cy, "sql", "SELECT * FROM shop.sales").assertFailedWith("shop.sales");
+      Command.run(cluster, "sql", "CREATE VIEW shop.gaps AS SELECT ARRAY[INTERVAL '1' DAY] AS gaps")
+          .assertFailedWith("to be at level 7");
 
       repeatSingleStatements(cluster, cy);
       Path mended = Files.writeString(folder.resolve("numbers.csv"), "n\n2\n3\n");
