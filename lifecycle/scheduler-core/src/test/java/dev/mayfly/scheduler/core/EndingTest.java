@@ -191,6 +191,27 @@ class EndingTest {
   }
 
   @Test
+  void idleWorkersAreKeptForTheReadersThatWerePlannedWithALevel() {
+    rig.submit(ANA, stage(10), stage(1, 0));
+    List<ScriptedWorker> workers = rig.dial(10, 1);
+    workers.forEach(ScriptedWorker::finish);
+    ScriptedWorker planner = working().getFirst();
+    Commit.Builder plan = planner.prepare(Commit.Kind.FINISHED, planner.grant.getEnd());
+    planner.working = false;
+    planner.send(
+        plan.setCheckpoint(
+            plan.getCheckpoint().toBuilder()
+                .clearSegments()
+                .addPlan(stage(2))
+                .addPlan(stage(6, 2))));
+
+    rig.passSeconds(10);
+    assertThat(workers).filteredOn(each -> !each.got(ToWorker.MessageCase.DISMISS)).hasSize(8);
+    rig.passSeconds(10);
+    assertThat(workers).filteredOn(each -> !each.got(ToWorker.MessageCase.DISMISS)).hasSize(2);
+  }
+
+  @Test
   void anIdleWorkerThatHasFallenSilentIsPassedOver() {
     rig.submit(ANA, stage(3), stage(1, 0));
     List<ScriptedWorker> workers = rig.dial(3, 10);

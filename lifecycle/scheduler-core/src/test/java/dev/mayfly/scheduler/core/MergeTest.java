@@ -257,16 +257,20 @@ class MergeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 0", "false, 1"})
-  void aLateTaskIsLeftAloneWhileAFullStoreTakesTheOthersSegments(boolean full, int cut) {
+  @CsvSource({"10, 0", "0.6, 1"})
+  void aLateTaskIsLeftAloneWhileAFullStoreTakesTheOthersSegments(double writeSeconds, int cut) {
     job = rig.submit(ANA, stage(WIDTH).setMinSplit(1), merging(false), stage(1, 0));
     scanners = rig.dial(WIDTH, 5);
     scanners.getLast().positionsPerBeat = 4;
     rig.passSeconds(10);
     allCommit(Commit.Kind.PERIODIC, 20 * MB);
-    if (full) {
-      rig.fillStore();
+    // Hosts that are short of cores make writes slow too, but only by a little.
+    scanners.getFirst().wrote(5 * MB, 0.1);
+    for (int turn = 0; turn < 20; turn++) {
+      scanners.subList(0, 5).forEach(each -> each.writing(Writing.State.WRITES, 0));
+      scanners.getFirst().wrote((long) (writeSeconds * 2 * MB), writeSeconds);
     }
+    scanners.forEach(each -> each.writing(Writing.State.DONE, 0));
     rig.passSeconds(9);
 
     assertThat(scanners).filteredOn(ScriptedWorker::askedToCut).hasSize(cut);
