@@ -38,7 +38,7 @@ a modelled distribution with the measured one. Every fit was to a phase or to a 
 | Starts | 4,000 calls a second, 0.1 to 1 s until a process, 0.3 CPU-seconds to dial and 0.35 to begin a scan | Read, from the faults' records |
 | Faults | The platform's mix, and its rule that a fault which has not fired passes to a working run | Its code |
 | A group | 3.05 bytes, and 0.26 more for each doubling of its clicks above 40 | Read, from seven stages |
-| Merging a row, packing a group, writing a result | 150, 250 and 400 ns | The first is read. The second is rough, and the third is from one machine |
+| Merging a row, packing a group, writing a result | 150, 250 and 400 ns | The first is read, and became 205 after [a later fleet](the-stores-queue.md). The second is rough, and the third is from one machine |
 | First use of the code for a merge, a plan, a result, a table's file, a commit | 0.1, 0.2, 0.25, 0.27 and 1.2 CPU-seconds | **Fitted,** to those tasks' times. One machine then measured 0.9 to 1.2 for the commit |
 | The rig's store | One queue, in which a second is 2,200 reads, 2,500 writes or 4 GB | **Fitted,** to the times of merges and to the store's peak traffic |
 | Its latencies | 60 ms a read, 120 ms a write and 2.5 times that when full, 550 ms a listing | **Fitted,** to the times of pieces and of the tables' publishes |
