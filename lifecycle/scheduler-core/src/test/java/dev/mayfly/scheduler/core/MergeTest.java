@@ -277,6 +277,22 @@ class MergeTest {
   }
 
   @Test
+  void aRushOfTinySegmentsDoesNotMakeAFullStoreSeemSlower() {
+    job = rig.submit(ANA, stage(WIDTH).setMinSplit(1), merging(false), stage(1, 0));
+    scanners = rig.dial(WIDTH, 5);
+    scanners.getLast().positionsPerBeat = 2;
+    rig.fillStore();
+    for (int second = 0; second < 10; second++) {
+      rig.passSeconds(1);
+      IntStream.range(0, 2).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 10));
+    }
+    commit(scanners.getFirst(), Commit.Kind.PERIODIC, MB);
+    rig.passSeconds(9);
+
+    assertThat(scanners.getLast().askedToCut()).isTrue();
+  }
+
+  @Test
   void aMergeWritesBeforeTheTasksThatWait() {
     startAMerge();
     rig.fillStore();

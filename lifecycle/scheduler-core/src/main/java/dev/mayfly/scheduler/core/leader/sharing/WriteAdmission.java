@@ -105,7 +105,8 @@ public final class WriteAdmission {
       return declared;
     }
     Throughput.Rate most = throughput.atLeast(new Throughput.Rate(0, limit.capacity()));
-    return declared.filledBy(most.writes(), most.bytes());
+    // The busiest second may have had only tiny segments.
+    return declared.filledBy(most.writes(), Math.max(most.bytes(), limit.capacity()));
   }
 
   /** What the last few turns wrote, each. */
