@@ -47,11 +47,26 @@ record MergeSource(Plan changes, Plan keys) {
               .map(
                   below ->
                       new MergeSource(Plans.mapInputs(changes, _ -> below.changes), below.keys));
-      case Plan.Join join
-          when Plans.steps(join.left()).stream().noneMatch(MergeSource::hasRowIds) ->
-          ofJoin(join);
+      case Plan.Join join when !readsRowIds(join.left()) -> ofJoin(join);
       default -> Optional.empty();
     };
+  }
+
+  /** For any other MERGE, the same changes, from a scan that drops what its join would. */
+  static Plan withoutUnmatched(Plan changes) {
+    return Plans.rewriteSteps(
+        changes,
+        step ->
+            step instanceof Plan.Join join
+                    && !readsRowIds(join.left())
+                    && readsRowIds(join.right())
+                    && !sieveKeys(join).isEmpty()
+                ? over(Planner.computedOnce(join.left()), join)
+                : null);
+  }
+
+  private static boolean readsRowIds(Plan plan) {
+    return Plans.steps(plan).stream().anyMatch(MergeSource::hasRowIds);
   }
 
   /** The changes, and one row more whose path is the condition on the keys. */
@@ -83,13 +98,7 @@ record MergeSource(Plan changes, Plan keys) {
     }
     return Optional.of(
         new MergeSource(
-            new Plan.Join(
-                source,
-                matchedBy(source, join),
-                join.kind(),
-                join.keys(),
-                join.condition(),
-                join.strategy()),
+            over(source, join),
             new Plan.FlatMap(
                 new Plan.Aggregate(
                     source, List.of(), bounds, Collections.nCopies(bounds.size(), "bound")),
@@ -98,18 +107,35 @@ record MergeSource(Plan changes, Plan keys) {
                 Schema.of(new Schema.Column("condition", Type.VARCHAR)))));
   }
 
+  private static Plan over(Plan source, Plan.Join join) {
+    return new Plan.Join(
+        source,
+        matchedBy(source, join),
+        join.kind(),
+        join.keys(),
+        join.condition(),
+        join.strategy());
+  }
+
   /**
-   * The table's rows that have the keys of some row of the source. A join that keeps every row of
-   * the source builds its table from the other side, and would otherwise store all of that.
+   * The keys by which to drop the table's rows early. The planner does that for an inner join. One
+   * that keeps every row of the source builds its table from the other side, and would store it
+   * all.
    */
+  private static List<Key> sieveKeys(Plan.Join join) {
+    return equalities(join)
+        .filter(key -> join.kind() != Plan.JoinKind.INNER)
+        .filter(key -> Plans.cannotFail(key.left()) && Plans.cannotFail(key.right()))
+        .toList();
+  }
+
+  /** The table's rows that have those keys of some row of the source. */
   private static Plan matchedBy(Plan source, Plan.Join join) {
-    List<Key> keys =
-        equalities(join)
-            .filter(key -> Plans.cannotFail(key.left()) && Plans.cannotFail(key.right()))
-            .toList();
-    if (join.kind() == Plan.JoinKind.INNER || keys.isEmpty()) {
+    List<Key> keys = sieveKeys(join);
+    if (keys.isEmpty()) {
       return join.right();
     }
+
     int width = join.right().schema().size();
     List<Expr> same =
         keys.stream()

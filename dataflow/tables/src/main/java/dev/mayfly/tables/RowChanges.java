@@ -64,7 +64,9 @@ final class RowChanges {
     if (kind == RowChange.DELETE) {
       return someGoUnread ? overCandidates(given) : given;
     }
-    return MergeSource.of(given).map(MergeSource::changesAndKeys).orElse(given);
+    return MergeSource.of(given)
+        .map(MergeSource::changesAndKeys)
+        .orElseGet(() -> MergeSource.withoutUnmatched(given));
   }
 
   private Plan overCandidates(Plan step) {

@@ -134,7 +134,7 @@ class DeleteFilesTest {
     }
   }
 
-  /** It takes the steps of the guide's list one by one, and each must be needed. */
+  /** The value is in an input, two tables, a view, a query's result and a failed job's work. */
   @Test
   void theGuidesStepsLeaveAnErasedValueInNoObject() throws Exception {
     // The least of each text column, so that bounds have it too. No statement spells it.
@@ -183,6 +183,14 @@ class DeleteFilesTest {
 
     owner.run("ALTER TABLE s.people EXECUTE expire_snapshots(retention_threshold => '0s')");
     Eventually.until("no object to have the value", () -> objectsWith(secret), List::isEmpty);
+    // The rows between stages may be compressed, so the search can't see into them.
+    Eventually.until(
+        "jobs to leave only the objects of tables and views",
+        () ->
+            cluster.keys("_mayfly/jobs/").stream()
+                .filter(key -> !key.matches(".*(parquet|avro|json|part|released)"))
+                .toList(),
+        List::isEmpty);
     assertThat(owner.query("SELECT name FROM s.people ORDER BY id"))
         .containsExactly("bea", "cal", "dan", "eli");
   }
