@@ -45,6 +45,10 @@ def change(r: random.Random, t: str, op: str | None = None, p: int | None = None
             [n * 10 + i, part(), each, n]
             for i, each in enumerate({k() for _ in range(r.randint(1, 5))})
         ]
+    if op == "insert" and t != "e" and r.random() < 0.5:
+        # A file hides rows only while most of them stay.
+        whole = part()
+        s["rows"] = [[n * 10 + i, whole, r.randrange(12), n + i] for i in range(10)]
     if op in ("update", "delete", "total", "rewrite"):
         s["w"] = w
     if op in ("total", "absent", "partition"):
