@@ -34,7 +34,7 @@ planning task therefore hands the statement's small new files to the rewrite as 
 
 A task makes at least one file, so speed and the size of files pull against each other. A change cuts a partition into
 pieces of at least 32 MiB, and `optimize` into pieces of at least 64. So time falls with the workers only until each has one
-such piece, which takes about 2 s. `optimize` leaves a partition alone if it could not make fewer files, or it would never
+such piece. `optimize` leaves a partition alone if it could not make fewer files, or it would never
 be done.
 
 ## One delete file for each data file
@@ -64,6 +64,33 @@ With `retain_last` it compacts nothing, since the kept snapshots have the rows a
 
 An `optimize` used to count as keeping all rows, so that an expiry spared the failed jobs that had read the earlier files.
 One that drops a delete file no longer does, or such a job would hold hidden rows in the bucket for a day.
+
+## What it gains
+
+`python verify/changes/measure.py ./mayfly --rows 14 CASE` ran three times on each version, in turn, on a machine of 32
+cores that did nothing else. Each cluster had 8 workers on 10 cores, with Lambda's links and S3's delays. Two ran at once for
+the old version and three for the new. Every answer was checked against DuckDB's. The limit is DuckDB's time for one rewrite, which
+is about half of what it was on the testers' busy machine, so the old ratios are higher than theirs.
+
+| Case | Before, s | After, s | Limit, s | Times the limit | MB written by all stages |
+|---|---|---|---|---|---|
+| `MERGE` of 1% into 14 million rows | 25.5 to 27.3 | 7.7 to 8.2 | 1.5 | 17 to 18, and now 4.9 to 5.3 | 3,140, and now 400 |
+| The same with delete files | | 4.2 to 4.4 | 1.5 | 2.6 to 2.9 | 19.8 |
+| `MERGE` of about 1,000 rows, with delete files | | 2.1 to 2.4 | | | 0.61 |
+| `optimize` of 7 million rows | 21.1 to 22.0 | 2.5 to 2.7 | 0.65 | 32 to 35, and now 4.0 to 4.2 | 253, and now 192 |
+
+These include [zstd and the quicker writer](fewer-bytes-in-tables.md), and I did not time the parts apart. By bytes, zstd is a
+factor of 1.3 and the plan the rest.
+
+**The goal of twice the limit is missed.** Of the `MERGE`'s 7.9 s, the rewrite takes 3.4 to 3.8, the first scan 1.4, and a dozen
+short stages about 2.8. Those stages and the commit are a fixed cost, which a larger table would hide. The rewrite is not: a task
+takes 1.8 µs a row, where the reader and the writer alone take about 0.45 once they are compiled. I have not profiled a worker to
+see whether the rest is compiling, sending or waiting for the last row group's upload. Nor have I measured other numbers of workers,
+faults, or Trino's time.
+
+Trino 434 and Spark 4.1.2, through the gateway's catalog, gave Mayfly's counts and sums for four tables that had been deleted from,
+updated and merged into: a sorted one, one whose partitioning and codec had changed, one made in a transaction, and one that had
+been erased. pyiceberg reads such a table in `PyicebergTest`, after a compaction has been undone.
 
 ## What went wrong
 

@@ -40,6 +40,20 @@ which has more checksums. The size of a block follows from their number, since o
 
 What is left is the footer's own read, which is still widened to the last MiB or two of each file.
 
+## Both together
+
+The case `scan` of `verify/changes/measure.py` ran three times on each version, [as the changes of rows
+did](changing-a-few-rows.md#what-it-gains).
+
+| 14 million clicks | Before | After |
+|---|---|---|
+| The table | 504 MB | 380 MB |
+| A scan of nine columns | 603 MB, in 1.9 to 2.8 s | 363 MB, in 1.3 to 1.5 s |
+| A scan of one column of about 5 MB | 29.5 MB, in 0.75 to 0.80 s | 13.3 to 13.7 MB, in 0.91 to 1.30 s |
+
+The narrow scan read less and took longer, and I don't know why. The new version ran beside one more cluster, which may
+explain it. A run by itself, which would tell, ended at a time limit that I had set too low.
+
 ## The writer
 
 A profile showed zstd at only 17% of a rewrite. More went to taking values one at a time, to comparing every text with the
