@@ -49,3 +49,16 @@ It reads the table twice more, since only a job's last stage can write. On 3 mil
 
 ## Figures
 
+`bench full-size --form NAME --workers 8 --faults 0%`, without TLS, from the command's launch and with cold workers. Each figure is one run on 10 cores of a quiet machine, beside two other forms.
+The first column of times is with branches, hot buckets and compression alone.
+
+| Form | Size as CSV | Limit, s | Seconds | Times the limit | Workers' CPU-seconds |
+|---|---|---|---|---|---|
+| `union` | 60 GB | 8.3 | 16.6 | 2.0 | 96 |
+| `outer-join` | 50 GB | 9.9 | 17.4 | 1.7 | 97 |
+| `sessions` | 16 GB | 9.6 | 41.2 | 4.3 | 176 |
+| `duplicates` | 6 GB | 10.7 | Over 60 | Over 5.6 | |
+| `distinct-counts` | 16 GB | 6.6 | 18.1 | 2.8 | 108 |
+| `groups` | 32 GB | 5.9 | 23.1 | 3.9 | 136 |
+| `by-day` | 8 GB | 9.5 | 41.0 | 4.3 | 205 |
+| `sort` | 8 GB | 8.6 | 46.0 | 5.4 | 278 |
