@@ -50,7 +50,7 @@ It reads the table twice more, since only a job's last stage can write. On 3 mil
 ## Figures
 
 `bench full-size --form NAME --workers 8 --faults 0%`, without TLS, from the command's launch and with cold workers. Each figure is one run on 10 cores of a quiet machine, beside two other forms.
-The first column of times is with branches, hot buckets and compression alone.
+**These are with branches, hot buckets and compression alone,** before the changes for the cache and the scans of keys.
 
 | Form | Size as CSV | Limit, s | Seconds | Times the limit | Workers' CPU-seconds |
 |---|---|---|---|---|---|
@@ -62,3 +62,13 @@ The first column of times is with branches, hot buckets and compression alone.
 | `groups` | 32 GB | 5.9 | 23.1 | 3.9 | 136 |
 | `by-day` | 8 GB | 9.5 | 41.0 | 4.3 | 205 |
 | `sort` | 8 GB | 8.6 | 46.0 | 5.4 | 278 |
+
+The later changes have not been timed on a quiet machine. On four cores of a very busy one, which the cluster shared:
+
+| What | Before them | After |
+|---|---|---|
+| GB written by `sort` for each million rows, with its result | 0.115 | 0.064 |
+| The same for `by-day` | 0.084 | 0.050 |
+| Removing duplicates from 3 million rows in a table, on four warm workers, against DuckDB's time on four cores | | 2.1 times |
+
+The second row also has the change of tables from Snappy to zstd. `by-day` computed for 1.6 µs a row, which is about DuckDB's time.
