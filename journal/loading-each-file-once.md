@@ -47,8 +47,11 @@ command and the made-up store shared 4 cores of a machine whose load was over 10
 | Requests to list, of which a query makes 8,145 | 8,149 | 8,145 |
 
 So the commit came 5.7 s after the listing, which misses the goal of 5 s. The new files had the last names. Declaring the
-7,999,000 others took 157 s. The option `--scattered` has not been timed at this size. Nor has a load's scan been timed
-beside an `INSERT`'s, though `EXPLAIN` shows that they have the same stage.
+7,999,000 others took 157 s. The option `--scattered` has not been timed at this size.
+
+On the same cores, 4 workers read 12 million rows from 284 MB of CSV, by `INSERT` and by `COPY INTO` in turn. After one pair
+to warm up, the jobs of `INSERT` took 1.32, 1.49, 1.80 and 1.73 s, and those of `COPY INTO` 1.36, 1.61, 2.00 and 1.77 s.
+Both have the same scan, and a load has one more short stage.
 
 ## A wrong guess
 
