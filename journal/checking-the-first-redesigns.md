@@ -56,10 +56,12 @@ The simulator has neither phases nor users.
 
 ## Leads
 
-These come from reading, and were not shown.
+These came from reading, and were followed up later.
 
-- 0.6.0's `accept-loss` would pass over a round of more than 1 MiB without a word.
-- A backup that copies a live bucket object by object can miss a commit whose round is tidied meanwhile.
-- A repeat whose key has left the history opens its stages before its look ends, so a spending cap could fail it.
-- A job whose key's look is stuck keeps its table's turn to commit.
-- A scheduler with neither `users` nor `users-known` did not start, on an early commit.
+| Lead | Outcome |
+|---|---|
+| A repeat whose key has left the history opens its stages before its look ends, so a spending cap could fail it | Shown by `KeyLookupTest`, and fixed |
+| A job whose key's look is stuck keeps its table's turn to commit | Shown by `KeyLookupTest`, and fixed. It is passed over after 2 s |
+| 0.6.0's `accept-loss` would pass over a round of more than 1 MiB without a word | True by its code, and not run. Rounds now hold 768 KiB, so it takes one larger commit that is not yet filed, and an old release on a bucket whose level was raised |
+| A backup that copies a live bucket object by object can miss a commit whose round is tidied meanwhile | Dismissed by reading. Such a commit was filed during the backup, which can miss any commit of that time. The later markers name it or a later one, so the rebuild objects. The guide has the store stopped |
+| A scheduler with neither `users` nor `users-known` did not start, on an early commit | Dismissed. One of three was started so, and came up |
