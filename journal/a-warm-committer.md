@@ -38,13 +38,18 @@ each like a flag that breaks `disks.pml` or `receipts.pml`. Checking twice, as a
 
 ## Measured
 
-These are from [the same alternate runs](small-data-in-the-log.md#measured) as the small queries, on five busy cores.
+These are from [the same alternate runs](small-data-in-the-log.md#measured) as the small queries. The first run of the old build was cut off before its `UPDATE`s.
 
-| | Before | Now | Goal |
+| On 32 quiet cores | Before | Now | Goal |
 |---|---|---|---|
-| A lone `INSERT`'s median, s | 0.72, 0.75, 0.61 | 0.58, 0.61, 0.56 | 0.4 |
-| The slowest of its seven or so, s | 0.82, 0.81, 1.17 | 2.06, 0.67, 0.73 | |
-| `UPDATE`s a second, from four clients | 1.2, 1.2, 1.3 | 1.9, 1.5, 1.8 | 3 |
+| A lone `INSERT`'s median, of four to six, s | 0.50, 0.48, 0.52 | **0.59, 0.65, 0.58** | 0.4 |
+| The slowest of those, s | 0.65, 0.57, 0.67 | 1.62, 1.43, 0.64 | |
+| `INSERT`s a second into 100 tables | 37, 35, 43 | **34, 35, 32** | 100 |
+| The same into one table | 20, 32, 26 | 20, 22, 33 | 50 |
+| `UPDATE`s a second, from four clients | 1.5, 1.3 | 2.1, 2.0, 2.2 | 3 |
+
+**So `UPDATE`s gained, and `INSERT`s lost, which I did not expect and have not explained.** On five busy cores with four workers, a lone `INSERT` had gone from 0.72, 0.75 and 0.61 s to 0.58, 0.61 and 0.56.
+One suspect is that a write now uses two workers, of which one reads the head for nothing, so that more workers run cold code. Another is the rest of what changed between the two commits. Neither was tried apart.
 
 ## What stands in the way
 

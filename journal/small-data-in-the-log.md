@@ -70,21 +70,25 @@ These are bytes of one member's log for each query, in means of 20. The first is
 
 ## Measured
 
-a94d8e7d and the new build ran alternately, three times each, with `--profile aws` and four workers. All processes shared five cores of a machine whose load was 110 to 145.
-Each load lasted 5 s and began soon after the start, so compilers took about half of the cores. Every answer was checked.
+a94d8e7d and 8018f0ee ran alternately, three times each, on a quiet machine of 32 cores, with `--profile aws`, 24 workers and 16 planners. The later commit also has other changes, such as zstd for new tables.
+Each load lasted 3 s and the first began at the start, so the processes were still compiling. Every answer was checked.
 
 ```sh
-verify/small-statements/measure.py ./mayfly --workers 4 --planners 4 --seconds 5 query:4 query stages insert:4 insert update:4 update:4
+verify/small-statements/measure.py ./mayfly --seconds 3 query:60 query:200 query:200 query stages spread:50 spread:100 insert insert:100 update:4
 ```
 
-| Median, s | Before | Now |
-|---|---|---|
-| A small query | 0.62, 0.60, 0.52 | 0.19, 0.43, 0.21 |
-| A join of two groupings | 0.86, 0.88, 0.87 | 0.21, 0.35, 0.30 |
+| | Before | Now | Goal |
+|---|---|---|---|
+| A lone small query's median, s | 0.46, 0.44, 0.50 | 0.093, 0.087, 0.099 | 0.2 |
+| Its p95, s | 0.78, 0.78, 1.01 | 0.14, 0.15, 0.15 | |
+| A lone join of two groupings, s | 0.75, 0.80, 0.81 | 0.19, 0.18, 0.18 | |
+| Queries a second from 200 clients, in the second such load | 53, 55, 52 | 122, 119, 113 | 300 |
+| Their p95, s | 4.8, 4.8, 3.7 | 2.6, 2.6, 3.2 | 1 |
+| Processor time for each, with compilers, ms | 294, 241, 296 | 193, 191, 208 | 30 |
 
-In one earlier run on quieter cores, the small query went on to 0.135 and 0.120 s as the processes warmed, and the join to 0.20 s.
-Twenty clients got 22 queries a second from those five cores, at about 100 ms of processor time each without the compilers. The leader and the planners each took over a quarter of that, in flat profiles.
-So the goals of 30 ms and 300 a second are not shown. A query makes about ten requests to the leader, and merging those is the next step.
+On five busy cores, three alternate runs gave a lone query 0.62, 0.60 and 0.52 s before, and 0.19, 0.43 and 0.21 s now.
+After a minute of load there, a query took about 100 ms of processor time without the compilers. The leader and the planners each took over a quarter of that, in flat profiles.
+A query makes about ten requests to the leader, by the code, and merging those is the next step. No load has run for ten minutes on real processes, or beside the main job.
 
 ## Not built
 
