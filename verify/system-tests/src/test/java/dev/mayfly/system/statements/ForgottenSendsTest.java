@@ -29,6 +29,8 @@ class ForgottenSendsTest {
       cluster.client().api().cancel(job);
       sql.withKey("unplanned").assertRefused("INSERT OVERWRITE t SELECT * FROM missing", "missing");
       sql.run("INSERT INTO t VALUES (4, 777)");
+      // A small change that succeeds has a history of its own, and pushes no failure out.
+      assertThat(sql.rows("SELECT n FROM t")).contains("777");
       Eventually.until(
           "both sends have left the history",
           () -> cluster.client().api().jobs(),
