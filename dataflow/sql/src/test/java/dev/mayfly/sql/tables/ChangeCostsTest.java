@@ -156,8 +156,23 @@ class ChangeCostsTest {
     for (TaskGraph erasure : late) {
       assertThat(lake.attempt("t", erasure)).isInstanceOf(TableCommit.Conflict.class);
     }
-    var heads = (TableCommit.NewHeads) lake.attempt("t", lake.expiring("t", none));
-    assertThat(heads.tables().getFirst().survivors().allRows()).isFalse();
+    lake.commit("t", lake.expiring("t", none));
+
     assertThat(lake.owned).noneMatch(key -> key.endsWith("deletes.parquet"));
+  }
+
+  @Test
+  void leavingOutHiddenRowsCountsAsErasingThem() throws IOException {
+    lake.mergeOnRead("t", true);
+    lake.commit("t", lake.deleting("t", "id = 0"));
+    lake.insert("t", "SELECT * FROM s WHERE id = 0");
+    // No snapshot is left in which the row shows.
+    lake.commit("t", lake.expiring("t", new Retention(Duration.ZERO, 2)));
+
+    var heads =
+        (TableCommit.NewHeads)
+            lake.attempt("t", lake.expiring("t", new Retention(Duration.ZERO, 1)));
+
+    assertThat(heads.tables().getFirst().survivors().allRows()).isFalse();
   }
 }
