@@ -98,7 +98,10 @@ been erased. pyiceberg reads such a table in `PyicebergTest`, after a compaction
   that needs Iceberg's library, which planning workers lack. Tests in one process have the library everywhere, and the system
   tests' tables were too small for a second round. The benchmark found it, and `DeleteFilesTest` now has such a table.
 - The table checker's first run with delete files passed, but saw only eight. Its files had one or two rows, so nearly every
-  change took most of a file. Half of its inserts now have ten rows for one partition.
+  change took most of a file. Half of its inserts now have ten rows for one partition. A second run, with no faults but a lost
+  log, passed too and saw 15. That is still few, so `RandomChangesTest` is the stronger check.
+- My first test that an erasure ends kept work passed without the rule that it was for, since an earlier snapshot of the same
+  expiry already counted. It now expires those first.
 
 ## What is left
 
