@@ -95,4 +95,5 @@ A query makes about ten requests to the leader, by the code, and merging those i
 - **Chains of tiny stages on one worker, and dropping idle planning tasks.** A tiny stage now costs two rounds of the log and its own computing. The newest idle worker is taken first, so it is mostly the same one already.
   A chain would save one of the two rounds, and need a grant for a stage that has not opened.
 - **The result of `mayfly sql`, when it plans for itself,** still has a manifest. Its start takes longer than all those trips.
+- **A separate limit in the history for small changes of tables** was built and taken out. It let a failed send outlast the later successes, and a test of forgotten sends rests on their order. So a flood of `INSERT`s still pushes the night's jobs out.
 - **Charging for cold workers in a stage's width.**

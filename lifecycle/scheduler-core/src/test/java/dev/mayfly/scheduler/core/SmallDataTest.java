@@ -80,19 +80,6 @@ class SmallDataTest {
   }
 
   @Test
-  void aFloodOfSmallChangesPushesOnlyItsLikeOutOfTheHistory() {
-    String night = rig.submit(ANA, stage(1));
-    rig.dial().finish();
-    String first = tables.define(ANA, creation("t"));
-    IntStream.range(0, 10).forEach(number -> tables.define(ANA, creation("t" + number)));
-
-    rig.now = rig.now.plus(Duration.ofHours(1));
-    rig.passSeconds(5);
-
-    assertThat(rig.core.state().jobs()).map(Job::id).contains(night).doesNotContain(first);
-  }
-
-  @Test
   void whatTheLeaderStoredForAnAnsweredQueryIsSwept() {
     String job = query(stage(1), stage(100, 0));
     ScriptedWorker worker = rig.dial();

@@ -1,7 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.protocol.GatewayKeys;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.KeySend;
 import dev.mayfly.scheduler.core.state.PlanLoad;
@@ -12,29 +11,17 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Keeps small statements, which are many, from pushing other jobs out of the history. */
+/** Keeps gateways' small queries, which are many, from pushing other jobs out of the history. */
 public final class JobHistory {
   private static final long SMALL_WORKER_MS = 60_000;
 
-  /** Each has its own limit. If memory is short, an earlier kind goes before a later. */
-  enum Kind {
-    SMALL_QUERY,
-    SMALL_CHANGE,
-    OTHER
-  }
-
   private JobHistory() {}
 
-  /** The reservation with which a gateway closes a statement that it did not run is a query. */
-  static Kind kindOf(Job job) {
-    if (job.tally(Tally.WORKER_MILLIS) >= SMALL_WORKER_MS) {
-      return Kind.OTHER;
-    } else if (job.output().startsWith(GatewayKeys.RESULTS) && !KeySend.isKeptBy(job)) {
-      return Kind.SMALL_QUERY;
-    }
-    return job.changesCatalog() && job.state() == JobState.SUCCEEDED
-        ? Kind.SMALL_CHANGE
-        : Kind.OTHER;
+  /** The reservation with which a gateway closes a statement that it did not run counts as one. */
+  static boolean isSmallQuery(Job job) {
+    return job.output().startsWith(GatewayKeys.RESULTS)
+        && !KeySend.isKeptBy(job)
+        && job.tally(Tally.WORKER_MILLIS) < SMALL_WORKER_MS;
   }
 
   /**
@@ -43,7 +30,7 @@ public final class JobHistory {
    */
   public static boolean isFleeting(Job job) {
     return job.wasAnswered()
-        && kindOf(job) == Kind.SMALL_QUERY
+        && isSmallQuery(job)
         && job.tally(Tally.STORAGE_WRITES) == 0
         && job.tally(Tally.GRANTS) == PlanLoad.tasks(job);
   }
@@ -55,12 +42,12 @@ public final class JobHistory {
     return state.jobs().size() / 5;
   }
 
-  /** The ended jobs beyond the newest {@code most} of each kind. */
+  /** The ended jobs beyond the newest {@code most} small queries, and as many others. */
   static Set<Job> beyond(int most, Collection<Job> oldestFirst) {
     Set<Job> excess = new HashSet<>();
     oldestFirst.stream()
         .filter(job -> job.state().ended())
-        .collect(Collectors.groupingBy(JobHistory::kindOf))
+        .collect(Collectors.partitioningBy(JobHistory::isSmallQuery))
         .values()
         .forEach(kind -> excess.addAll(kind.subList(0, Math.max(0, kind.size() - most))));
     return excess;

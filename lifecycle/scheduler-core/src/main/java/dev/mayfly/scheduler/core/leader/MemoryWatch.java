@@ -106,12 +106,12 @@ final class MemoryWatch {
                 .formatted(held >> 20, limit >> 20));
   }
 
-  /** The jobs that the history has no room for: small statements first, and the oldest first. */
+  /** The jobs that the history has no room for: small queries first, and the oldest first. */
   Set<Job> crowdedOut() {
     var swept =
         context.state.jobs().stream()
             .filter(Job::swept)
-            .sorted(Comparator.comparing(JobHistory::kindOf))
+            .sorted(Comparator.comparing(job -> !JobHistory.isSmallQuery(job)))
             .toList();
     Set<Job> out = new HashSet<>();
     long bytes = 0;
