@@ -30,6 +30,8 @@ The testers are models.
 | [checking-the-last-fixes-of-the-sixth-release](checking-the-last-fixes-of-the-sixth-release.md) | Where each bug stands by rank, the last regressions, the simulator's long runs, and leads |
 | [where-the-time-goes](where-the-time-goes/README.md) | 0.6.0 at full size: each phase, what the machines did, and why the last were last |
 | [checking-the-first-redesigns](checking-the-first-redesigns.md) | The new commit, transaction and end of a stage against 0.6.0, what testers found, and their leads |
+| [after-the-first-redesigns](where-the-time-goes/after-the-first-redesigns.md) | The first fleet with TLS: a tail twice the model's, a leader with no descriptors left, and what the rig costs |
+| [with-the-redesigns-whole](where-the-time-goes/with-the-redesigns-whole.md) | The week, the next night and 10,000 workers again, and what stands in the way of their goals |
 
 ## The log and the schedulers
 
@@ -72,6 +74,8 @@ The testers are models.
 | [the-price-of-stopping](the-price-of-stopping.md) | One class takes tasks away, by a price that the worker measures |
 | [what-a-bad-night-loses](what-a-bad-night-loses.md) | A job's own losses pace its checkpoints, and a successor waits for its hand-off |
 | [one-decision-for-the-end](one-decision-for-the-end.md) | Why 10,000 workers ended late, and one forecast that prices splits, flushes, merges and backups |
+| [the-stores-queue](the-stores-queue.md) | From the scan to the table: the store as one queue, the shapes of merges, and why readers don't start early |
+| [a-crowd-at-the-door](a-crowd-at-the-door.md) | Taking in 10,000 workers with TLS: BoringSSL, a paced accept, and workers that keep their place |
 | [what-cheap-checkpoints-made-needless](what-cheap-checkpoints-made-needless.md) | Each rule was switched off again. Two went, and the rehearsal stays |
 | [slow-and-lost-workers](slow-and-lost-workers.md) | One estimate chooses between waiting, moving, a backup and giving up. **Superseded** by [one-decision-for-the-end](one-decision-for-the-end.md) |
 | [stragglers-on-real-processes](stragglers-on-real-processes.md) | A move's cost includes the wait to write |
@@ -133,6 +137,9 @@ The testers are models.
 | [stopping-a-limit-early](stopping-a-limit-early.md) | A `LIMIT` with no order reads in growing waves |
 | [the-price-of-real-size](the-price-of-real-size.md) | What the work for 40 TB cost short jobs, and how it was won back |
 | [sub-second-queries](sub-second-queries.md) | Where a query of half a second spends its time |
+| [branches-of-a-stage](branches-of-a-stage.md) | A stage's tasks can run different pipelines, so a union stores nothing |
+| [hot-buckets](hot-buckets.md) | Only the hot buckets of a join, a window or a grouping are moved again |
+| [exchanging-less](exchanging-less.md) | Compressed text, work that stays in the cache, and scans of the keys alone, with the heavy forms' figures |
 
 ## SQL and operators
 
@@ -203,7 +210,14 @@ The testers are models.
 | [catalog-in-the-log](catalog-in-the-log.md) | A seal swaps tables' heads and spends a key, and a chain of copies in the bucket can rebuild both |
 | [commits-in-groups](commits-in-groups.md) | Waiting inserts offer their files to the one whose turn it is: 100 take 4 to 7 s, down from 68 s |
 | [a-round-of-commits](a-round-of-commits.md) | A marker holds the sealed commits, and their copies follow the success |
+| [small-data-in-the-log](small-data-in-the-log.md) | Small segments and results travel in their checkpoints' records |
+| [a-warm-committer](a-warm-committer.md) | A worker loads the library and reads the metadata before the commit needs them |
 | [a-file-is-one-transaction](a-file-is-one-transaction.md) | One job in phases, the net commit, and one guard. It supersedes what a keyed file may read, and most of keeping newer work |
+| [gateways-drive-statements](gateways-drive-statements.md) | The typed statement, handing over a first try, the launch's time, and seven wrong answers |
+| [changing-a-few-rows](changing-a-few-rows.md) | Positions as bitmaps, one delete file for each data file, and a rewrite with no exchange |
+| [fewer-bytes-in-tables](fewer-bytes-in-tables.md) | zstd, and fine checksums in the footer |
+| [loading-each-file-once](loading-each-file-once.md) | Where a table's record of files is, and how millions are compared with it |
+| [layers-of-a-view](layers-of-a-view.md) | How a refresh keeps the data files that new files don't change |
 | [committing-with-icebergs-library](committing-with-icebergs-library.md) | Only the commit stage loads the library, which commits to memory |
 | [checksums-of-tables](checksums-of-tables.md) | A data file's checksums are a bound in its manifest, and a manifest's is in its name |
 | [writing-partitions](writing-partitions.md) | Rows are exchanged and sorted by partition, and a change of rows is one plan |
