@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.FileIndex;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.formats.FolderColumns;
+import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.exchange.StoredSegment;
@@ -99,6 +100,8 @@ public final class Reuse {
   private Plan inLayers(RowSteps rows) {
     Plan.Scan scan = rows.source().scan();
     TableParts now = partsOf(rows.source());
+    // The scan will see only the new files.
+    now.parts().forEach(part -> TableFiles.refuseCompressedCopies(part.files()));
     List<Plan> others = rows.otherSides();
     rowSteps =
         fingerprint(rows.plan(), FilteredScan::reading) + fingerprint(others, this::withItsFiles);

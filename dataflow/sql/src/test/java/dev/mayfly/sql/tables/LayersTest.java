@@ -1,6 +1,7 @@
 package dev.mayfly.sql.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +28,16 @@ class LayersTest {
 
   private List<String> tableFilesRead() {
     return views.read.stream().filter(key -> key.startsWith("t/")).toList();
+  }
+
+  @Test
+  void aCompressedCopyOfAKeptFileIsRefused() throws IOException {
+    views.put("t/day=1/a.csv", "id,n\n" + "1,1\n".repeat(50));
+    ViewLake.View view = views.view("SELECT id, n FROM t");
+    view.refresh();
+
+    views.put("t/day=1/a.csv.gz", "");
+    assertThatThrownBy(view::refresh).hasMessageContaining("seem to hold the same rows");
   }
 
   @ParameterizedTest
