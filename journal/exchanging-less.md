@@ -63,7 +63,11 @@ It reads the table twice more, since only a job's last stage can write. On 3 mil
 | `by-day` | 8 GB | 9.5 | 41.0 | 4.3 | 205 |
 | `sort` | 8 GB | 8.6 | 46.0 | 5.4 | 278 |
 
-The later changes have not been timed on a quiet machine. On four cores of a very busy one, which the cluster shared:
+The same runs with all the changes met a starved host: in the first two rounds its cores waited 550 s for the host's, against under 7 before. So only `groups`, at 22.0 s, and `distinct-counts`, at 20.1 s, can be compared, and they gained
+nothing that shows. `union` and `outer-join`, whose plans had not changed, took 27.4 and 29.9 s. `duplicates` took 41.0 s and `by-day` 40.7 s, and the runs of `sessions` and `sort` were stopped at 70 s, set-up included, before their jobs had ended.
+**So twice the limit has been seen only for `union` and `outer-join`, without faults.**
+
+On four cores of a very busy machine, which the cluster shared:
 
 | What | Before them | After |
 |---|---|---|
