@@ -75,6 +75,7 @@ final class OptionParser {
             allowance("max_bad_records"),
             unread.remove(TableOptions.INFERRED) != null,
             unread.remove(TableOptions.CUTS_TIMES) != null,
+            unread.remove(TableOptions.LOADS) != null,
             unread.remove(TableOptions.OWN_BUCKET),
             textUses());
     unread.remove(TableOptions.HIDES_ROWS);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     for another file's text to be parsed
  * @param cutsTimes whether a Parquet time loses what is finer than a microsecond, as it does in any
  *     reader of an Iceberg table
+ * @param loads whether a load reads the table, and so sees only its new files
  * @param ownBucket the name of the cluster's bucket, if the table has {@link FileColumns}
  * @param textUses the options by which the planner tells of each {@link TextUse}
  */
@@ -57,6 +58,7 @@ public record TableOptions(
     Allowance maxBadRecords,
     boolean inferred,
     boolean cutsTimes,
+    boolean loads,
     @Nullable String ownBucket,
     Map<String, String> textUses)
     implements Serializable {
@@ -88,6 +90,9 @@ public record TableOptions(
 
   /** The option of a scan that may leave out partitions, but nothing by its rows' statistics. */
   public static final String HIDES_ROWS = "hides rows";
+
+  /** The option that sets {@link #loads}. Users have no need of it. */
+  public static final String LOADS = "is loaded";
 
   /** The option that sets {@link #ownBucket}. Users have no need of it. */
   public static final String OWN_BUCKET = "own bucket";

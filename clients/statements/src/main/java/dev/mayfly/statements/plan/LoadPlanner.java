@@ -22,8 +22,10 @@ import dev.mayfly.tables.Table;
 import dev.mayfly.tables.TableWrite;
 import dev.mayfly.tables.load.LoadChoice;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Plans COPY INTO, as an INSERT whose source has only the files that its table has not had. */
 final class LoadPlanner {
@@ -109,8 +111,21 @@ final class LoadPlanner {
                         way,
                         step ->
                             step instanceof Plan.Scan scan && scan.index() == null
-                                ? scan.withIndex(chosen.files())
+                                ? loading(scan).withIndex(chosen.files())
                                 : null)));
+  }
+
+  private static Plan.Scan loading(Plan.Scan scan) {
+    Map<String, String> options = new HashMap<>(scan.options());
+    options.put(TableOptions.LOADS, "");
+    return new Plan.Scan(
+        scan.location(),
+        scan.table(),
+        options,
+        scan.columns(),
+        scan.conditions(),
+        scan.jsonPaths(),
+        null);
   }
 
   private LoadChoice.Chosen choose(LoadChoice choice, Plan.Scan written) throws IOException {

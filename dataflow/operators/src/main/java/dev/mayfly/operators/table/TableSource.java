@@ -1,6 +1,7 @@
 package dev.mayfly.operators.table;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.formats.Scan;
@@ -49,6 +50,13 @@ public final class TableSource implements Source {
   public @Nullable Batch next(int wanted) throws IOException {
     Batch batch = scan.next(wanted);
     for (Finding finding : scan.takeFindings()) {
+      if (finding instanceof Finding.ColumnUnit unit && spec.format().options().loads()) {
+        throw new BadInputException(
+            ("%s: COPY INTO can't load the durations in the column %s, since it would not notice if"
+                    + " another load's files counted them in another unit. Use INSERT with a key,"
+                    + " or leave the column out.")
+                .formatted(unit.file(), unit.column()));
+      }
       context.report(judge == null ? finding : judge.apply(finding));
     }
     context.countRows(batch == null ? 0 : batch.size());

@@ -2,13 +2,16 @@ package dev.mayfly.system.statements;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.statements.Outcome;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -172,6 +175,36 @@ class LoadsTest {
         "CREATE EXTERNAL TABLE typo (n INT) LOCATION 'refuse'; COPY INTO refused.t FROM typo",
         "no input files");
     assertThat(snapshots(sql)).isEmpty();
+  }
+
+  @Test
+  void durationsAreRefusedSinceTheNextLoadMayHaveAnotherUnit(@TempDir Path folder)
+      throws Exception {
+    // What pyarrow writes for c: struct<a: int64, d: duration[s]>, d: duration[s].
+    String schema =
+        """
+        /////wABAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAAAwAAAABAAAAHz///8A\
+        AAESEAAAABQAAAAEAAAAAAAAAAEAAABkAAAAqv///wAAAACk////AAABDRgAAAAgAAAABAAAAAIAAABUAAAAFAAAAAEA\
+        AABjAAAABAAEAAQAAADU////AAABEhAAAAAYAAAABAAAAAAAAAABAAAAZAAGAAgABgAGAAAAAAAAABAAFAAIAAYABwAM\
+        AAAAEAAQAAAAAAABAhAAAAAcAAAABAAAAAAAAAABAAAAYQAAAAgADAAIAAcACAAAAAAAAAFAAAAA\
+        """;
+    Path file = folder.resolve("a.parquet");
+    try (var duck = DriverManager.getConnection("jdbc:duckdb:");
+        var statement = duck.createStatement()) {
+      statement.execute(
+          "COPY (SELECT {'a': 7::BIGINT, 'd': 9::BIGINT} AS c, 9::BIGINT AS d) TO '%s' (KV_METADATA {'ARROW:schema': '%s'})"
+              .formatted(file, schema));
+    }
+    cluster.client().store().put("durations/a.parquet", Files.readAllBytes(file));
+    Analyst sql = Analyst.inNewSchema(cluster, "durations");
+    sql.run("CREATE EXTERNAL TABLE durations.raw (c ROW(a BIGINT), d BIGINT) LOCATION 'durations'");
+    sql.run("CREATE TABLE t (n BIGINT)");
+
+    assertThatThrownBy(() -> sql.run("COPY INTO t FROM (SELECT d FROM raw)"))
+        .hasMessageContaining("can't load the durations in the column d");
+    assertThat(counts(sql.run("COPY INTO t FROM (SELECT r.c.a FROM raw r)")))
+        .isEqualTo("1 rows, 1 files");
+    assertThat(numbers(sql)).isEqualTo("7");
   }
 
   @Test
