@@ -97,6 +97,7 @@ final class HotBucketsTest {
   private static final int CALLS_OF_PEERS = 4;
 
   private final List<String> stages = new ArrayList<>();
+  private Tuning tuning = TUNING;
   private int resumes;
   private int splits;
 
@@ -110,6 +111,12 @@ final class HotBucketsTest {
     }
     assertReached("join hot buckets", "look up matches");
     assertThat(splits).isPositive();
+  }
+
+  @Test
+  void aHotKeyInTheOnlyPartitionIsJoinedThere() throws Exception {
+    tuning = new Tuning(0, 1);
+    check("SELECT u.k, c.n FROM u LEFT JOIN c ON u.k = c.k", 0);
   }
 
   @Test
@@ -241,7 +248,7 @@ final class HotBucketsTest {
             random.nextInt(8, 25),
             random.nextBoolean() ? 256 << 10 : 8 << 20)) {
       JobOutput output =
-          engines.assertAnswer(query, engines.duck.query(query), false, TUNING, COSTS, seed);
+          engines.assertAnswer(query, engines.duck.query(query), false, tuning, COSTS, seed);
       stages.addAll(output.stages());
       resumes += output.faults().resumes();
       splits += output.faults().splits();

@@ -288,16 +288,15 @@ final class JoinStrategies {
         rightBytes > 0
             ? hotOnTheRight(join, right).covering(left.buckets())
             : BucketSet.ALL.others();
-    if (hot.isEmpty()) {
+    // Buckets that are read whole count as used up, and could not be measured for their hot keys.
+    if (hot.isEmpty() || hot.isAll()) {
       return joinByBuckets(join, left, leftBytes, right, rightBytes, streams);
     }
     List<Flow> flows = new ArrayList<>(new HotRightSides(exchanges).join(join, left, right, hot));
-    if (!hot.isAll()) {
-      Exchanges.Sent others = right.only(hot.others());
-      long othersBytes = stages.decide(() -> Math.max(1, tableBytes(others)));
-      flows.add(
-          joinByBuckets(join, left.only(hot.others()), leftBytes, others, othersBytes, streams));
-    }
+    Exchanges.Sent others = right.only(hot.others());
+    long othersBytes = stages.decide(() -> Math.max(1, tableBytes(others)));
+    flows.add(
+        joinByBuckets(join, left.only(hot.others()), leftBytes, others, othersBytes, streams));
     return Flow.together(flows).partitionBy(List.of());
   }
 
