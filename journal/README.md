@@ -31,6 +31,7 @@ The testers are models.
 | [where-the-time-goes](where-the-time-goes/README.md) | 0.6.0 at full size: each phase, what the machines did, and why the last were last |
 | [checking-the-first-redesigns](checking-the-first-redesigns.md) | The new commit, transaction and end of a stage against 0.6.0, what testers found, and their leads |
 | [after-the-first-redesigns](where-the-time-goes/after-the-first-redesigns.md) | The first fleet with TLS: a tail twice the model's, a leader with no descriptors left, and what the rig costs |
+| [checking-loads-and-heavy-forms](checking-loads-and-heavy-forms.md) | What testers found in loads, delete files, heavy forms and small data, the tests that became weaker, and their leads |
 | [with-the-redesigns-whole](where-the-time-goes/with-the-redesigns-whole.md) | The week, the next night and 10,000 workers again, and what stands in the way of their goals |
 
 ## The log and the schedulers

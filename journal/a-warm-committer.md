@@ -51,6 +51,14 @@ These are from [the same alternate runs](small-data-in-the-log.md#measured) as t
 **So `UPDATE`s gained, and `INSERT`s lost, which I did not expect and have not explained.** On five busy cores with four workers, a lone `INSERT` had gone from 0.72, 0.75 and 0.61 s to 0.58, 0.61 and 0.56.
 One suspect is that a write now uses two workers, of which one reads the head for nothing, so that more workers run cold code. Another is the rest of what changed between the two commits. Neither was tried apart.
 
+**Longer loads then showed no such loss.** a94d8e7d and 96c9656eb ran in turn, three times each, with `--workers 24 --seconds 6 insert insert spread:100 spread:100 insert`. So the medians above, of four to six statements on cold processes, were probably noise.
+
+| | Before | Now |
+|---|---|---|
+| A lone `INSERT`'s median on a new cluster, s | 0.69, 0.67, 0.78 | 0.64, 0.64, 0.58 |
+| The same after the other loads | 0.51, 0.56, 0.62 | 0.47, 0.48, 0.50 |
+| `INSERT`s a second into 100 tables, the second time | 42, 33, 36 | 37, 38, 37 |
+
 ## What stands in the way
 
 - **A commit's four trips each wait for the slowest of several requests,** and the leader repeats none that is late. Three requests in 1,000 take a second, and each such one holds up the whole table or round. Workers do repeat theirs.
