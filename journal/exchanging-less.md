@@ -65,7 +65,22 @@ It reads the table twice more, since only a job's last stage can write. On 3 mil
 
 The same runs with all the changes met a starved host: in the first two rounds its cores waited 550 s for the host's, against under 7 before. So only `groups`, at 22.0 s, and `distinct-counts`, at 20.1 s, can be compared, and they gained
 nothing that shows. `union` and `outer-join`, whose plans had not changed, took 27.4 and 29.9 s. `duplicates` took 41.0 s and `by-day` 40.7 s, and the runs of `sessions` and `sort` were stopped at 70 s, set-up included, before their jobs had ended.
-**So twice the limit has been seen only for `union` and `outer-join`, without faults.**
+
+The final code then ran on a quiet host at the same sizes, with TLS and the default of 5% faults, again beside two other forms. Every answer was exact.
+Each run drew one fault. That was a duplicate, except in those marked *, where a worker was cut off.
+
+| Form | Seconds | Times the limit |
+|---|---|---|
+| `union` | 19.6*, 17.8, 15.1 | 2.4, 2.1, 1.8 |
+| `outer-join` | 22.5*, 16.5, 16.8 | 2.3, 1.7, 1.7 |
+| `sessions` | 42.6*, 33.8 | 4.5, 3.5 |
+| `duplicates` | 33.3, 28.3 | 3.1, 2.6 |
+| `distinct-counts` | 24.0, 21.7 | 3.7, 3.3 |
+| `groups` | 27.6, 25.1 | 4.7, 4.2 |
+| `by-day` | 27.8, 27.4 | 2.9, 2.9 |
+| `sort` | 40.6, 34.9 | 4.8, 4.1 |
+
+**So only `union` and `outer-join` are near twice the limit, and neither is within it when a worker is lost.** No form has run at this size on more than eight workers, nor on 0.6.0.
 
 On four cores of a very busy machine, which the cluster shared:
 
