@@ -117,7 +117,7 @@ final class CommitRules {
         state.pastMs = Math.max(state.pastMs, step.getPastMs());
         yield Verdict.DONE;
       }
-      case STEP_NOT_SET ->
+      default ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
   }
