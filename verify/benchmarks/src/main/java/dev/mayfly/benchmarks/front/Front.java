@@ -71,9 +71,15 @@ public final class Front implements AutoCloseable {
       boolean secure) {
     /** Before one whole store. Input has the share of S3's rates that its limits have. */
     public static Setup of(@Nullable S3Limits limits, Throttle throttle, boolean secure) {
+      return of(limits, 1, throttle, secure);
+    }
+
+    /** The same, where all other requests have this share of each bucket's rates. */
+    static Setup of(@Nullable S3Limits limits, double share, Throttle throttle, boolean secure) {
       return limits == null
           ? new Setup(null, Rates.UNLIMITED, Rates.UNLIMITED, throttle, false, secure)
-          : new Setup(limits, Rates.of(limits), Rates.of(new S3Limits(1)), throttle, false, secure);
+          : new Setup(
+              limits, Rates.of(limits), Rates.of(new S3Limits(share)), throttle, false, secure);
     }
   }
 

@@ -33,10 +33,21 @@ public final class FrontedBed implements AutoCloseable {
   public FrontedBed(
       Options options, ClusterSpec.Builder spec, @Nullable S3Limits limits, Throttle throttle)
       throws IOException {
+    this(options, spec, limits, 1, throttle);
+  }
+
+  /** With {@code limits}, requests other than for input have this share of each bucket's rates. */
+  public FrontedBed(
+      Options options,
+      ClusterSpec.Builder spec,
+      @Nullable S3Limits limits,
+      double share,
+      Throttle throttle)
+      throws IOException {
     front =
         new Front(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            Front.Setup.of(limits, throttle, options.usesTls()),
+            Front.Setup.of(limits, share, throttle, options.usesTls()),
             new Front.Locator() {
               @Override
               public List<URI> nodes() throws IOException {

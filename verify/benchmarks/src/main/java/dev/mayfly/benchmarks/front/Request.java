@@ -49,6 +49,12 @@ record Request(
     return key.isEmpty() ? query.getOrDefault("prefix", "") : key;
   }
 
+  /** Its subject, after its bucket's name. Each bucket has request rates of its own. */
+  String subjectInBucket() {
+    String[] parts = path.split("/", 3);
+    return parts[Math.min(1, parts.length - 1)] + ":" + subject();
+  }
+
   /** Whether it is about a file of a result, or a manifest. */
   boolean isPublished() {
     return key.endsWith(".csv") || key.endsWith(".parquet") || key.endsWith(".json");

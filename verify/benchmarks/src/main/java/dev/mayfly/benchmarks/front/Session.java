@@ -45,7 +45,10 @@ final class Session implements Runnable {
           input.text(request, 200, front.traffic().format());
         } else if (Input.takes(request)) {
           input.answer(request);
-        } else if (!front.setup().storeRates().admit(request.subject(), request.changes())) {
+        } else if (!front
+            .setup()
+            .storeRates()
+            .admit(request.subjectInBucket(), request.changes())) {
           front.count(Count.REFUSED, 1);
           skipBody(request, client, scratch);
           input.refuse(request, 503, "SlowDown");

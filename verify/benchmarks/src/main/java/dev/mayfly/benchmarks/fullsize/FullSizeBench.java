@@ -121,7 +121,8 @@ public final class FullSizeBench implements Callable<Integer> {
     }
     Throttle throttle = store.throttle(workers, !options.namesCluster());
     S3Limits limits = options.inputLimits(store.readShare(workers));
-    try (FrontedBed own = new FrontedBed(options, store.tell(spec, workers), limits, throttle)) {
+    try (FrontedBed own =
+        new FrontedBed(options, store.tell(spec, workers), limits, store.rateShare(), throttle)) {
       measure(own.bed, fronts.isEmpty() ? List.of(own.front.uri()) : fronts, report);
     }
     report.print();

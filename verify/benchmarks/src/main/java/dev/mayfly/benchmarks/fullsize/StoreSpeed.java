@@ -30,6 +30,24 @@ final class StoreSpeed {
               + " many, and tell the schedulers.")
   private int fleet;
 
+  @Option(
+      names = "--rate-share",
+      paramLabel = "PART",
+      description =
+          "Give each bucket only this part of S3's rates of reads and writes, input aside, and tell"
+              + " the schedulers. Default: 1.")
+  private double rateShare = 1;
+
+  @Option(
+      names = "--scratch-buckets",
+      paramLabel = "N",
+      description = "Give the cluster so many. Default: none.")
+  private int scratchBuckets;
+
+  double rateShare() {
+    return rateShare;
+  }
+
   /** The part of S3's rate of reads that these workers have. */
   double readShare(int workers) {
     return (double) workers / Math.max(workers, fleet);
@@ -37,13 +55,23 @@ final class StoreSpeed {
 
   /** Has the schedulers expect that part. */
   ClusterSpec.Builder tell(ClusterSpec.Builder spec, int workers) {
-    double reads = readShare(workers) * ClusterSpeeds.DEFAULTS.readsPerSecond();
-    return spec.schedulerOption("store-reads", Long.toString(Math.max(1, Math.round(reads))));
+    double reads =
+        Math.min(rateShare, readShare(workers)) * ClusterSpeeds.DEFAULTS.readsPerSecond();
+    double writes = rateShare * ClusterSpeeds.DEFAULTS.writesPerSecond();
+    if (scratchBuckets > 0) {
+      spec.schedulerOption("scratch-buckets", Integer.toString(scratchBuckets));
+    }
+    return spec.schedulerOption("store-reads", Long.toString(Math.max(1, Math.round(reads))))
+        .schedulerOption("store-writes", Long.toString(Math.max(1, Math.round(writes))));
   }
 
   Throttle throttle(int workers, boolean ownCluster) {
-    if (fleet > 0 && !ownCluster) {
-      throw new IllegalArgumentException("--as-fleet can't go with --cluster");
+    if ((fleet > 0 || rateShare != 1 || scratchBuckets > 0) && !ownCluster) {
+      throw new IllegalArgumentException(
+          "--as-fleet, --rate-share and --scratch-buckets can't go with --cluster");
+    }
+    if (rateShare <= 0 || rateShare > 1) {
+      throw new IllegalArgumentException("--rate-share must be above 0, and at most 1");
     }
     if (bytesPerSecond == null) {
       if (shared) {

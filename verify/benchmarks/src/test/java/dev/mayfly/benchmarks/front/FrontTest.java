@@ -155,7 +155,12 @@ class FrontTest {
         String input = "read " + Dimension.SPEEDS.folder();
         assertThat(asked)
             .containsExactly(
-                "write state/", "write state/", "read state/", "read state/", input, input);
+                "write bucket:state/",
+                "write bucket:state/",
+                "read bucket:state/",
+                "read bucket:state/",
+                input,
+                input);
         assertThat(List.of(Count.REFUSED, Count.INPUT_REFUSED, Count.WRITES, Count.READS))
             .map(limited.traffic()::get)
             .containsExactly(2L, 1L, 1L, 1L);

@@ -97,12 +97,14 @@ public final class FaultInjector {
     }
   }
 
-  /** A request's key, or the prefix that it lists. */
+  /** A request's key, or the prefix that it lists, after the bucket whose rates it uses. */
   private static String keyOf(Exchange exchange) {
     String[] path = exchange.path().split("/", 3);
-    return path.length == 3 && !path[2].isEmpty()
-        ? path[2]
-        : Objects.requireNonNullElse(exchange.query("prefix"), "");
+    return path[Math.min(1, path.length - 1)]
+        + ":"
+        + (path.length == 3 && !path[2].isEmpty()
+            ? path[2]
+            : Objects.requireNonNullElse(exchange.query("prefix"), ""));
   }
 
   private @Nullable RequestFault draw(double lot, boolean write, boolean post) {
