@@ -32,6 +32,7 @@
     <module>dataflow/sql</module>
     <module>dataflow/tables</module>
     <module>clients/client</module>
+    <module>clients/catalogs</module>
     <module>clients/statements</module>
     <module>clients/gateway</module>
     <module>clients/cli</module>

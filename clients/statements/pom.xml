@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-catalogs</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -9,8 +9,8 @@ public enum Role {
   STORAGE("storage-server", List.of("MAYFLY_STORAGE_")),
   PLATFORM("platform", List.of("MAYFLY_PLATFORM_")),
   HOST("platform", List.of("MAYFLY_PLATFORM_", "MAYFLY_STORAGE_")),
-  GATEWAY("gateway", List.of("MAYFLY_GATEWAY_", "MAYFLY_STORAGE_")),
-  SCHEDULER("scheduler", List.of("MAYFLY_"));
+  GATEWAY("gateway", List.of("MAYFLY_GATEWAY_", "MAYFLY_STORAGE_", "MAYFLY_CATALOG_")),
+  SCHEDULER("scheduler", List.of("MAYFLY_(?!CATALOG_)"));
 
   private final String module;
   private final String secrets;

@@ -80,11 +80,13 @@ public record IcebergOptions(
 
   private static @Nullable URI url(Map<String, String> options, String name, boolean sendsSecret) {
     String text = options.get(name);
-    if (text == null) {
-      return null;
-    }
+    return text == null ? null : url(text, "The table option " + name, sendsSecret);
+  }
+
+  /** Checks the address of a catalog or of its tokens, which a message calls by a name. */
+  public static URI url(String text, String name, boolean sendsSecret) {
     String problem =
-        "The table option %s must be like https://HOST[:PORT][/PATH], with no user, password or query."
+        "%s must be like https://HOST[:PORT][/PATH], with no user, password or query."
             .formatted(name);
     URI url;
     try {
@@ -98,8 +100,7 @@ public record IcebergOptions(
         && url.getScheme().equals("http")
         && !url.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]")) {
       throw new BadInputException(
-          "The table option %s needs https, or the secret would cross the network in the clear."
-              .formatted(name));
+          "%s needs https, or the secret would cross the network in the clear.".formatted(name));
     }
     return url;
   }

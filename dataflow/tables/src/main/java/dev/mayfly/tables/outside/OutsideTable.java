@@ -7,14 +7,19 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.IcebergOptions;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.rest.Reply;
+import dev.mayfly.tables.rest.RestCatalog;
+import dev.mayfly.tables.rest.SignIn;
 import dev.mayfly.tables.scan.SnapshotIndex;
 import dev.mayfly.tables.scan.Snapshots;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -75,9 +80,7 @@ public final class OutsideTable implements Snapshots {
   private static JsonNode fetch(String location, IcebergOptions options, OutsideFiles files)
       throws IOException {
     if (options.catalog() != null) {
-      try (var catalog = new RestCatalog(options, files)) {
-        return catalog.load(location);
-      }
+      return JsonUtil.mapper().readTree(load(location, options, files));
     } else if (!location.matches("(?s).*\\.metadata\\.json(\\.gz)?")) {
       throw new BadInputException(
           "A folder does not say which version is committed. Name a file that ends in"
@@ -91,6 +94,36 @@ public final class OutsideTable implements Snapshots {
     } catch (IOException quotesTheFile) {
       throw new BadInputException("Its metadata is damaged: it is not JSON.");
     }
+  }
+
+  private static byte[] load(String table, IcebergOptions options, OutsideFiles files)
+      throws IOException {
+    int dot = table.lastIndexOf('.');
+    if (dot < 1 || dot == table.length() - 1 || table.contains("://")) {
+      throw new BadInputException("With the option catalog, its location must be NAMESPACE.TABLE.");
+    }
+    try (var catalog =
+        new RestCatalog(
+            Objects.requireNonNull(options.catalog()),
+            options.warehouse(),
+            signIn(options, files))) {
+      Reply reply = catalog.load(table.substring(0, dot), table.substring(dot + 1));
+      return reply.metadata().orElseThrow(reply::failure);
+    }
+  }
+
+  private static SignIn signIn(IcebergOptions options, OutsideFiles files) throws IOException {
+    String file = options.tokenFile() == null ? options.credentialFile() : options.tokenFile();
+    if (file == null) {
+      return new SignIn.Anonymous();
+    }
+    String secret =
+        new String(files.read(files.locationOf(file)), StandardCharsets.UTF_8)
+            .replaceFirst("^\uFEFF", "")
+            .strip();
+    return options.tokenFile() == null
+        ? new SignIn.Client(secret, file, options.oauthServer(), options.scope())
+        : new SignIn.Token(secret, file);
   }
 
   private static TableMetadata parse(JsonNode json) {

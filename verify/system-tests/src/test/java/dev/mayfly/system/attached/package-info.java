@@ -1,0 +1,2 @@
+/** Attached catalogs, against the REST server of Iceberg itself. */
+package dev.mayfly.system.attached;
