@@ -7,6 +7,7 @@ import { encode } from './filters.js';
 import { bar, button, card, elapsed, jobBadges, jobLink, notice, progress, table, tiles } from './parts.js';
 import { fill } from './redraw.js';
 import { Timeline } from './timeline.js';
+import { whereTheTimeWent } from './times.js';
 
 /** Spells a word so that a shell takes it as it is, and `mayfly` not for an option. */
 function shellWord(text) {
@@ -119,6 +120,7 @@ function stages(job) {
       'div',
       { className: 'wrapped' },
       `${index}. ${stage.name}`,
+      stage.inputs?.length > 0 && el('div', { className: 'quiet' }, `fed by ${stage.inputs.join(', ')}`),
       stage.plan && el('div', { className: 'quiet' }, stage.plan),
     ),
     progress(stage.done),
@@ -204,7 +206,7 @@ function jobSummary(job, { source, successor, trusted }, buttons) {
 export function jobView(box, fragment, poll) {
   const id = fragment.get('job');
   const path = `jobs/${encodeURIComponent(id)}`;
-  const [summary, trouble] = [el('div', {}), el('div', {})];
+  const [summary, times, trouble] = [el('div', {}), el('div', {}), el('div', {})];
   const timeline = new Timeline();
   let [job, about, mayCancel] = [null, {}, false];
   // The buttons work from the last answer, so that they respond while no scheduler does.
@@ -222,7 +224,7 @@ export function jobView(box, fragment, poll) {
   };
   let drawn = null;
   let nextDraw = 0;
-  box.append(summary, trouble, timeline.element);
+  box.append(summary, times, trouble, timeline.element);
   return async (me, _cluster, isCurrent) => {
     const fresh = await get(path);
     const source = about.source?.text ? about.source : await get(`${path}/source`);
@@ -243,6 +245,11 @@ export function jobView(box, fragment, poll) {
       const partial = `The timeline has only ${count(attempts.length)} of this job's ${count(job.counts.grants)} attempts.`;
       fill(trouble, attempts.length < job.counts.grants ? notice(partial) : []);
       timeline.show(job, attempts, outages);
+      // A leader of 0.6.0 has no such route.
+      const summed = await get(`${path}/times`).catch((error) => {
+        if (!error.final) throw error;
+      });
+      fill(times, summed ? whereTheTimeWent(summed) : []);
       drawn = version;
       // A large job's attempts run to megabytes, so they are fetched less often.
       nextDraw = performance.now() + attempts.length;

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
 
 /** What one attempt of a task may see and touch. The read methods are thread-safe. */
 public interface TaskContext {
@@ -140,6 +141,14 @@ public interface TaskContext {
 
   /** Says that the task has taken in so many more rows, for the table of where its time went. */
   default void countRows(long rows) {}
+
+  /**
+   * Returns a counter of the rows that one step of the task gives, for that table too. A stage
+   * shows the sums of its first 64 names.
+   */
+  default LongConsumer rowsOf(String operator) {
+    return _ -> {};
+  }
 
   /** The heap, in bytes, that the task may fill, shared values included. */
   long memoryBudget();

@@ -31,7 +31,8 @@ public final class Samples {
         3,
         LIMITS,
         new JobStatus.Progress(1, 1.0),
-        List.of(new JobStatus.Stage("stage", 1, 1, 1, 1, 1.0, 1, 2, 1, 1, cost, "plan")),
+        List.of(
+            new JobStatus.Stage("stage", 1, 1, 1, 1, 1.0, 1, 2, 1, 1, cost, "plan", List.of(0))),
         null,
         new JobStatus.Waited(1, 1, 1),
         null,

@@ -102,6 +102,7 @@ public final class TimeTable {
       addSlots(times.slots());
     }
     addStages();
+    addOperators();
     addRequests();
     addLateTasks();
     return lines;
@@ -205,6 +206,21 @@ public final class TimeTable {
     addTable(rows);
   }
 
+  private void addOperators() {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("Stage", "Operator", "Rows that it gave"));
+    for (JobTimes.Stage stage : times.stages()) {
+      stage
+          .operators()
+          .forEach(
+              (name, count) ->
+                  rows.add(List.of("" + stage.number(), cell(name), format(ROOT, "%,d", count))));
+    }
+    if (rows.size() > 1) {
+      addTable(rows);
+    }
+  }
+
   private static String mainParts(Account account) {
     return account.micros().entrySet().stream()
         .sorted(Map.Entry.<Part, Long>comparingByValue().reversed())
@@ -297,13 +313,17 @@ public final class TimeTable {
             .collect(Collectors.joining("|", "|", "|")));
   }
 
-  /** A stage's name is its user's text, which must stay within its cell. */
   private static String nameOf(JobTimes.Stage stage) {
-    String name = stage.name().replaceAll("[\\p{Cc}\\s]+", " ");
+    return "Stage " + stage.number() + ": " + cell(stage.name());
+  }
+
+  /** A name is its user's text, which must stay within its cell. */
+  private static String cell(String text) {
+    String name = text.replaceAll("[\\p{Cc}\\s]+", " ");
     if (name.codePointCount(0, name.length()) > NAME_CHARACTERS) {
       name = name.substring(0, name.offsetByCodePoints(0, NAME_CHARACTERS - 1)) + "…";
     }
-    return "Stage " + stage.number() + ": " + name.replaceAll("[\\\\|<]", "\\\\$0");
+    return name.replaceAll("[\\\\|<]", "\\\\$0");
   }
 
   private String seconds(long millis) {

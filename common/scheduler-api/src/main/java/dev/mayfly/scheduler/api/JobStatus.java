@@ -248,6 +248,7 @@ public record JobStatus(
    * @param bytes the size of those segments
    * @param cost of its attempts alone, without the time that their workers took to start
    * @param plan what was decided about it while the job ran, if anything
+   * @param inputs the stages that it waits for, or merges. A scheduler of 0.6.0 does not say
    */
   public record Stage(
       String name,
@@ -261,7 +262,8 @@ public record JobStatus(
       long rows,
       long bytes,
       Cost cost,
-      @Nullable String plan) {}
+      @Nullable String plan,
+      @Nullable List<Integer> inputs) {}
 
   /**
    * For how long the job has stood still, by cause.

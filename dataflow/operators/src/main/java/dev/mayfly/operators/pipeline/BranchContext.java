@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
 
 /** Shows a task of one of several {@link Branches} a stage that has only its own. */
 final class BranchContext implements TaskContext {
@@ -186,6 +187,11 @@ final class BranchContext implements TaskContext {
   @Override
   public void countRows(long rows) {
     stage.countRows(rows);
+  }
+
+  @Override
+  public LongConsumer rowsOf(String operator) {
+    return stage.rowsOf((branch + 1) + "." + operator);
   }
 
   @Override

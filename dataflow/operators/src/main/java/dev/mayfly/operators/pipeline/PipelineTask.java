@@ -84,10 +84,10 @@ public final class PipelineTask implements ResumableTask {
     Setup setup = new Setup(context, saved, heap, Math.min(heap, restorable), reloaders);
     Optional<Source> early = context.openedAhead(SOURCE, Source.class);
     Source source = early.isPresent() ? early.get() : sourceSpec.open(setup);
-    List<Operator> chain = new ArrayList<>(List.of(source));
+    List<Operator> chain = new ArrayList<>(List.of(Counted.of(source, sourceSpec, 1, context)));
     try {
       for (Operator.Spec spec : operatorSpecs) {
-        chain.add(spec.open(chain.getLast(), setup));
+        chain.add(Counted.of(spec.open(chain.getLast(), setup), spec, chain.size() + 1, context));
       }
       running = new Running(source, chain, sinkSpec.open(setup));
     } finally {

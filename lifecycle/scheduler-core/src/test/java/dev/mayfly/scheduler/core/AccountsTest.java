@@ -8,6 +8,8 @@ import dev.mayfly.proto.Account;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.OperatorRows;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.times.Decision;
 import dev.mayfly.scheduler.api.times.Part;
 import dev.mayfly.scheduler.core.report.JobRecord;
@@ -94,6 +96,34 @@ class AccountsTest {
     assertThat(whole.micros()).doesNotContainKey(Part.READING);
     assertThat(whole.bytesIn()).isPositive();
     assertThat(record().writes().p99Ms()).isLessThan(200_000);
+  }
+
+  @Test
+  void anOperatorsRowsCountOnlyIfTheyWereCommittedAndItsStageHasRoom() {
+    Account.Builder account = Account.newBuilder();
+    for (int step = 0; step < 100; step++) {
+      account.addOperators(OperatorRows.newBuilder().setName(step + " Filter").setRows(5));
+    }
+    ScriptedWorker refused = workers.getLast();
+    refused.send(
+        FromWorker.newBuilder()
+            .setCommit(refused.prepare(Commit.Kind.FINISHED, -1))
+            .setAccount(account));
+    worker.send(
+        FromWorker.newBuilder()
+            .setCommit(worker.prepare(Commit.Kind.FINISHED, worker.grant.getEnd()))
+            .setAccount(account));
+
+    assertThat(record().attempts()).anyMatch(each -> "INVALID".equals(each.ending()));
+    assertThat(record().operators().get(0)).hasSize(64).containsEntry("0 Filter", 5L);
+  }
+
+  @Test
+  void aStageNamesThoseThatFeedIt() {
+    String two = rig.submit(ANA, stage(1), stage(1).addInputs(0));
+    assertThat(rig.status(two).stages())
+        .extracting(JobStatus.Stage::inputs)
+        .containsExactly(List.of(), List.of(0));
   }
 
   private enum Words {

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
@@ -12,16 +13,27 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.times.Account;
+import dev.mayfly.scheduler.api.times.JobTimes;
+import dev.mayfly.scheduler.api.times.JobTimes.Cause;
+import dev.mayfly.scheduler.api.times.JobTimes.Late;
+import dev.mayfly.scheduler.api.times.JobTimes.Limit;
+import dev.mayfly.scheduler.api.times.JobTimes.Marks;
+import dev.mayfly.scheduler.api.times.JobTimes.Requests;
+import dev.mayfly.scheduler.api.times.Part;
 import dev.mayfly.scheduler.browser.InBrowser;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The page, opened on a follower. */
 class WebPageTest extends InBrowser {
@@ -99,6 +111,7 @@ class WebPageTest extends InBrowser {
         FromWorker.newBuilder().setFailure(failure.setMessage(MARKUP).setStackTrace("<b>at")));
 
     browser.awaitText("1 failed");
+    browser.awaitText("Why the last tasks were last");
     assertThat(browser.text()).doesNotContain("<b>at");
     browser.click("#failure summary");
     awaitRefreshes(1);
@@ -322,7 +335,50 @@ class WebPageTest extends InBrowser {
   }
 
   @Test
-  void theTimelineDrawsAndZoomsIntoFifteenThousandAttempts() throws Exception {
+  void theTimesShowEachStagesMarksAndPartsAndWhyItsLastTaskWasLast() throws Exception {
+    browser.open(page + "#token=" + Rig.ANA + "&workers");
+    browser.awaitText("Sign out");
+    Map<Part, Long> evenly = Stream.of(Part.values()).collect(toMap(part -> part, _ -> 1000L));
+    List<Late> late =
+        Stream.of(Cause.values()).map(cause -> new Late(7, 9000, cause, 2500, MARKUP)).toList();
+    var stage =
+        new JobTimes.Stage(
+            2,
+            MARKUP,
+            9000,
+            25_000,
+            1000,
+            new Marks(4000, 5500, 9000),
+            new Account(evenly, 0, 0, 0, 0, 0, 0),
+            Map.of("1 Filter", 1234L),
+            Map.of(),
+            late);
+    Requests none = Requests.NONE;
+    var times =
+        new JobTimes(
+            true, 10_000, 25_000, 3, new Limit(0, 1, 1), null, List.of(stage), null, none, none);
+
+    browser.evaluate(
+        "import('./times.js').then(({ whereTheTimeWent }) =>"
+            + " document.querySelector('main').prepend(whereTheTimeWent(%s)))"
+                .formatted(JsonMapper.shared().writeValueAsString(times)));
+
+    browser.click("#times summary");
+    assertThat(browser.text())
+        .contains(
+            "2. " + MARKUP, "4 s", "5.5 s", "9 s", "1 Filter: 1,234", "25,000 of the job's 25,003")
+        .contains("A hot key made task 7 of stage 2 late by 2.5 s. " + MARKUP)
+        .contains(Stream.of(Part.values()).map(part -> part.words() + " 8%").toList());
+    for (Cause cause : EnumSet.complementOf(EnumSet.of(Cause.UNKNOWN))) {
+      assertThat(browser.text()).containsIgnoringCase(cause.words() + " made");
+    }
+    String tail = "document.querySelector('#times-2 [title=\"the tail\"]').style.width";
+    assertThat(browser.evaluate(tail).asString()).isEqualTo("35%");
+    browser.screenshot("times.png");
+  }
+
+  @Test
+  void theTimelineDrawsAndZoomsIntoTwentyFiveThousandAttempts() throws Exception {
     browser.open(page + "#token=" + Rig.ANA + "&workers");
     browser.awaitText("Sign out");
     browser.evaluate(
@@ -330,7 +386,7 @@ class WebPageTest extends InBrowser {
         (async () => {
           const { Timeline } = await import('./timeline.js');
           const freeAt = Array.from({ length: 3000 }, (_, worker) => 1000 + worker * 3);
-          const attempts = Array.from({ length: 15000 }, (_, task) => {
+          const attempts = Array.from({ length: 25000 }, (_, task) => {
             const startedAt = freeAt[task % 3000];
             const endedAt = (freeAt[task % 3000] += 26000 + (task * 7919) % 20000);
             const ending = task % 97 === 0 ? 'EXPIRED' : task % 89 === 0 ? 'HANDED_OFF' : 'FINISHED';
@@ -344,7 +400,7 @@ class WebPageTest extends InBrowser {
             attempts);
         })()
         """);
-    assertThat(browser.text()).contains("155 lost", "15,000 checkpoints", "31 zombies fenced");
+    assertThat(browser.text()).contains("258 lost", "25,000 checkpoints", "52 zombies fenced");
     String height = "document.querySelector('canvas').clientHeight";
     assertThat(browser.evaluate(height).asInt()).isBetween(400, 520);
     browser.screenshot("timeline-whole.png");

@@ -2,8 +2,14 @@ package dev.mayfly.worker.account;
 
 import dev.mayfly.proto.Account;
 import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.OperatorRows;
+import dev.mayfly.protocol.Accounts;
 import dev.mayfly.protocol.RequestTimes;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -70,6 +76,7 @@ public final class Ledger {
   private long bytesOut;
   private long rowsIn;
   private long rowsOut;
+  private final Map<String, AtomicLong> operatorRows = new LinkedHashMap<>();
 
   /** Takes a clock of nanoseconds. */
   public Ledger(LongSupplier clock) {
@@ -132,6 +139,15 @@ public final class Ledger {
 
   public synchronized void tookRows(long rows) {
     rowsIn += rows;
+  }
+
+  /** The counter of one operator's rows. Those past the protocol's bounds count for nothing. */
+  public synchronized LongConsumer rowsOf(String operator) {
+    AtomicLong rows = operatorRows.getOrDefault(operator, new AtomicLong());
+    if (Accounts.hasRoomFor(operator, operatorRows)) {
+      operatorRows.put(operator, rows);
+    }
+    return rows::addAndGet;
   }
 
   public synchronized void gaveRows(long rows) {
@@ -210,7 +226,10 @@ public final class Ledger {
     }
   }
 
-  /** The account as of the last settling. Only the last one has the requests' times. */
+  /**
+   * The account as of the last settling. Only the last one has the requests' times and the
+   * operators' rows.
+   */
   public synchronized Account account(boolean last) {
     Account.Builder account =
         Account.newBuilder()
@@ -233,6 +252,9 @@ public final class Ledger {
             .setRowsOut(rowsOut);
     if (last) {
       account.addAllReadTimes(readTimes.counts()).addAllWriteTimes(writeTimes.counts());
+      operatorRows.forEach(
+          (name, rows) ->
+              account.addOperators(OperatorRows.newBuilder().setName(name).setRows(rows.get())));
     }
     return account.build();
   }

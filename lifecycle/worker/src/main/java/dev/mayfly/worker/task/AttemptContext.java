@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt as its task sees it. With no {@code writes}, the task has only been hinted at. */
@@ -163,6 +164,11 @@ record AttemptContext(
   @Override
   public void countRows(long rows) {
     reads.activity.ledger.tookRows(rows);
+  }
+
+  @Override
+  public LongConsumer rowsOf(String operator) {
+    return reads.activity.ledger.rowsOf(operator);
   }
 
   @Override

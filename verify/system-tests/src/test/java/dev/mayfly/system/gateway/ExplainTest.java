@@ -89,6 +89,17 @@ class ExplainTest {
   }
 
   @Test
+  void anAnalysisShowsTheRowsOfEachOperator() throws Exception {
+    String sql =
+        "EXPLAIN ANALYZE SELECT x FROM web.raw CROSS JOIN UNNEST(sequence(1, 10 * n)) AS u(x)"
+            + " WHERE x + n > 12";
+    assertThat(text(ana, sql))
+        .containsPattern("TableSource +\\| 3 ")
+        .containsPattern("Unnest +\\| 60 ")
+        .containsPattern("Filter +\\| 31 ");
+  }
+
+  @Test
   void aUserNeedsTheRightsOfTheStatementAndOfWhatIsBehindItsViews() throws Exception {
     assertThat(ana.query("SELECT * FROM web.nested")).containsExactly("1");
     ana.isDenied(

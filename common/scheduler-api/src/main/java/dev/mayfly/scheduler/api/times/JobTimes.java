@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.api.times;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public record JobTimes(
    * @param number its index in the job's status
    * @param done when its workers had no more to do for it, or null unless it has finished
    * @param account of all its attempts, lost ones and backups included
+   * @param operators the rows that each gave, in the attempts whose work was saved to their end
    * @param decisions how often the leader did something, by the action and then by the reason
    * @param late those of its last few tasks that something held up, the last first
    */
@@ -70,8 +72,13 @@ public record JobTimes(
       long startedMs,
       @Nullable Marks done,
       Account account,
+      Map<String, Long> operators,
       Map<String, Map<String, Integer>> decisions,
-      List<Late> late) {}
+      List<Late> late) {
+    public Stage {
+      operators = Objects.requireNonNullElse(operators, Map.of());
+    }
+  }
 
   /**
    * Where the slots' time went, from the submit until 90% of the busiest stage's workers were done.

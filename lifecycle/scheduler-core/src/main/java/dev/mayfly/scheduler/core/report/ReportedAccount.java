@@ -41,8 +41,12 @@ final class ReportedAccount {
           told.getRowsOut()
         };
     for (int index = 0; index < figures.length; index++) {
-      figures[index] = Math.clamp(figures[index], 0, LARGEST);
+      figures[index] = bounded(figures[index]);
     }
+  }
+
+  static long bounded(long figure) {
+    return Math.clamp(figure, 0, LARGEST);
   }
 
   Account account() {

@@ -106,7 +106,8 @@ public final class Reports {
         stage.tally(Tally.ROWS),
         stage.tally(Tally.BYTES),
         JobCosts.of(stage, nowMs),
-        stage.plannedAtRunTime() ? "planned while the job ran" : null);
+        stage.plannedAtRunTime() ? "planned while the job ran" : null,
+        stage.spec().hasMerges() ? List.of(stage.index() - 1) : stage.spec().getInputsList());
   }
 
   private static JobStatus.@Nullable Failure failure(Job job) {

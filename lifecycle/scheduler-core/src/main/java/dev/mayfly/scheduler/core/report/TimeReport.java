@@ -98,6 +98,7 @@ public final class TimeReport {
         own.stream().mapToLong(Span::fromMs).min().orElseThrow(),
         done,
         own.stream().map(Span::account).reduce(Account.NONE, Account::plus),
+        record.operators().getOrDefault(number, Map.of()),
         decisions.stream()
             .collect(
                 groupingBy(

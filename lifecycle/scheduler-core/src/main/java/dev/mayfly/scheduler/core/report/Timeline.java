@@ -5,6 +5,7 @@ import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.OperatorRows;
 import dev.mayfly.protocol.Accounts;
 import dev.mayfly.protocol.RequestTimes;
 import dev.mayfly.scheduler.api.Attempt;
@@ -20,12 +21,14 @@ import dev.mayfly.scheduler.core.state.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,8 @@ public final class Timeline {
   private static final int MOST_CHECKPOINTS_IN_ALL = 1_000_000;
   private static final int MOST_DETAIL = 200;
   private static final int MOST_DECISIONS = 100_000;
+  private static final Set<Ending> SAVED =
+      EnumSet.of(Ending.FINISHED, Ending.HANDED_OFF, Ending.YIELDED);
 
   private static final class Entry {
     final LeaseRef lease;
@@ -58,6 +63,9 @@ public final class Timeline {
 
     /** Whether its account came with the message that ends it. */
     boolean closed;
+
+    /** From that message until the attempt's end has been applied. */
+    List<OperatorRows> operators = List.of();
 
     Entry(Lease lease) {
       this.lease = lease.ref();
@@ -107,6 +115,18 @@ public final class Timeline {
     final Deque<Entry> entries = new ArrayDeque<>(1);
     final RequestTimes reads = new RequestTimes();
     final RequestTimes writes = new RequestTimes();
+
+    /** By stage, of the attempts whose last word was committed, so that twins count once. */
+    final Map<Integer, Map<String, Long>> operators = new HashMap<>(0);
+
+    void addOperators(Entry saved) {
+      for (OperatorRows each : saved.operators) {
+        var sums = operators.computeIfAbsent(saved.lease.getStage(), _ -> new LinkedHashMap<>());
+        if (Accounts.hasRoomFor(each.getName(), sums)) {
+          sums.merge(each.getName(), ReportedAccount.bounded(each.getRows()), Long::sum);
+        }
+      }
+    }
   }
 
   private record Decided(
@@ -142,6 +162,11 @@ public final class Timeline {
         entry.endedAtMs = atMs;
         entry.ending = ending;
         entry.detail = detail.substring(0, Math.min(detail.length(), MOST_DETAIL));
+        OfJob job = byJob.get(entry.lease.getJob());
+        if (job != null && SAVED.contains(ending)) {
+          job.addOperators(entry);
+        }
+        entry.operators = List.of();
       }
       default -> {}
     }
@@ -191,6 +216,7 @@ public final class Timeline {
     if (entry.closed && job != null) {
       job.reads.addAll(message.getAccount().getReadTimesList());
       job.writes.addAll(message.getAccount().getWriteTimesList());
+      entry.operators = message.getAccount().getOperatorsList();
     }
   }
 
@@ -224,6 +250,8 @@ public final class Timeline {
     List<Decided> decided = List.copyOf(decisionsByJob.getOrDefault(job.id(), new ArrayDeque<>(0)));
     JobTimes.Requests reads = requests(own.reads);
     JobTimes.Requests writes = requests(own.writes);
+    Map<Integer, Map<String, Long>> operators = new HashMap<>();
+    own.operators.forEach((stage, sums) -> operators.put(stage, new LinkedHashMap<>(sums)));
     return () ->
         new JobRecord(
             job,
@@ -231,6 +259,7 @@ public final class Timeline {
             decided.stream().map(Decided::inWords).toList(),
             reads,
             writes,
+            operators,
             slots,
             speeds);
   }

@@ -95,7 +95,9 @@ class TimeReportTest {
             state.ended() ? at(nowSecond) : 0,
             new JobLimits(null, null, 0),
             new JobStatus.Progress(1, null),
-            List.of(new JobStatus.Stage("scan", 20, 0, finished, 1, null, 0, 0, 0, 0, free, null)),
+            List.of(
+                new JobStatus.Stage(
+                    "scan", 20, 0, finished, 1, null, 0, 0, 0, 0, free, null, null)),
             null,
             new JobStatus.Waited(0, 0, 0),
             null,
@@ -111,7 +113,7 @@ class TimeReportTest {
             null);
     JobTimes.Requests none = JobTimes.Requests.NONE;
     return TimeReport.of(
-        new JobRecord(job, attempts, decisions, none, none, 20, ClusterSpeeds.DEFAULTS),
+        new JobRecord(job, attempts, decisions, none, none, Map.of(), 20, ClusterSpeeds.DEFAULTS),
         at(nowSecond));
   }
 

@@ -30,6 +30,7 @@ final class WebPage {
           "summary.js",
           "fleet.js",
           "timeline.js",
+          "times.js",
           "outages.js",
           "gateway.js",
           "statement.js",

@@ -59,6 +59,7 @@ class TimelineObjectTest {
           List.of(DECISION),
           JobTimes.Requests.NONE,
           JobTimes.Requests.NONE,
+          Map.of(0, Map.of("1 Filter", 3L)),
           4,
           ClusterSpeeds.DEFAULTS);
 
