@@ -51,6 +51,8 @@ public interface TableCommit extends Serializable {
    * @param hasTurn if false, the stage only makes an offer
    * @param offers the contents of other jobs' offers for it
    * @param nowMs the leader's clock as it granted the stage. The commit must be dated no earlier
+   * @param mark only for a table of another catalog. The head is then a copy of its metadata, and
+   *     the result must be a {@link Request} or a {@link Conflict}
    */
   record Base(
       String id,
@@ -58,7 +60,18 @@ public interface TableCommit extends Serializable {
       @Nullable StoredObject head,
       boolean hasTurn,
       List<ByteBuffer> offers,
-      long nowMs) {
+      long nowMs,
+      @Nullable Mark mark) {
+    public Base(
+        String id,
+        long version,
+        @Nullable StoredObject head,
+        boolean hasTurn,
+        List<ByteBuffer> offers,
+        long nowMs) {
+      this(id, version, head, hasTurn, offers, nowMs, null);
+    }
+
     public Base(
         String id,
         long version,
@@ -71,6 +84,20 @@ public interface TableCommit extends Serializable {
     public Base(String id, long version, @Nullable StoredObject head) {
       this(id, version, head, true, List.of());
     }
+  }
+
+  /** The property by which a table of another catalog names this cluster's last commit to it. */
+  record Mark(String property, String value) {}
+
+  /**
+   * What a gateway is to send to another catalog.
+   *
+   * @param body empty if nothing changes
+   * @param added the keys of the job's files that it names, directly or not
+   * @param rows the count that the statement reports
+   */
+  record Request(ByteBuffer body, List<String> added, long rows) implements Result {
+    public static final int MOST_BYTES = 64 << 10;
   }
 
   /** What came of one run. */

@@ -90,6 +90,14 @@ public interface TaskContext {
   }
 
   /**
+   * Starts a segment that a table is to name. If the job writes a table of another catalog, it lies
+   * among that table's files, and its key has the form {@code s3://BUCKET/KEY}.
+   */
+  default ObjectWriter createTableFile(String extension) throws IOException {
+    return createSegment(extension);
+  }
+
+  /**
    * Attaches a note, such as an index or statistics, to a segment that was finished since the last
    * snapshot. It is committed with the segment, and later stages get it without a request.
    */

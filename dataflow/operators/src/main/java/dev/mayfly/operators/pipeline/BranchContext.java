@@ -160,6 +160,11 @@ final class BranchContext implements TaskContext {
   }
 
   @Override
+  public ObjectWriter createTableFile(String extension) throws IOException {
+    return stage.createTableFile(extension);
+  }
+
+  @Override
   public void annotate(StoredObject segment, byte[] note) {
     stage.annotate(segment, note);
   }

@@ -28,7 +28,10 @@ final class StagedCommits {
                         .map(rider -> rider.getOffer().asReadOnlyByteBuffer())
                         .toList(),
                     // A leader of the earlier level sends no time.
-                    base.getNowMs() == 0 ? System.currentTimeMillis() : base.getNowMs()))
+                    base.getNowMs() == 0 ? System.currentTimeMillis() : base.getNowMs(),
+                    base.hasMark()
+                        ? new TableCommit.Mark(base.getMark().getName(), base.getMark().getValue())
+                        : null))
         .toList();
   }
 
@@ -51,6 +54,15 @@ final class StagedCommits {
           offer.setContent(ByteString.copyFrom(content.duplicate())).addAllAdded(added);
         }
         return staged.setOffer(offer).setRows(rows).build();
+      }
+      case TableCommit.Request(var body, var added, long rows) -> {
+        if (tables.size() != 1 || body.remaining() > TableCommit.Request.MOST_BYTES) {
+          throw new BadInputException(
+              "a request to another catalog is for one table, and has at most %d bytes"
+                  .formatted(TableCommit.Request.MOST_BYTES));
+        }
+        tables.getFirst().setRequest(ByteString.copyFrom(body.duplicate())).addAllAdded(added);
+        staged.setRows(rows);
       }
       case TableCommit.NewHeads(var heads, long rows, var taken, Long files) -> {
         if (heads.size() != tables.size()) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param viewReads the names that a view reads, whatever they mean when it is read
  * @param madeFromOutput whether it has ever been given rows that may have come from an output
  * @param namedAt the sequence of the commit that created or last renamed it, if that was at level 7
+ * @param attachment only for an attached catalog and its tables
  */
 public record CatalogEntry(
     String id,
@@ -23,7 +24,22 @@ public record CatalogEntry(
     List<Grant> grants,
     List<EntryName> viewReads,
     boolean madeFromOutput,
-    @Nullable Long namedAt) {
+    @Nullable Long namedAt,
+    @Nullable Attachment attachment) {
+  /** One of the cluster's own catalog. */
+  public CatalogEntry(
+      String id,
+      EntryName name,
+      EntryKind kind,
+      String owner,
+      long version,
+      @Nullable Head head,
+      List<Grant> grants,
+      List<EntryName> viewReads,
+      boolean madeFromOutput,
+      @Nullable Long namedAt) {
+    this(id, name, kind, owner, version, head, grants, viewReads, madeFromOutput, namedAt, null);
+  }
 
   /** One that was made from no output. */
   public CatalogEntry(

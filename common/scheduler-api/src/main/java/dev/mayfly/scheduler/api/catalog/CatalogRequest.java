@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.api.catalog;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for entries as of one place in the log.
@@ -15,6 +16,8 @@ import java.util.List;
  * @param everything whether every entry is wanted
  * @param pastMs the latest time as of which the selected ones are to be read, or zero. The answer
  *     waits until none of them can gain a commit of that time or an earlier one
+ * @param catalogs whether the attached catalogs and their entries are wanted, which no other
+ *     listing has. A name in one of them stands for the narrowest of its entries that exists
  */
 public record CatalogRequest(
     List<EntryName> names,
@@ -23,7 +26,11 @@ public record CatalogRequest(
     List<String> contentsOf,
     boolean schemas,
     boolean everything,
-    long pastMs) {
+    long pastMs,
+    @Nullable Boolean catalogs) {
+  public static final CatalogRequest CATALOGS =
+      new CatalogRequest(List.of(), List.of(), List.of(), List.of(), false, false, 0, true);
+
   public static final CatalogRequest SCHEMAS =
       new CatalogRequest(List.of(), List.of(), List.of(), List.of(), true, false, 0);
   public static final CatalogRequest EVERYTHING =
@@ -40,6 +47,17 @@ public record CatalogRequest(
     changed = changed == null ? List.of() : changed;
   }
 
+  public CatalogRequest(
+      List<EntryName> names,
+      List<EntryName> selected,
+      List<Change> changed,
+      List<String> contentsOf,
+      boolean schemas,
+      boolean everything,
+      long pastMs) {
+    this(names, selected, changed, contentsOf, schemas, everything, pastMs, null);
+  }
+
   public static CatalogRequest named(List<EntryName> names) {
     return selecting(names, List.of());
   }
@@ -49,11 +67,13 @@ public record CatalogRequest(
   }
 
   public CatalogRequest changing(List<Change> changes) {
-    return new CatalogRequest(names, selected, changes, contentsOf, schemas, everything, pastMs);
+    return new CatalogRequest(
+        names, selected, changes, contentsOf, schemas, everything, pastMs, catalogs);
   }
 
   public CatalogRequest asOf(long timeMs) {
-    return new CatalogRequest(names, selected, changed, contentsOf, schemas, everything, timeMs);
+    return new CatalogRequest(
+        names, selected, changed, contentsOf, schemas, everything, timeMs, catalogs);
   }
 
   public static CatalogRequest inSchema(String schema) {

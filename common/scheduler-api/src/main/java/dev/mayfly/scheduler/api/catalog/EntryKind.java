@@ -7,7 +7,19 @@ public enum EntryKind {
   VIEW,
   EXTERNAL,
   ROLE,
-  MATERIALIZED_VIEW;
+  MATERIALIZED_VIEW,
+  /** Another Iceberg catalog. */
+  CATALOG,
+  /** These two exist only to hold the rights on what such a catalog has. */
+  ATTACHED_SCHEMA,
+  ATTACHED_TABLE;
+
+  /** What an entry of this name in an attached catalog is. */
+  public static EntryKind ofAttached(EntryName name) {
+    return name.schema().isEmpty()
+        ? CATALOG
+        : name.name().isEmpty() ? ATTACHED_SCHEMA : ATTACHED_TABLE;
+  }
 
   /** Whether its head is the metadata of an Iceberg table. */
   public boolean hasRows() {

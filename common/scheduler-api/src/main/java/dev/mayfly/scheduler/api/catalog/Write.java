@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param grantOption whether a grant may be passed on, or a revocation takes only that away
  * @param rolledBackTo the version whose rows the new head goes back to, if it does
  * @param sparedJobs the jobs whose rows it keeps too, of a group that made the version after that
+ * @param attachment of a new attached catalog, or of a new entry for one of its tables
+ * @param outside the table of an attached catalog that a commit goes to. The entry is then the one
+ *     whose rights count for it
  */
 public record Write(
     Action action,
@@ -33,7 +36,9 @@ public record Write(
     List<Privilege> privileges,
     boolean grantOption,
     @Nullable Long rolledBackTo,
-    List<String> sparedJobs) {
+    List<String> sparedJobs,
+    @Nullable Attachment attachment,
+    @Nullable OutsideTarget outside) {
 
   public Write {
     sparedJobs = sparedJobs == null ? List.of() : sparedJobs;
@@ -68,7 +73,9 @@ public record Write(
         privileges,
         grantOption,
         rolledBackTo,
-        List.of());
+        List.of(),
+        null,
+        null);
   }
 
   /** What a write does. */
@@ -107,6 +114,15 @@ public record Write(
         List.of(),
         false,
         null);
+  }
+
+  /**
+   * Attaches a catalog, or makes an entry for the rights on one of its schemas or tables. A table's
+   * entry keeps no grant of one that it replaces.
+   */
+  public static Write attach(
+      EntryName name, Attachment attachment, @Nullable CatalogEntry replaced) {
+    return create(name, EntryKind.ofAttached(name), null, replaced).with(attachment, null);
   }
 
   public static Write alter(CatalogEntry entry, Head head) {
@@ -180,6 +196,11 @@ public record Write(
     return with(true, viewReads, user, rolledBackTo, sparedJobs);
   }
 
+  /** For a commit to a table of an attached catalog, which must be its transaction's only write. */
+  public Write sentTo(OutsideTarget table) {
+    return with(null, table);
+  }
+
   /** For a new view. */
   public Write reading(List<EntryName> names) {
     return with(staged, names, user, rolledBackTo, sparedJobs);
@@ -216,7 +237,9 @@ public record Write(
         privileges,
         grantOption,
         rolledBackTo,
-        sparedJobs);
+        sparedJobs,
+        attachment,
+        outside);
   }
 
   public Write needing(List<Privilege> needed) {
@@ -234,7 +257,9 @@ public record Write(
         needed,
         grantOption,
         rolledBackTo,
-        sparedJobs);
+        sparedJobs,
+        attachment,
+        outside);
   }
 
   /** The same, with a head that the client uploads, or with none that of the commit stage. */
@@ -253,7 +278,9 @@ public record Write(
         privileges,
         grantOption,
         rolledBackTo,
-        sparedJobs);
+        sparedJobs,
+        attachment,
+        outside);
   }
 
   private Write with(
@@ -276,6 +303,28 @@ public record Write(
         privileges,
         grantOption,
         earlier,
-        spared);
+        spared,
+        attachment,
+        outside);
+  }
+
+  private Write with(@Nullable Attachment attached, @Nullable OutsideTarget table) {
+    return new Write(
+        action,
+        name,
+        id,
+        version,
+        kind,
+        head,
+        staged,
+        viewReads,
+        newName,
+        user,
+        privileges,
+        grantOption,
+        rolledBackTo,
+        sparedJobs,
+        attached,
+        table);
   }
 }

@@ -1,9 +1,12 @@
 package dev.mayfly.scheduler.core.catalog;
 
+import dev.mayfly.proto.AttachmentSpec;
 import dev.mayfly.proto.CatalogRecord;
 import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.OutsideSpec;
+import dev.mayfly.proto.PropertySpec;
 import dev.mayfly.proto.ReadSpec;
 import dev.mayfly.proto.Rejection;
 import dev.mayfly.proto.Right;
@@ -12,6 +15,7 @@ import dev.mayfly.proto.UploadSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.catalog.Attachment;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CommitKey;
 import dev.mayfly.scheduler.api.catalog.CommitStatus;
@@ -19,12 +23,16 @@ import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Grant;
 import dev.mayfly.scheduler.api.catalog.Head;
+import dev.mayfly.scheduler.api.catalog.OutsideTarget;
 import dev.mayfly.scheduler.api.catalog.Privilege;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.catalog.Names;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the log's messages about the catalog and the API's records. */
@@ -47,7 +55,8 @@ public final class ApiForms {
             .toList(),
         entry.getViewReadsList().stream().map(ApiForms::of).toList(),
         entry.getMadeFromOutput(),
-        entry.getNamedAt() == 0 ? null : entry.getNamedAt());
+        entry.getNamedAt() == 0 ? null : entry.getNamedAt(),
+        entry.hasAttachment() ? of(entry.getAttachment()) : null);
   }
 
   public static Transaction of(TransactionSpec spec) {
@@ -96,11 +105,24 @@ public final class ApiForms {
         write.getPrivilegesList().stream().map(ApiForms::of).toList(),
         write.getGrantOption(),
         write.hasRolledBackTo() ? Long.valueOf(write.getRolledBackTo()) : null,
-        write.getSparedJobsList());
+        write.getSparedJobsList(),
+        write.hasAttachment() ? of(write.getAttachment()) : null,
+        write.hasOutside() ? of(write.getOutside()) : null);
+  }
+
+  public static OutsideTarget of(OutsideSpec table) {
+    return new OutsideTarget(of(table.getName()), table.getUuid(), table.getFolder());
+  }
+
+  public static Attachment of(AttachmentSpec spec) {
+    Map<String, String> properties = new TreeMap<>();
+    spec.getPropertiesList().forEach(each -> properties.put(each.getName(), each.getValue()));
+    return new Attachment(
+        spec.getPrefixesList(), properties, spec.getUuid().isEmpty() ? null : spec.getUuid());
   }
 
   private static EntryName of(NameSpec name) {
-    return new EntryName(name.getSchema(), name.getName());
+    return Names.of(name);
   }
 
   private static Privilege of(Right right) {
@@ -120,7 +142,17 @@ public final class ApiForms {
   }
 
   public static NameSpec logged(EntryName name) {
-    return NameSpec.newBuilder().setSchema(name.schema()).setName(name.name()).build();
+    return Names.logged(name);
+  }
+
+  private static AttachmentSpec logged(Attachment attachment) {
+    AttachmentSpec.Builder spec = AttachmentSpec.newBuilder().addAllPrefixes(attachment.prefixes());
+    new TreeMap<>(attachment.properties())
+        .forEach(
+            (name, value) ->
+                spec.addProperties(PropertySpec.newBuilder().setName(name).setValue(value)));
+    Optional.ofNullable(attachment.uuid()).ifPresent(spec::setUuid);
+    return spec.build();
   }
 
   public static TransactionSpec logged(Transaction transaction) {
@@ -173,6 +205,9 @@ public final class ApiForms {
       case EXTERNAL -> WriteSpec.Kind.EXTERNAL;
       case ROLE -> WriteSpec.Kind.ROLE;
       case MATERIALIZED_VIEW -> WriteSpec.Kind.MATERIALIZED_VIEW;
+      case CATALOG -> WriteSpec.Kind.CATALOG;
+      case ATTACHED_SCHEMA -> WriteSpec.Kind.ATTACHED_SCHEMA;
+      case ATTACHED_TABLE -> WriteSpec.Kind.ATTACHED_TABLE;
     };
   }
 
@@ -199,6 +234,16 @@ public final class ApiForms {
     Optional.ofNullable(write.newName()).ifPresent(name -> spec.setNewName(logged(name)));
     Optional.ofNullable(write.user()).ifPresent(spec::setUser);
     Optional.ofNullable(write.rolledBackTo()).ifPresent(spec::setRolledBackTo);
+    Optional.ofNullable(write.attachment())
+        .ifPresent(attached -> spec.setAttachment(logged(attached)));
+    Optional.ofNullable(write.outside())
+        .ifPresent(
+            table ->
+                spec.setOutside(
+                    OutsideSpec.newBuilder()
+                        .setName(logged(table.name()))
+                        .setUuid(table.uuid())
+                        .setFolder(table.folder())));
     return spec.addAllSparedJobs(write.sparedJobs()).build();
   }
 }

@@ -8,6 +8,7 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.state.State;
 import dev.mayfly.scheduler.core.state.catalog.Catalog;
+import dev.mayfly.scheduler.core.state.catalog.Names;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +58,6 @@ public record CancelledDeletions(List<EntryName> tables, List<EntryName> views) 
   private static Stream<EntryName> namesOf(Collection<CatalogRecord> entries, WriteSpec.Kind kind) {
     return entries.stream()
         .filter(entry -> entry.getKind() == kind)
-        .map(entry -> new EntryName(entry.getName().getSchema(), entry.getName().getName()));
+        .map(entry -> Names.of(entry.getName()));
   }
 }

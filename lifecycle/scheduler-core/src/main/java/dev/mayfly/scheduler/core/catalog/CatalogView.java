@@ -8,6 +8,7 @@ import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.CatalogListing;
 import dev.mayfly.scheduler.api.catalog.CatalogRequest;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.scheduler.api.catalog.Transaction;
@@ -21,6 +22,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -111,7 +113,7 @@ public final class CatalogView implements Rights.Catalog {
     long sequence = catalog.lastServed().getSequence();
     List<Read> reads =
         request.selected().stream()
-            .flatMap(name -> Stream.ofNullable(view.byName(name)))
+            .flatMap(name -> Stream.ofNullable(view.governing(name)))
             .map(Read::of)
             .toList();
     Optional<String> denial =
@@ -129,13 +131,16 @@ public final class CatalogView implements Rights.Catalog {
       return new Answer(new CatalogListing(sequence, List.of()), denial);
     }
     Map<EntryName, CatalogEntry> found =
-        new TreeMap<>(Comparator.comparing(EntryName::schema).thenComparing(EntryName::name));
+        new TreeMap<>(
+            Comparator.<EntryName, String>comparing(name -> Objects.toString(name.catalog(), ""))
+                .thenComparing(EntryName::schema)
+                .thenComparing(EntryName::name));
     Deque<EntryName> wanted = new ArrayDeque<>(request.names());
-    request.names().forEach(name -> wanted.add(EntryName.ofSchema(name.schema())));
+    request.names().forEach(name -> wanted.addAll(name.containers()));
     while (!wanted.isEmpty()) {
       CatalogEntry entry = view.byName(wanted.pop());
       if (entry != null && found.put(entry.name(), entry) == null) {
-        wanted.add(EntryName.ofSchema(entry.name().schema()));
+        wanted.addAll(entry.name().containers());
         wanted.addAll(entry.viewReads());
       }
     }
@@ -150,12 +155,34 @@ public final class CatalogView implements Rights.Catalog {
             .toList();
     view.listed(request)
         .map(view::formOf)
-        .filter(rights::sees)
+        .filter(
+            entry ->
+                entry.kind() == EntryKind.ATTACHED_SCHEMA
+                    ? rights.hasAnyRightOn(entry)
+                    : rights.sees(entry))
         .forEach(entry -> found.put(entry.name(), entry));
-    return new Answer(new CatalogListing(sequence, List.copyOf(found.values()), closed), denial);
+    Stream<EntryName> closedCatalogs =
+        found.values().stream()
+            .filter(entry -> entry.kind() == EntryKind.CATALOG && !rights.hasAnyRightOn(entry))
+            .map(CatalogEntry::name);
+    return new Answer(
+        new CatalogListing(
+            sequence,
+            List.copyOf(found.values()),
+            Stream.concat(closed.stream(), closedCatalogs).distinct().toList()),
+        denial);
   }
 
   private Stream<CatalogRecord> listed(CatalogRequest request) {
+    Stream<CatalogRecord> own =
+        listedOfOwn(request).filter(entry -> entry.getName().getCatalog().isEmpty());
+    return Boolean.TRUE.equals(request.catalogs())
+        ? Stream.concat(
+            own, entries.all().stream().filter(entry -> !entry.getName().getCatalog().isEmpty()))
+        : own;
+  }
+
+  private Stream<CatalogRecord> listedOfOwn(CatalogRequest request) {
     if (request.everything()) {
       return entries.all().stream();
     }

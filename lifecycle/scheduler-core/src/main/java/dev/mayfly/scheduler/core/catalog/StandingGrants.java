@@ -6,7 +6,7 @@ import dev.mayfly.proto.LapsedGrants;
 import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.Right;
 import dev.mayfly.proto.WriteSpec;
-import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.scheduler.core.state.catalog.Names;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -123,8 +123,9 @@ final class StandingGrants {
     if (grant.getGrantor().isEmpty() || mayPassOn(grant, entry)) {
       return true;
     }
-    CatalogRecord schema = byName.apply(Entries.schemaNamed(entry.getName().getSchema()));
-    return schema != null && mayPassOn(grant, schema);
+    return Names.of(entry.getName()).containers().stream()
+        .flatMap(name -> Stream.ofNullable(byName.apply(Names.logged(name))))
+        .anyMatch(container -> mayPassOn(grant, container));
   }
 
   private boolean mayPassOn(GrantRecord grant, CatalogRecord entry) {

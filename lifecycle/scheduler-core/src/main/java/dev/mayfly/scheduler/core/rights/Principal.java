@@ -1,7 +1,6 @@
 package dev.mayfly.scheduler.core.rights;
 
 import dev.mayfly.scheduler.api.catalog.CatalogEntry;
-import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Grant;
 import dev.mayfly.scheduler.api.catalog.Privilege;
@@ -13,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * A user or a role, with what they own and were granted. Owning a schema, or a grant on it, counts
- * for all that is in it. It remembers its answers, since it runs on the scheduler's one thread.
+ * A user or a role, with what they own and were granted. Owning a schema or a catalog, or a grant
+ * on it, counts for all that is in it. It remembers its answers, since it runs on the scheduler's
+ * one thread.
  */
 final class Principal {
   private static final String EVERYONE = "public";
@@ -67,7 +68,7 @@ final class Principal {
 
   /** Whether this has an owner's rights on an entry. */
   boolean controls(CatalogEntry entry) {
-    return admin || withSchema(entry).stream().anyMatch(each -> actsAs(each.owner()));
+    return admin || withContainers(entry).stream().anyMatch(each -> actsAs(each.owner()));
   }
 
   boolean has(Privilege privilege, CatalogEntry entry, boolean toGrant) {
@@ -82,7 +83,9 @@ final class Principal {
 
   private boolean holds(CatalogEntry entry, Predicate<Grant> wanted) {
     return controls(entry)
-        || withSchema(entry).stream().flatMap(each -> grantedOn(each).stream()).anyMatch(wanted);
+        || withContainers(entry).stream()
+            .flatMap(each -> grantedOn(each).stream())
+            .anyMatch(wanted);
   }
 
   private List<Grant> grantedOn(CatalogEntry entry) {
@@ -90,10 +93,11 @@ final class Principal {
         entry.id(), _ -> entry.grants().stream().filter(grant -> actsAs(grant.grantee())).toList());
   }
 
-  private List<CatalogEntry> withSchema(CatalogEntry entry) {
-    boolean inSchema = entry.kind() != EntryKind.SCHEMA && entry.kind() != EntryKind.ROLE;
-    CatalogEntry schema =
-        inSchema ? catalog.byName(EntryName.ofSchema(entry.name().schema())) : null;
-    return schema == null ? List.of(entry) : List.of(entry, schema);
+  private List<CatalogEntry> withContainers(CatalogEntry entry) {
+    return Stream.concat(
+            Stream.of(entry),
+            entry.name().containers().stream()
+                .flatMap(name -> Stream.ofNullable(catalog.byName(name))))
+        .toList();
   }
 }

@@ -34,6 +34,16 @@ public final class Rights {
 
     @Nullable CatalogEntry byName(EntryName name);
 
+    /**
+     * As {@link #byName}, but in an attached catalog the narrowest entry around the name counts.
+     */
+    default @Nullable CatalogEntry governing(EntryName name) {
+      return name.governors().stream()
+          .flatMap(each -> Stream.ofNullable(byName(each)))
+          .findFirst()
+          .orElse(null);
+    }
+
     /** What a materialized view's stored rows were made from. */
     List<RowSource> rowSourcesOf(String id);
   }
@@ -67,7 +77,13 @@ public final class Rights {
   public boolean sees(CatalogEntry entry) {
     return entry.kind() == EntryKind.SCHEMA
         || entry.kind() == EntryKind.ROLE
-        || (user.hasAnyRightOn(entry) && denialOfName().isEmpty());
+        || entry.kind() == EntryKind.CATALOG
+        || entry.kind() == EntryKind.ATTACHED_SCHEMA
+        || hasAnyRightOn(entry);
+  }
+
+  public boolean hasAnyRightOn(CatalogEntry entry) {
+    return user.hasAnyRightOn(entry) && denialOfName().isEmpty();
   }
 
   /** Why the user may not ask for an entry by name, if they may not. */
@@ -91,13 +107,14 @@ public final class Rights {
                             denial(asRefresh(write, transaction).orElse(write))
                                 .or(() -> denialToStore(write, transaction.reads(), renewed))
                                 .or(() -> denialToHandOver(write, writes))
+                                .or(() -> denialToHoldGrants(write, writes))
                                 .stream())
                     .findFirst());
   }
 
   /** Why the user may not plan a change, if they may not. Its errors would tell of the rows. */
   public Optional<String> denial(CatalogRequest.Change change) {
-    return Optional.ofNullable(catalog.byName(change.name()))
+    return Optional.ofNullable(catalog.governing(change.name()))
         .flatMap(entry -> denial(Write.commit(entry, change.privileges())));
   }
 
@@ -223,6 +240,23 @@ public final class Rights {
             .findFirst();
   }
 
+  /**
+   * No right is asked for on an entry that its transaction creates. That is sound only for a new
+   * table, and an attached one may be old.
+   */
+  private Optional<String> denialToHoldGrants(Write write, List<Write> all) {
+    boolean holds =
+        write.action() == Write.Action.CREATE
+            && write.name().catalog() != null
+            && (all.size() > 1 || write.kind() != EntryKind.ATTACHED_TABLE);
+    return Optional.ofNullable(holds ? containerOf(write.name()) : null)
+        .flatMap(container -> unless(user.controls(container), "does not own " + container.name()));
+  }
+
+  private @Nullable CatalogEntry containerOf(EntryName name) {
+    return name.containers().isEmpty() ? null : catalog.governing(name.containers().getFirst());
+  }
+
   private Optional<String> denialToCreate(Write write) {
     return denialToTake(write.name())
         .or(() -> denialToSpeakFor(write.kind(), write.user()))
@@ -234,10 +268,12 @@ public final class Rights {
   /** A role gets the rights of any user of its name, so only an administrator names one. */
   private Optional<String> denialToTake(EntryName name) {
     if (name.schema().isEmpty()) {
-      return unless(user.admin(), "is no administrator, and so can't name a role");
+      return unless(
+          user.admin(),
+          "is no administrator, and so can't "
+              + (name.namesARole() ? "name a role" : "attach a catalog"));
     }
-    CatalogEntry schema =
-        name.name().isEmpty() ? null : catalog.byName(EntryName.ofSchema(name.schema()));
+    CatalogEntry schema = containerOf(name);
     return schema == null
         ? Optional.empty()
         : denialToUse(schema, List.of(Privilege.CREATE), false);

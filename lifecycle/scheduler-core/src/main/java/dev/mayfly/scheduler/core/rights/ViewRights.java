@@ -5,6 +5,7 @@ import dev.mayfly.scheduler.api.catalog.CatalogEntry;
 import dev.mayfly.scheduler.api.catalog.EntryKind;
 import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.api.catalog.Privilege;
+import dev.mayfly.scheduler.core.state.catalog.Names;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -165,6 +166,6 @@ final class ViewRights {
   }
 
   private static EntryName nameOf(RowSource source) {
-    return new EntryName(source.getName().getSchema(), source.getName().getName());
+    return Names.of(source.getName());
   }
 }

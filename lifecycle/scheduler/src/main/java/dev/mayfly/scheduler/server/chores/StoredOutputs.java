@@ -60,6 +60,10 @@ public final class StoredOutputs {
     }
   }
 
+  public boolean isOwnBucket(String name) {
+    return store.bucket(name).equals(store);
+  }
+
   /** Returns the newest version at a path. */
   public PublishedVersion newest(String path) throws IOException {
     return new OutputSites(new StoreShelf(), sharedFolders).newest(path);

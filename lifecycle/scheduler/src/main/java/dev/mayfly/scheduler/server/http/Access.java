@@ -57,7 +57,9 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
     for (Write write : trusted || transaction == null ? List.<Write>of() : transaction.writes()) {
       boolean names =
           write.action() == Write.Action.CREATE || write.action() == Write.Action.RENAME;
-      if (names && (write.name().name().isEmpty() || write.kind() == EntryKind.EXTERNAL)) {
+      if (names
+          && write.name().catalog() == null
+          && (write.name().name().isEmpty() || write.kind() == EntryKind.EXTERNAL)) {
         throw new RefusedException(
             Reason.FORBIDDEN,
             "only a trusted user can create or rename a schema, or create an external table");

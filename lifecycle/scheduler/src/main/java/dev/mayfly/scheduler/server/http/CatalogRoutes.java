@@ -200,8 +200,10 @@ record CatalogRoutes(
   private static boolean mayChange(CatalogView catalog, Event.Caller user, List<EntryName> names) {
     List<Write> writes = new ArrayList<>();
     for (EntryName name : names) {
-      CatalogEntry entry = catalog.byName(name);
-      if (entry == null && catalog.byName(EntryName.ofSchema(name.schema())) == null) {
+      CatalogEntry entry = catalog.governing(name);
+      if (entry == null
+          && (name.catalog() != null
+              || catalog.byName(EntryName.ofSchema(name.schema())) == null)) {
         return false;
       }
       writes.add(

@@ -323,6 +323,7 @@ final class JobRoutes {
             call.access(),
             SubmittedPlans.encode(plan, limits).toBuilder().setLevel(level).build(),
             plan.transaction());
+    SubmittedAttachments.requireFit(plan, driver.level(), outputs::isOwnBucket);
     call.access().require(plan.transaction());
     if (call.caller().admin()) {
       Optional.ofNullable(plan.transaction()).ifPresent(users::requireNoRoleOfTheirs);

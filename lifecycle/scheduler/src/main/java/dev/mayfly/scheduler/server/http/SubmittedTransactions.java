@@ -45,7 +45,10 @@ final class SubmittedTransactions {
     Set<String> givenHeads = new HashSet<>();
     for (Write write : list(transaction.writes(), "transaction.writes", Transaction.MOST_WRITES)) {
       checkWrite(write);
-      // The second would have to be based on a head that does not exist until the seal.
+      SubmittedAttachments.check(
+          write,
+          transaction); // The second would have to be based on a head that does not exist until the
+                        // seal.
       check(
           (write.action() != Action.ALTER && write.action() != Action.COMMIT)
               || givenHeads.add(write.id()),
@@ -97,7 +100,7 @@ final class SubmittedTransactions {
         what + " needs a new name of the same form");
     if (action == Action.CREATE) {
       EntryKind kind = required(write.kind(), "the kind in " + what);
-      boolean inSchema = kind != EntryKind.SCHEMA && kind != EntryKind.ROLE;
+      boolean inSchema = kind.hasRows() || kind == EntryKind.VIEW || kind == EntryKind.EXTERNAL;
       check(
           shape == (inSchema ? EntryKind.TABLE : kind),
           write.name() + " is not the name of a " + kind);
@@ -112,7 +115,10 @@ final class SubmittedTransactions {
     }
   }
 
-  /** Returns what it can name: a schema, a role, or {@code TABLE} for anything in a schema. */
+  /**
+   * Returns the kind that it can name, or {@code TABLE} for anything in one of the cluster's
+   * schemas.
+   */
   static EntryKind checkName(@Nullable EntryName given) {
     EntryName name = required(given, "a name");
     boolean ofRole = required(name.schema(), "a name's schema").isEmpty();
@@ -120,14 +126,20 @@ final class SubmittedTransactions {
     if (!ofRole) {
       word(name.schema(), "a schema's name", EntryName.MOST_CHARACTERS);
     }
-    if (ofRole || !ofSchema) {
+    if (name.catalog() != null) {
+      word(name.catalog(), "a catalog's name", EntryName.MOST_CHARACTERS);
+      check(ofSchema || !ofRole, "a table of " + name.catalog() + " needs a schema");
+    }
+    if (!ofSchema || name.namesARole()) {
       word(name.name(), "a name", EntryName.MOST_CHARACTERS);
     }
-    return ofRole ? EntryKind.ROLE : ofSchema ? EntryKind.SCHEMA : EntryKind.TABLE;
+    return name.catalog() != null
+        ? EntryKind.ofAttached(name)
+        : ofRole ? EntryKind.ROLE : ofSchema ? EntryKind.SCHEMA : EntryKind.TABLE;
   }
 
   /** The log would store half a character as a question mark, and so make two texts one. */
-  private static void word(@Nullable String value, String field, int most) {
+  static void word(@Nullable String value, String field, int most) {
     String text = Json.text(value, field, most);
     check(!text.isEmpty(), field + " is empty");
     check(StandardCharsets.UTF_8.newEncoder().canEncode(text), field + " has a broken character");

@@ -12,9 +12,9 @@ import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.UserList;
 import dev.mayfly.scheduler.api.UserList.Action;
 import dev.mayfly.scheduler.api.UserList.Change;
-import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.state.UserDirectory;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.scheduler.core.state.catalog.Names;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
@@ -171,7 +171,7 @@ record UserRoutes(Driver driver, ReplicatedLog log, UserKeeper keeper) {
                     || entry.getGrantsList().stream()
                         .anyMatch(grant -> grant.getGrantee().equalsIgnoreCase(name)))
         .map(CatalogRecord::getName)
-        .map(on -> "already has rights on " + new EntryName(on.getSchema(), on.getName()))
+        .map(on -> "already has rights on " + Names.of(on))
         .findFirst();
   }
 

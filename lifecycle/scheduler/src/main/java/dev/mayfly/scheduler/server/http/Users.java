@@ -166,7 +166,7 @@ public final class Users {
   void requireNoRoleOfTheirs(Transaction transaction) {
     for (Write write : transaction.writes()) {
       EntryName taken = write.action() == Write.Action.CREATE ? write.name() : write.newName();
-      if (taken != null && taken.schema().isEmpty()) {
+      if (taken != null && taken.namesARole()) {
         Json.check(
             present(taken.name()).findAny().isEmpty(),
             taken.name() + " is a user, so no role can have that name");

@@ -18,14 +18,13 @@ import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import dev.mayfly.scheduler.core.catalog.ApiForms;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.catalog.Names;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -138,6 +137,7 @@ public final class AccessLog {
   private static void describe(WriteSpec write, ObjectNode line) {
     line.put("action", write.getAction().name()).put("name", spell(write.getName()));
     putUnlessEmpty(line, "newName", spell(write.getNewName()));
+    putUnlessEmpty(line, "table", spell(write.getOutside().getName()));
     putUnlessEmpty(line, "user", write.getUser());
     write
         .getPrivilegesList()
@@ -183,9 +183,7 @@ public final class AccessLog {
   }
 
   private static String spell(NameSpec name) {
-    return Stream.of(name.getSchema(), name.getName())
-        .filter(part -> !part.isEmpty())
-        .collect(Collectors.joining("."));
+    return Names.of(name).toString();
   }
 
   private static void putUnlessEmpty(ObjectNode line, String field, String value) {

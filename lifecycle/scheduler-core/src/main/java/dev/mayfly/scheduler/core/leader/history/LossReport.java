@@ -5,8 +5,8 @@ import dev.mayfly.proto.CommitSummary;
 import dev.mayfly.proto.GrantRecord;
 import dev.mayfly.protocol.CatalogObjects;
 import dev.mayfly.scheduler.api.TryHeading;
-import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.catalog.Names;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -121,6 +121,6 @@ final class LossReport {
   }
 
   static String spell(CatalogRecord entry) {
-    return new EntryName(entry.getName().getSchema(), entry.getName().getName()).toString();
+    return Names.of(entry.getName()).toString();
   }
 }

@@ -6,10 +6,10 @@ import dev.mayfly.proto.NameSpec;
 import dev.mayfly.proto.SealCommit;
 import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
-import dev.mayfly.scheduler.api.catalog.EntryName;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.catalog.Draft;
 import dev.mayfly.scheduler.core.state.catalog.Entries;
+import dev.mayfly.scheduler.core.state.catalog.Names;
 import dev.mayfly.scheduler.core.state.catalog.Obstacle;
 import dev.mayfly.scheduler.core.state.catalog.Proposal;
 import java.util.List;
@@ -25,7 +25,7 @@ record RoleNames(Entries sealed, Job job) {
   Optional<Obstacle> obstacle() {
     for (int index = 0; index < job.transaction().getWritesCount(); index++) {
       WriteSpec write = job.transaction().getWrites(index);
-      if (write.getName().getSchema().isEmpty() && NAMING.contains(write.getAction())) {
+      if (Names.of(write.getName()).namesARole() && NAMING.contains(write.getAction())) {
         Optional<String> problem = before(index).flatMap(entries -> problemOf(write, entries));
         if (problem.isPresent()) {
           return Optional.of(new Obstacle(Obstacle.Kind.INVALID, problem.get()));
@@ -106,7 +106,7 @@ record RoleNames(Entries sealed, Job job) {
 
   private String spell(CatalogRecord entry) {
     return job.byAdmin()
-        ? new EntryName(entry.getName().getSchema(), entry.getName().getName()).toString()
+        ? Names.of(entry.getName()).toString()
         : "something that an administrator's try would name";
   }
 }

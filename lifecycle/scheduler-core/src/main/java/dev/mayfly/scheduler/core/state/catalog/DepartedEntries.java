@@ -86,7 +86,7 @@ public final class DepartedEntries {
     for (CatalogRecord entry : dropped) {
       CatalogRecord.Builder kept = entry.toBuilder().clearHead().clearUndone().clearRowSources();
       bytes += kept.build().getSerializedSize();
-      CatalogRecord schema = before.byName(Entries.schemaNamed(entry.getName().getSchema()));
+      CatalogRecord schema = before.byName(entry.getName().toBuilder().clearName().build());
       byId.put(
           entry.getId(),
           DepartedEntry.newBuilder()

@@ -16,7 +16,6 @@ import dev.mayfly.proto.TransactionSpec;
 import dev.mayfly.proto.WriteSpec;
 import dev.mayfly.proto.WriteSpec.Kind;
 import dev.mayfly.protocol.CatalogObjects;
-import dev.mayfly.scheduler.api.catalog.EntryName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -172,7 +171,13 @@ public final class Draft {
     CatalogRecord.Builder after = before.toBuilder();
     switch (write.getAction()) {
       case CREATE -> after = create(write, id, before);
-      case ALTER, COMMIT -> giveHead(after, write);
+      case ALTER, COMMIT -> {
+        require(
+            write.getName().getCatalog().isEmpty(),
+            Obstacle.Kind.INVALID,
+            spell(write.getName()) + " has no head");
+        giveHead(after, write);
+      }
       case RENAME -> {
         require(
             named(write.getNewName()).isEmpty(),
@@ -186,6 +191,8 @@ public final class Draft {
         drop(before);
         if (before.getKind() == Kind.ROLE && seal.getClearsDroppedRoles()) {
           removeGrantsTo(before.getName().getName());
+        } else if (before.getKind() == Kind.CATALOG) {
+          dropEntriesOf(before.getName());
         }
         return;
       }
@@ -265,6 +272,20 @@ public final class Draft {
             .setOwner(write.getUser().isEmpty() ? proposal.analyst() : write.getUser())
             .addAllGrants(replaced.getGrantsList())
             .addAllViewReads(write.getViewReadsList());
+    if (write.hasAttachment()) {
+      entry.setAttachment(write.getAttachment());
+    }
+    if (write.getKind() == Kind.ATTACHED_TABLE) {
+      // The grants of the entry that it replaces were bound to another UUID.
+      entry.clearGrants();
+    }
+    boolean onlyHoldsGrants =
+        !write.getName().getCatalog().isEmpty()
+            && write.getKind() != Kind.CATALOG
+            && proposal.transaction().getWritesCount() > 1;
+    if (onlyHoldsGrants) {
+      entry.clearOwner();
+    }
     giveHead(entry, write);
     return entry.setVersion(1);
   }
@@ -370,6 +391,18 @@ public final class Draft {
     commit.addDropped(entry);
   }
 
+  private void dropEntriesOf(NameSpec catalog) throws Obstacle {
+    for (NameSpec name :
+        Stream.concat(base.inCatalog(catalog).map(CatalogRecord::getName), names.keySet().stream())
+            .distinct()
+            .toList()) {
+      Optional<CatalogRecord> entry = named(name);
+      if (entry.isPresent() && name.getCatalog().equals(catalog.getCatalog())) {
+        drop(entry.get());
+      }
+    }
+  }
+
   private void removeGrantsTo(String role) {
     Stream.concat(base.all().stream(), changed.values().stream())
         .flatMap(entry -> named(entry.getName()).stream())
@@ -384,12 +417,24 @@ public final class Draft {
       String schema = entry.getName().getSchema();
       boolean empty =
           Stream.concat(base.in(schema).map(CatalogRecord::getName), names.keySet().stream())
-              .noneMatch(name -> name.getSchema().equals(schema) && named(name).isPresent());
+              .noneMatch(
+                  name ->
+                      name.getCatalog().isEmpty()
+                          && name.getSchema().equals(schema)
+                          && named(name).isPresent());
       require(empty, Obstacle.Kind.INVALID, "the schema " + schema + " is not empty");
     }
   }
 
   private void requireSchemaOf(NameSpec name) throws Obstacle {
+    if (!name.getCatalog().isEmpty()) {
+      require(
+          name.getSchema().isEmpty()
+              || named(name.toBuilder().clearSchema().clearName().build()).isPresent(),
+          Obstacle.Kind.CONFLICT,
+          "there is no catalog " + name.getCatalog());
+      return;
+    }
     require(
         name.getSchema().isEmpty()
             || name.getName().isEmpty()
@@ -403,7 +448,7 @@ public final class Draft {
   }
 
   private static String spell(NameSpec name) {
-    return new EntryName(name.getSchema(), name.getName()).toString();
+    return Names.of(name).toString();
   }
 
   private static void require(boolean holds, Obstacle.Kind kind, String otherwise) throws Obstacle {

@@ -200,20 +200,24 @@ public final class DroppedRights {
   }
 
   private static String endOfNotes(NameSpec name) {
-    return " " + name.getSchema() + " " + name.getName();
+    String catalog = name.getCatalog().isEmpty() ? "" : " in " + name.getCatalog();
+    return " " + name.getSchema() + " " + name.getName() + catalog;
   }
 
   private static CatalogRecord withoutName(CatalogRecord rights) {
     CatalogRecord.Builder rest = rights.toBuilder().clearName();
-    return rights.getKind() == WriteSpec.Kind.SCHEMA
+    return goesByItself(rights)
         ? rest.build()
         : rest.setName(Entries.schemaNamed(rights.getName().getSchema())).build();
   }
 
   private static boolean hasItsName(CatalogRecord rights) {
-    return rights.getKind() == WriteSpec.Kind.SCHEMA
-        ? rights.hasName()
-        : !rights.getName().getName().isEmpty();
+    return goesByItself(rights) ? rights.hasName() : !rights.getName().getName().isEmpty();
+  }
+
+  /** Whether it is in none of the cluster's schemas. */
+  private static boolean goesByItself(CatalogRecord rights) {
+    return rights.getKind() == WriteSpec.Kind.SCHEMA || !rights.getName().getCatalog().isEmpty();
   }
 
   /** Nothing would note it if a grant that was passed on lapsed after the drop. */

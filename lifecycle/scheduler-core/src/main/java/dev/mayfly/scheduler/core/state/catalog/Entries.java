@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** The catalog's entries as of one commit. */
 public final class Entries {
   private static final Comparator<NameSpec> ORDER =
-      Comparator.comparing(NameSpec::getSchema).thenComparing(NameSpec::getName);
+      Comparator.comparing(NameSpec::getCatalog)
+          .thenComparing(NameSpec::getSchema)
+          .thenComparing(NameSpec::getName);
 
   private final NavigableMap<NameSpec, CatalogRecord> byName = new TreeMap<>(ORDER);
   private final Map<String, CatalogRecord> byId = new HashMap<>();
@@ -43,7 +45,16 @@ public final class Entries {
   /** What a schema holds, without the schema itself. */
   public Stream<CatalogRecord> in(String schema) {
     return byName.tailMap(schemaNamed(schema), false).values().stream()
-        .takeWhile(entry -> entry.getName().getSchema().equals(schema));
+        .takeWhile(
+            entry ->
+                entry.getName().getCatalog().isEmpty()
+                    && entry.getName().getSchema().equals(schema));
+  }
+
+  /** The entries for an attached catalog's schemas and tables. */
+  Stream<CatalogRecord> inCatalog(NameSpec catalog) {
+    return byName.tailMap(catalog, false).values().stream()
+        .takeWhile(entry -> entry.getName().getCatalog().equals(catalog.getCatalog()));
   }
 
   /** What an entry has in common with those that it has replaced, and those that replace it. */
